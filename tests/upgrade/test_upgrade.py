@@ -1,0 +1,79 @@
+"""What each release stored opens whole in this one. README.md describes the fixtures."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+
+import netCDF4
+import pytest
+from harness import Cluster, compute_digests, write_job
+from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+
+
+@dataclass
+class Upgrade:
+    cluster: Cluster
+    job_directory: Path
+    runs: list
+    deleted_run_ids: list
+
+
+@pytest.fixture(
+    scope="module", params=sorted(RELEASE_DIRECTORY.glob("*.json")), ids=lambda p: p.stem
+)
+def upgrade(request, tmp_path_factory):
+    """The release's cluster on this build's executables, after its unfinished runs have ended."""
+    directory = tmp_path_factory.mktemp("upgrade")
+    extract_archive(request.param.with_suffix(".tar.xz"), directory)
+    with start_stored_cluster(directory) as cluster:
+        upgrade = Upgrade(cluster, directory / "jobs", **json.loads(request.param.read_text()))
+        statuses = [run["status"] for run in upgrade.runs]
+        cluster.run("wait", *[s["run_id"] for s in statuses if s["state"] == "complete"])
+        yield upgrade
+
+
+def test_runs_are_listed_with_their_outcomes(upgrade):
+    listed_runs = {run["run_id"]: run for run in upgrade.cluster.read_json("list")["runs"]}
+    for run in upgrade.runs:
+        listed_run = listed_runs[run["status"]["run_id"]]
+        assert {key: listed_run[key] for key in run["status"]} == run["status"]
+
+
+def test_deleted_runs_stay_deleted(upgrade):
+    listed_run_ids = [run["run_id"] for run in upgrade.cluster.read_json("list")["runs"]]
+    for run_id in upgrade.deleted_run_ids:
+        assert run_id not in listed_run_ids
+        assert "deleted" in upgrade.cluster.run("status", run_id, exit_code=2).stderr
+
+
+def test_stored_and_resumed_runs_have_the_bytes_of_the_release(upgrade, tmp_path):
+    for run in upgrade.runs:
+        run_id, name = run["status"]["run_id"], run["status"]["name"]
+        destinations = ["--raw", tmp_path / name, "--output", tmp_path / f"{name}.nc"]
+        upgrade.cluster.run("fetch", run_id, "--partial", *destinations)
+        assert compute_digests(tmp_path / name) == run["slice_sha256s"], name
+        with netCDF4.Dataset(tmp_path / f"{name}.nc") as dataset:
+            assert len(dataset["time"]) == len(run["slice_sha256s"]), name
+        state = upgrade.cluster.read_json("fetch", run_id, "--partial", "--step", run["step"])
+        assert state["sha256"] == run["step_sha256"], name
+
+
+def test_certificates_verify_against_the_serial_solve(upgrade):
+    for run in upgrade.runs:
+        options = ["--partial", "--serial", "--recompute"]
+        assert upgrade.cluster.read_json("verify", run["status"]["run_id"], *options)["verified"]
+
+
+def test_repeated_submission_returns_the_stored_run(upgrade):
+    for run in upgrade.runs:
+        name = run["status"]["name"]
+        job_path = upgrade.job_directory / f"{name}.toml"
+        status = upgrade.cluster.read_json("submit", job_path, "--request-id", name)
+        assert {key: status[key] for key in run["status"]} == run["status"]
+
+
+def test_new_run_continues_a_stored_run(upgrade, tmp_path):
+    status = next(run["status"] for run in upgrade.runs if run["status"]["state"] == "complete")
+    job_path = write_job(tmp_path / "job.toml", continue_from=status["run_id"], model={})
+    run_id = upgrade.cluster.complete_run(job_path)
+    assert upgrade.cluster.read_json("verify", run_id, "--serial")["verified"]

@@ -1,0 +1,103 @@
+"""Writes the fixture of test_upgrade.py with a release's executables. See README.md."""
+
+import json
+import tempfile
+from pathlib import Path
+
+from harness import Client, write_job
+from stored_cluster import (
+    RELEASE_DIRECTORY,
+    extract_archive,
+    start_stored_cluster,
+    write_archive,
+    write_manifest,
+)
+
+BASE_JOB = {"steps": 2400, "slices": 16, "owner": "analyst", "model": {"grid": [6, 5, 3]}}
+ITERATIONS = {
+    "throughput": {"tolerance": 1e-4},
+    "latency": {"tolerance": 1e-4, "schedule": "latency"},
+    "windowed": {"tolerance": 1e-4, "scheme": {"method": "windowed"}},
+    "serial": {"tolerance": 0},
+}
+SLOW_COST = {"cost": {"step_cost_us": 3000, "mode": "sleep"}}
+CONTINUATION = {"continue_from": {"path": "step_000000100.f64", "step": 100}}
+# A step inside slice 0, which every run has saved.
+REGENERATED_STEP = 37
+
+
+def submit_job(cluster, job_directory, name, keys):
+    """The run's name is also its request ID and the stem of its job file."""
+    job_path = write_job(job_directory / f"{name}.toml", **BASE_JOB | keys)
+    status = cluster.read_json("submit", job_path, "--request-id", name)
+    assert keys["tolerance"] == 0 or not status["warnings"], "the job falls back to another method"
+    return status["run_id"]
+
+
+def create_ended_runs(cluster, job_directory):
+    """Returns the IDs of the deleted runs."""
+    deleted_run_ids = []
+    for name, keys in ITERATIONS.items():
+        cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
+        run_id = submit_job(cluster, job_directory, f"{name}-cancelled", keys | SLOW_COST)
+        cluster.wait_for_slices(run_id, 1)
+        assert cluster.read_json("cancel", run_id)["state"] == "cancelled"
+        deleted_run_ids.append(submit_job(cluster, job_directory, f"{name}-deleted", keys))
+        cluster.run("wait", deleted_run_ids[-1])
+        cluster.run("delete", deleted_run_ids[-1])
+    return deleted_run_ids
+
+
+def create_unfinished_runs(cluster, job_directory):
+    """Each starts from an uploaded state, so the fixture also holds a job's input."""
+    first_job_path = job_directory / "serial-complete.toml"
+    cluster.run("serial", first_job_path, "--step", 100, "--raw", job_directory)
+    run_ids = [
+        submit_job(cluster, job_directory, f"{name}-unfinished", keys | SLOW_COST | CONTINUATION)
+        for name, keys in ITERATIONS.items()
+    ]
+    for run_id in run_ids:
+        cluster.wait_for_slices(run_id, 1)
+    runs = {run["run_id"]: run for run in cluster.read_json("list")["runs"]}
+    for run_id in run_ids:
+        assert runs[run_id]["accepted_count"] < BASE_JOB["slices"] // 2, runs[run_id]
+
+
+def describe_run(cluster, run):
+    """Waits for the run's outcome, and returns what a later release must report for it."""
+    run_id = run["run_id"]
+    exit_code = 1 if run["state"] == "cancelled" else 0
+    *events, _ = cluster.read_json_lines("watch", run_id, exit_code=exit_code)
+    status = cluster.read_json("status", run_id)
+    step = REGENERATED_STEP + (100 if run["name"].endswith("unfinished") else 0)
+    keys = "run_id name owner state accepted_count error_bound problem_sha256 submitted_at_ms"
+    return {
+        "status": {key: status[key] for key in keys.split()},
+        "slice_sha256s": [event["sha256"] for event in events],
+        "step": step,
+        "step_sha256": cluster.read_json("fetch", run_id, "--partial", "--step", step)["sha256"],
+    }
+
+
+def main():
+    version = Client().run("--version").stdout.split()[-1]
+    archive_path = RELEASE_DIRECTORY / f"{version}.tar.xz"
+    with tempfile.TemporaryDirectory() as stored, tempfile.TemporaryDirectory() as resumed:
+        directory = Path(stored)
+        (directory / "jobs").mkdir()
+        write_manifest(directory)
+        with start_stored_cluster(directory, "--solve-slots", 8) as cluster:
+            deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
+            create_unfinished_runs(cluster, directory / "jobs")
+            cluster.kill_node(0)  # Leaves a write-ahead log to recover.
+        write_archive(directory, archive_path)
+
+        extract_archive(archive_path, Path(resumed))
+        with start_stored_cluster(Path(resumed)) as cluster:
+            runs = [describe_run(cluster, run) for run in cluster.read_json("list")["runs"]]
+    expected = {"runs": runs, "deleted_run_ids": deleted_run_ids}
+    (RELEASE_DIRECTORY / f"{version}.json").write_text(json.dumps(expected, indent=1) + "\n")
+
+
+if __name__ == "__main__":
+    main()
