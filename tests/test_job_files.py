@@ -1,6 +1,8 @@
 """Job files as people write them, and the refusal of invalid ones."""
 
 import pytest
+import xarray
+from harness import write_job
 
 CLEAN_JOB = 'steps = 200\nslices = 4\nschedule = "latency"\n[model]\ngrid = [8, 8, 4]\ndt_s = 600\n'
 
@@ -70,6 +72,31 @@ def test_malformed_file_is_refused_with_cause(client, tmp_path, content, expecte
     (tmp_path / "job.toml").write_bytes(content)
     process = client.run("serial", tmp_path / "job.toml", "--step", 0, exit_code=2)
     assert expected_fragment in process.stderr
+
+
+def test_batch_shares_only_equal_inputs(cluster, tmp_path):
+    """Jobs that differ in their directory, region or parameters are each what they are alone."""
+    job_paths = []
+    for depth_m in (500, 900):
+        directory = tmp_path / str(depth_m)
+        directory.mkdir()
+        coordinates = {"latitude": range(20, 30), "longitude": range(10)}
+        depths = xarray.DataArray(depth_m, coordinates, coordinates, attrs={"units": "m"})
+        depths.to_dataset(name="depth").to_netcdf(directory / "relief.nc")
+        for east, dt_s in [(9, 600), (9, 300), (5, 600)]:
+            model = {
+                "dt_s": dt_s,
+                "region": {"longitude": [0, east]},
+                "inputs": {"bathymetry": {"path": "relief.nc", "variable": "depth"}},
+            }
+            job_paths.append(write_job(directory / f"{east}-{dt_s}.toml", model=model))
+
+    def get_digests(*paths):
+        return [job["problem_sha256"] for job in cluster.read_json("plan", *paths)["jobs"]]
+
+    digests = get_digests(*job_paths)
+    assert digests == [get_digests(path)[0] for path in job_paths]
+    assert len(set(digests)) == len(job_paths)
 
 
 def test_missing_file_is_refused(client, tmp_path):

@@ -6,11 +6,11 @@
 #include <algorithm>
 
 #include "cli/jobs/continuation.h"
+#include "cli/jobs/input_cache.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/toml_file.h"
 #include "job/job_json.h"
-#include "netcdf/ocean_inputs.h"
 #include "scheme/problem.h"
 
 namespace parareal::cli {
@@ -26,35 +26,31 @@ std::string get_user_name() {
   return user != nullptr ? user->pw_name : std::to_string(getuid());
 }
 
-// Replaces the file references in the [model] table by digests.
-Result<void> read_inputs(json& model_table, const fs::path& job_directory, LoadedJob& job) {
-  for (const json& input : model_table.value("inputs", json::object())) {
-    if (input.contains("path") && input["path"].is_string()) {
-      job.input_paths.push_back(job_directory / input["path"].get<std::string>());
-    }
-  }
-  Result<netcdf::InputArrays> arrays = netcdf::read_model_inputs(model_table, job_directory);
-  RETURN_IF_ERROR(arrays);
-  for (auto& [name, array] : *arrays) {
-    model_table["inputs"][name] = job.add_array(array.shape, std::move(array.values));
-  }
-  return {};
-}
-
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
-                           LoadedJob& job) {
+                           InputCache& input_cache, LoadedJob& job) {
   document.emplace("name", path.stem().string());
   document.emplace("owner", get_user_name());
   document.emplace("model", json::object());
   // parse_job refuses a [model] that is not a table.
   if (document["model"].is_object()) {
-    RETURN_IF_ERROR(read_inputs(document["model"], path.parent_path(), job));
+    RETURN_IF_ERROR(input_cache.read_inputs(document["model"], path.parent_path(), job));
     RETURN_IF_ERROR(resolve_continuation(document, path.parent_path(), connection, job));
   }
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
   return validate_problem(job.get_problem());
+}
+
+Result<LoadedJob> load_job_file(const fs::path& path, Connection& connection,
+                                InputCache& input_cache) {
+  Result<json> document = read_toml_file(path);
+  RETURN_IF_ERROR(document);
+  LoadedJob job{path, {}, {}, {}};
+  const Result<void> loaded =
+      load_document(*std::move(document), path, connection, input_cache, job);
+  if (!loaded) return job.attribute_error(loaded.error());
+  return job;
 }
 
 Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) {
@@ -73,25 +69,19 @@ Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) 
 }  // namespace
 
 Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection) {
-  Result<json> document = read_toml_file(path);
-  RETURN_IF_ERROR(document);
-  LoadedJob job{path, {}, {}, {}};
-  const Result<void> loaded = load_document(*std::move(document), path, connection, job);
-  if (!loaded) return job.attribute_error(loaded.error());
-  return job;
+  InputCache input_cache;
+  return load_job_file(path, connection, input_cache);
 }
 
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection) {
   std::vector<LoadedJob> jobs;
-  decltype(LoadedJob::arrays) shared_arrays;
+  InputCache input_cache;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<LoadedJob> job = read_job_file(path, connection);
+    Result<LoadedJob> job = load_job_file(path, connection, input_cache);
     RETURN_IF_ERROR(job);
-    for (auto& [digest, array] : job->arrays) {
-      array = shared_arrays.try_emplace(digest, array).first->second;
-    }
+    input_cache.share_arrays(*job);
     jobs.push_back(*std::move(job));
   }
   RETURN_IF_ERROR(validate_with_installed_models(jobs));

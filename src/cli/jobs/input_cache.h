@@ -1,0 +1,34 @@
+// Reads the NetCDF inputs of a batch of jobs, once for all jobs that select the same fields.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "cli/jobs/loaded_job.h"
+
+namespace parareal::cli {
+
+class InputCache {
+ public:
+  // Adds the arrays to `job`, and replaces the file references in `model_table`, its [model] table,
+  // by their digests.
+  Result<void> read_inputs(nlohmann::json& model_table, const std::filesystem::path& job_directory,
+                           LoadedJob& job);
+  // Replaces each array of `job` by an equal one of an earlier job, which saves its memory.
+  void share_arrays(LoadedJob& job);
+
+ private:
+  using Arrays = decltype(LoadedJob::arrays);
+
+  struct Entry {
+    nlohmann::json model_table;  // The selection, with its file references replaced.
+    Arrays arrays;
+  };
+
+  // By job directory and selection: the keys of the [model] table that determine the arrays.
+  std::map<std::pair<std::filesystem::path, nlohmann::json>, Entry> entries_;
+  Arrays shared_arrays_;
+};
+
+}  // namespace parareal::cli
