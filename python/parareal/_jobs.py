@@ -29,7 +29,7 @@ def needs_executable(job: Mapping[str, Any]) -> bool:
 def format_job_file(job: dict[str, Any]) -> str:
     """Returns TOML that means the same in any directory."""
     inputs = job["model"].get("inputs") if isinstance(job.get("model"), dict) else None
-    for entry in inputs.values() if isinstance(inputs, dict) else ():
+    for entry in (job.get("continue_from"), *(inputs.values() if isinstance(inputs, dict) else ())):
         if isinstance(entry, dict) and isinstance(entry.get("path"), str):
             entry["path"] = os.path.join(os.getcwd(), entry["path"])
     return "".join(f"{_format_toml(key)} = {_format_toml(value)}\n" for key, value in job.items())

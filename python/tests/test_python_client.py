@@ -70,6 +70,15 @@ def test_mapping_with_netcdf_inputs_is_the_same_job_as_its_file(
     assert run.wait_until_complete().name == "é 🌊"
 
 
+def test_state_file_is_relative_to_working_directory(
+    python_client, cluster, make_job, tmp_path, monkeypatch
+):
+    path = cluster.read_json("serial", make_job(), "--step", 10, "--raw", tmp_path)["path"]
+    monkeypatch.chdir(tmp_path)
+    run = python_client.submit_job(SMALL_JOB | {"continue_from": {"path": path, "step": 10}})
+    assert run.wait_until_complete().state == "complete"
+
+
 def test_documented_example_runs(cluster, tmp_path, monkeypatch, capsys):
     example = (REPOSITORY / "docs/python.md").read_text().split("```python")[1].split("```")[0]
     monkeypatch.setenv("PARAREAL_CONFIG", str(cluster.config_path))
