@@ -1,0 +1,76 @@
+"""model.f90 declares the same structures and constants as model.h."""
+
+import re
+import subprocess
+
+import pytest
+from harness import REPOSITORY
+
+INCLUDE_DIRECTORY = REPOSITORY / "include"
+BINDING_PATH = INCLUDE_DIRECTORY / "parareal" / "model.f90"
+C_TYPES_BY_FORTRAN_TYPE = {
+    "parareal_config": "PararealConfig",
+    "parareal_coarse_solver": "PararealCoarseSolver",
+    "parareal_model_info": "PararealModelInfo",
+    "parareal_model_table": "PararealModel",
+}
+C_GETTERS_BY_FORTRAN_INTERFACE = {
+    "number_getter": "get_number",
+    "integer_getter": "get_integer",
+    "boolean_getter": "get_boolean",
+    "error_reporter": "report_error",
+}
+PRELUDE = """
+#include <parareal/model.h>
+#define MEMBER(type, name) (((type*)0)->name)
+#define ASSERT_SAME_MEMBER(a, b, name) \\
+  _Static_assert(offsetof(a, name) == offsetof(b, name) && \\
+                 sizeof MEMBER(a, name) == sizeof MEMBER(b, name) && \\
+                 __builtin_classify_type(MEMBER(a, name)) == \\
+                 __builtin_classify_type(MEMBER(b, name)), #a "." #name);
+"""
+
+
+@pytest.fixture(scope="module")
+def declarations(tmp_path_factory):
+    """The C declarations that gfortran derives from the binding."""
+    command = ["gfortran", "-fc-prototypes", "-fsyntax-only", BINDING_PATH]
+    return subprocess.check_output(command, cwd=tmp_path_factory.mktemp("fortran"), text=True)
+
+
+def assert_compiles(*sources):
+    options = ["-fsyntax-only", "-Werror=missing-field-initializers", f"-I{INCLUDE_DIRECTORY}"]
+    process = subprocess.run(
+        ["gcc", *options, "-xc", "-"], input="\n".join(sources), capture_output=True, text=True
+    )
+    assert process.returncode == 0, process.stderr
+
+
+def test_structures_have_same_members(declarations):
+    bodies = dict(re.findall(r"typedef struct (\w+) \{(.*?)\}", declarations, re.DOTALL))
+    assert bodies.keys() == C_TYPES_BY_FORTRAN_TYPE.keys()
+    for fortran_type, c_type in C_TYPES_BY_FORTRAN_TYPE.items():
+        members = re.findall(r"(\w+)(?:\)\(\))?(\[\d+\])?;", bodies[fortran_type])
+        checks = [f"ASSERT_SAME_MEMBER({fortran_type}, {c_type}, {name})" for name, _ in members]
+        # One initializer per Fortran member reveals a further member in C, even in the padding.
+        initializers = ", ".join("{{0}}" if extent else "0" for _, extent in members)
+        assert_compiles(declarations, PRELUDE, *checks, f"{c_type} value = {{{initializers}}};")
+
+
+def test_getters_have_same_signatures(declarations):
+    prototypes = re.findall(r"^\w+ \w+ \(.*\);$", declarations, re.MULTILINE)
+    assert len(prototypes) == len(C_GETTERS_BY_FORTRAN_INTERFACE)
+    redeclarations = [
+        f"__typeof__(*MEMBER(PararealConfig, {getter})) {interface};"
+        for interface, getter in C_GETTERS_BY_FORTRAN_INTERFACE.items()
+    ]
+    assert_compiles(
+        PRELUDE, "typedef PararealConfig parareal_config;", *prototypes, *redeclarations
+    )
+
+
+def test_constants_have_same_values():
+    constants = re.findall(r"parameter, public :: (\w+) = (\d+)", BINDING_PATH.read_text())
+    assert constants
+    checks = [f'_Static_assert({name.upper()} == {value}, "{name}");' for name, value in constants]
+    assert_compiles(PRELUDE, *checks)
