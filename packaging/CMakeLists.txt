@@ -11,11 +11,19 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples slurm DESTINATION share/pararea
         USE_SOURCE_PERMISSIONS PATTERN "build*" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/parareal)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/parareal RENAME copyright)
+# Debian policy requires a compressed changelog.
+set(changelog_path ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz)
+add_custom_command(OUTPUT ${changelog_path}
+                   COMMAND gzip -9nc ${PROJECT_SOURCE_DIR}/CHANGELOG.md > ${changelog_path}
+                   DEPENDS ${PROJECT_SOURCE_DIR}/CHANGELOG.md)
+add_custom_target(changelog ALL DEPENDS ${changelog_path})
+add_dependencies(installed_targets changelog)
+install(FILES ${changelog_path} DESTINATION share/doc/parareal)
 
 set(CPACK_GENERATOR DEB TGZ)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)
 set(CPACK_PACKAGE_FILE_NAME parareal-${PROJECT_VERSION}-linux-${CMAKE_SYSTEM_PROCESSOR})
-set(CPACK_PACKAGE_CONTACT "The parareal authors")
+set(CPACK_PACKAGE_CONTACT "The parareal authors <maintainers@users.noreply.pipelined-parareal-time-slice-cluster-so.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "cluster service for certified parallel-in-time simulation")
 set(CPACK_PACKAGE_DESCRIPTION
     "Splits time-stepping runs into slices, solves them on many machines with the
@@ -28,7 +36,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "ferret-datasets, python3-netcdf4, python3-xarray")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "ferret-datasets, python3, python3-netcdf4, python3-xarray")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

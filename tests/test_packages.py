@@ -55,6 +55,11 @@ def test_daemon_needs_only_glibc(package_directory, tmp_path):
     assert {"libc.so.6"} <= libraries <= {"libc.so.6", "libm.so.6", "ld-linux-x86-64.so.2"}
 
 
+def test_lintian_finds_no_error(package_directory):
+    (package,) = package_directory.glob("*.deb")
+    run_command("lintian", "--fail-on", "error", package)
+
+
 def test_systemd_accepts_unit(package_directory, tmp_path):
     prefix = unpack_debian_package(package_directory, tmp_path)
     unit = prefix / "lib/systemd/system/parareald.service"
