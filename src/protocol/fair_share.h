@@ -12,7 +12,8 @@ class FairShare {
  public:
   // Counts `owner` among those who compete for this node.
   void record_demand(const std::string& owner);
-  void record_solve(const std::string& owner);
+  // `weight` is the cost relative to a fine solve, in [0, 1].
+  void record_solve(const std::string& owner, double weight = 1);
   bool is_over_share(const std::string& owner) const;
 
  private:

@@ -28,5 +28,15 @@ TEST(FairShareTest, OwnerIsOverShareOnlyWhileAnotherCompetes) {
   EXPECT_FALSE(shares.is_over_share("new"));
 }
 
+TEST(FairShareTest, ShortSolvesCountByTheirWeight) {
+  FairShare shares;
+  for (int index = 0; index < 50; ++index) {
+    shares.record_solve("long");
+    for (int count = 0; count < 10; ++count) shares.record_solve("short", /*weight=*/0.1);
+  }
+  EXPECT_FALSE(shares.is_over_share("short"));
+  EXPECT_FALSE(shares.is_over_share("long"));
+}
+
 }  // namespace
 }  // namespace parareal

@@ -13,7 +13,7 @@ constexpr double kLoadSmoothing = 0.05;
 
 LoadTable::LoadTable(Cluster& cluster)
     : cluster_(cluster), samples_(1), sample_indexes_{{cluster.runtime.get_name(), 0}} {
-  record_own_load(0);
+  record_own_load(0, 0);
 }
 
 pb::LoadSample LoadTable::get_sample(const pb::Member& member) const {
@@ -27,12 +27,13 @@ pb::LoadSample LoadTable::get_sample(const pb::Member& member) const {
   return sample;
 }
 
-void LoadTable::record_own_load(double busy_fraction) {
+void LoadTable::record_own_load(double busy_fraction, double slowness) {
   pb::LoadSample& sample = samples_[0];
   sample.set_node_name(cluster_.runtime.get_name());
   sample.set_incarnation(cluster_.membership.get_self().process().incarnation());
   sample.set_sequence(sample.sequence() + 1);
   sample.set_load(sample.load() + kLoadSmoothing * (busy_fraction - sample.load()));
+  sample.set_slowness(slowness);
   sample.set_free_disk_bytes(cluster_.runtime.get_environment().get_free_disk_bytes());
 }
 

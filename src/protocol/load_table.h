@@ -16,8 +16,9 @@ class LoadTable {
 
   pb::LoadSample get_sample(const pb::Member& member) const;
 
-  // `busy_fraction` is the share of this node's solve slots in use now.
-  void record_own_load(double busy_fraction);
+  // `busy_fraction` is the share of this node's solve slots in use now. `slowness` is as in
+  // pb::LoadSample.
+  void record_own_load(double busy_fraction, double slowness);
   void add_samples(pb::Heartbeat& heartbeat);
   void merge_samples(const pb::Heartbeat& heartbeat);
 

@@ -24,7 +24,7 @@ struct Node::Components {
         exchange(cluster, blobs),
         runs(cluster, blobs, exchange),
         scheduler(cluster, blobs),
-        lender(cluster, neighbours, scheduler),
+        lender(cluster, neighbours, loads, scheduler),
         thief(cluster, exchange, runs, scheduler),
         gossip(cluster, stored_state, neighbours, loads, lender, thief),
         copies(cluster, blobs, exchange, runs, scheduler),
@@ -33,6 +33,7 @@ struct Node::Components {
         lister(cluster, neighbours, records),
         clients(cluster, blobs, copies, loads, lister) {
     scheduler.set_yield_predicate(std::bind_front(&SolveThief::has_better_solve, &thief));
+    scheduler.set_chain_delegator(std::bind_front(&SolveLender::push_chain_solve, &lender));
     scheduler.set_listener([this] {
       lender.update_offer();
       thief.request_update();
@@ -46,8 +47,9 @@ struct Node::Components {
     cluster.membership.handle_tick(pause);
     cluster.messenger.handle_tick();
     neighbours.handle_tick(pause);
-    loads.record_own_load(static_cast<double>(scheduler.get_running_count()) /
-                          runtime.get_config().solve_slot_count);
+    loads.record_own_load(
+        static_cast<double>(scheduler.get_running_count()) / runtime.get_config().solve_slot_count,
+        scheduler.get_measured_slowness());
     gossip.handle_tick();
     scheduler.handle_tick();
     lender.handle_tick();

@@ -16,12 +16,30 @@ constexpr double kSlownessSmoothing = 0.5;
 // A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine one.
 // The former therefore counts as this fraction of the run further left (journal/scheduling.md).
 constexpr double kChainGateLead = 0.05;
-// A chain task preempts another of its class if it is this many times more urgent.
+// A chain solve preempts another of its class if it is this many times more urgent.
 constexpr double kChainPreemptionMargin = 1.05;
+
+// A chain solve is pushed to at most this many neighbours, one after another.
+constexpr int kMaxPushCount = 3;
+
+// The latency schedule runs these on all slices at once, so together they can fill the cluster.
+bool is_parallel_coarse_solve(const pb::Problem& problem, const pb::Task& task) {
+  if (task.kind() != pb::TASK_KIND_COARSE || !problem.scheme().has_latency()) return false;
+  const pb::LatencyParameters& latency = problem.scheme().latency();
+  return task.solver_index() == latency.relaxation_solver_index() ||
+         (latency.has_middle_solver_index() &&
+          task.solver_index() == latency.middle_solver_index());
+}
+
+// Only an urgent run may preempt solves on every node (journal/scheduling.md).
+bool is_chain_task(const pb::Job& job, const pb::Task& task) {
+  return task.is_chain() &&
+         (job.priority() == pb::PRIORITY_URGENT || !is_parallel_coarse_solve(job.problem(), task));
+}
 
 TaskClass get_task_class(const ScheduledTask& task) {
   if (task.is_hedge) return TaskClass::kSpare;
-  const bool is_chain = task.task.is_chain();
+  const bool is_chain = task.is_chain;
   switch (task.job->priority()) {
     case pb::PRIORITY_URGENT:
       return is_chain ? TaskClass::kUrgentChain : TaskClass::kUrgentSolve;
@@ -36,10 +54,16 @@ double get_steps_per_slice(const pb::Problem& problem) {
   return static_cast<double>(problem.step_count()) / problem.slice_count();
 }
 
+// The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.
+double get_chain_cost_ratio(const ScheduledTask& task) {
+  return task.sequential_work > 0 ? task.sequential_work / get_steps_per_slice(task.job->problem())
+                                  : 1;
+}
+
 bool can_preempt(const ScheduledTask& task, const ScheduledTask& running) {
   if (task.task_class != running.task_class) return task.task_class < running.task_class;
-  return task.task.is_chain() && task.task_class != TaskClass::kSpare &&
-         task.urgency > kChainPreemptionMargin * running.urgency;
+  if (!running.is_chain_solve() || task.task_class == TaskClass::kSpare) return false;
+  return !task.is_chain_solve() || task.urgency > kChainPreemptionMargin * running.urgency;
 }
 
 double compute_urgency(const ScheduledTask& scheduled) {
@@ -48,18 +72,28 @@ double compute_urgency(const ScheduledTask& scheduled) {
   const int slice_count = job.problem().slice_count();
   double remaining_slice_count = slice_count - task.slice_index();
   if (task.kind() != pb::TASK_KIND_FINE) remaining_slice_count += kChainGateLead * slice_count;
-  const double work = scheduled.sequential_work > 0 ? scheduled.sequential_work
-                                                    : get_steps_per_slice(job.problem());
+  const double work = get_chain_cost_ratio(scheduled) * get_steps_per_slice(job.problem());
   return remaining_slice_count * work * std::max(job.step_cost_us(), 1.0);
 }
 
 }  // namespace
+
+Duration ScheduledTask::estimate_fine_solve_time() const {
+  return Duration(std::max<int64_t>(run->get_progress().fastest_solve_us(),
+                                    job->step_cost_us() * get_steps_per_slice(job->problem())));
+}
+
+Duration ScheduledTask::estimate_chain_solve_time() const {
+  return std::chrono::duration_cast<Duration>(get_chain_cost_ratio(*this) *
+                                              estimate_fine_solve_time());
+}
 
 Scheduler::Scheduler(Cluster& cluster, BlobTable& blobs)
     : cluster_(cluster), blobs_(blobs), schedule_call_(cluster.runtime, [this] { schedule(); }) {}
 
 TaskId Scheduler::submit(ScheduledTask task) {
   task.job = task.run->get_job();
+  task.is_chain = is_chain_task(*task.job, task.task);
   task.task_class = get_task_class(task);
   task.urgency = compute_urgency(task);
   shares_.record_demand(task.job->owner());
@@ -107,8 +141,11 @@ Scheduler::Rank Scheduler::get_rank(TaskClass task_class, const std::string& own
 
 bool Scheduler::has_precedence(const ScheduledTask& first, const ScheduledTask& second) const {
   if (first.task_class != second.task_class) return first.task_class < second.task_class;
-  if (!first.task.is_chain() && first.has_started() != second.has_started())
+  if (first.task_class < TaskClass::kUrgentSolve) {
+    if (first.is_chain_solve() != second.is_chain_solve()) return second.is_chain_solve();
+  } else if (first.has_started() != second.has_started()) {
     return first.has_started();
+  }
   return get_rank(first.task_class, first.job->owner(), first.urgency) <
          get_rank(second.task_class, second.job->owner(), second.urgency);
 }
@@ -147,12 +184,9 @@ void Scheduler::handle_tick() {
 
 bool Scheduler::is_stalled(const ScheduledTask& task) const {
   if (!task.has_started()) return false;
-  const double expected_us =
-      std::max<double>(task.run->get_progress().fastest_solve_us(),
-                       task.job->step_cost_us() * get_steps_per_slice(task.job->problem()));
   const Duration excess = task.get_active_time(cluster_.runtime.get_time()) -
                           cluster_.runtime.get_duration(kLingerTime);
-  return excess.count() > kStallFactor * expected_us;
+  return excess > kStallFactor * task.estimate_fine_solve_time();
 }
 
 Scheduler::SlotSurvey Scheduler::survey_slots() {
@@ -160,11 +194,11 @@ Scheduler::SlotSurvey Scheduler::survey_slots() {
   // A run whose tasks hang must not fill the node with more of them.
   std::map<std::pair<const Run*, bool>, int> stalled_counts;
   for (const auto& [task_id, task] : tasks_) {
-    if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.task.is_chain()}];
+    if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.is_chain}];
   }
   const auto is_waiting = [&](const ScheduledTask& task) {
     if (task.state != State::kQueued) return task.state == State::kSuspended;
-    const auto stalled = stalled_counts.find({task.run.get(), task.task.is_chain()});
+    const auto stalled = stalled_counts.find({task.run.get(), task.is_chain});
     return stalled == stalled_counts.end() || stalled->second < slot_count;
   };
 
@@ -183,11 +217,41 @@ Scheduler::SlotSurvey Scheduler::survey_slots() {
   return survey;
 }
 
+// The time for which other chain solves would keep `task` from a slot.
+Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
+  const int slot_count = cluster_.runtime.get_config().solve_slot_count;
+  int blocking_count = 0;
+  Duration total_time{};
+  for (const auto& [task_id, other] : tasks_) {
+    const bool is_blocking = other.state == State::kRunning
+                                 ? !can_preempt(task, other)
+                                 : other.state != State::kDelegated && has_precedence(other, task);
+    if (!other.is_chain_solve() || !is_blocking) continue;
+    ++blocking_count;
+    const auto duration =
+        std::chrono::duration_cast<Duration>(get_slowness() * other.estimate_chain_solve_time());
+    total_time +=
+        std::max(duration - other.get_active_time(cluster_.runtime.get_time()), Duration(0));
+  }
+  // The first of n slots becomes free after about 1 / n of their mean remaining time.
+  return blocking_count < slot_count ? Duration(0) : total_time / (slot_count * slot_count);
+}
+
+void Scheduler::delegate_chain_solves() {
+  for (auto& [task_id, task] : tasks_) {
+    if (task.is_chain_solve() && task.state == State::kQueued && task.is_stealable &&
+        task.push_count < kMaxPushCount) {
+      task.push_count += chain_delegator_(task_id, estimate_queue_delay(task));
+    }
+  }
+}
+
 void Scheduler::schedule() {
+  delegate_chain_solves();
   const int slot_count = cluster_.runtime.get_config().solve_slot_count;
   for (SlotSurvey survey = survey_slots(); survey.best_waiting; survey = survey_slots()) {
     auto& [task_id, task] = *survey.best_waiting;
-    const bool is_new_solve = task.state == State::kQueued && !task.task.is_chain();
+    const bool is_new_solve = task.state == State::kQueued && !task.is_chain;
     if (is_new_solve && survey.running_count + 1 == slot_count && yield_predicate_(task)) break;
     if (survey.running_count >= slot_count) {
       if (!can_preempt(task, survey.worst_running->second)) break;
@@ -213,7 +277,10 @@ void Scheduler::occupy_slot(TaskId task_id, ScheduledTask& task) {
     return;
   }
   task.started_at = task.resumed_at;
-  if (!task.task.is_chain()) shares_.record_solve(task.job->owner());
+  if (!task.is_chain) {
+    const double weight = task.task.is_chain() ? std::min(get_chain_cost_ratio(task), 1.0) : 1;
+    shares_.record_solve(task.job->owner(), weight);
+  }
   environment.start_task(task_id, task.run->get_id(), task.job, task.task);
 }
 
@@ -224,7 +291,7 @@ void Scheduler::record_solve_time(const ScheduledTask& task) {
   task.run->merge_progress(progress);
   const double ratio = static_cast<double>(progress.fastest_solve_us()) /
                        task.run->get_progress().fastest_solve_us();
-  slowness_ += kSlownessSmoothing * (ratio - slowness_);
+  slowness_ += (slowness_ > 0 ? kSlownessSmoothing : 1) * (ratio - slowness_);
 }
 
 }  // namespace parareal

@@ -1,6 +1,7 @@
 // Decides which tasks occupy this node's solve slots.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -47,6 +48,8 @@ struct ScheduledTask {
   // Set by the Scheduler.
   State state = State::kQueued;
   TaskClass task_class = TaskClass::kSolve;
+  // Whether the task preempts solves. Otherwise it is one.
+  bool is_chain = false;
   std::shared_ptr<const pb::Job> job;
   // The sequential time that the run needs after this slice. The largest goes first: within a run
   // that is the slice nearest the frontier, and between runs it makes all finish together.
@@ -55,6 +58,14 @@ struct ScheduledTask {
   Instant resumed_at{};
   Duration earlier_active_time{};
 
+  // The grants that were pushed to neighbours, whether they were accepted or not.
+  int push_count = 0;
+
+  // Unlike the other chain tasks, a coarse solve can be long enough to be worth a transfer.
+  bool is_chain_solve() const { return is_chain && task.kind() == pb::TASK_KIND_COARSE; }
+  // The expected durations on a fast node: of the run's fine solve, and of its chain solve.
+  Duration estimate_fine_solve_time() const;
+  Duration estimate_chain_solve_time() const;
   bool has_started() const { return state == State::kRunning || state == State::kSuspended; }
   Duration get_active_time(Instant now) const {
     return earlier_active_time + (state == State::kRunning ? now - resumed_at : Duration(0));
@@ -78,18 +89,26 @@ class Scheduler {
   const ScheduledTask* find_task(TaskId task_id) const;
   int get_running_count() const;
   // This node's time for a fine solve, relative to the fastest node's.
-  double get_slowness() const { return slowness_; }
+  double get_slowness() const { return std::max(slowness_, 1.0); }
+  // The same, but 0 before the first fine solve.
+  double get_measured_slowness() const { return slowness_; }
   FairShare& get_shares() { return shares_; }
   // Lower sorts first: class, then owners within their share, then urgency.
   using Rank = std::tuple<TaskClass, bool, double>;
   Rank get_rank(TaskClass task_class, const std::string& owner, double urgency) const;
-  // The order in which tasks get slots. Started solves go before the rest of their class.
+  // The order in which tasks get slots. Within a class, short chain tasks and started solves go
+  // first.
   bool has_precedence(const ScheduledTask& first, const ScheduledTask& second) const;
   // `listener` is called after each scheduling pass.
   void set_listener(Callback listener) { listener_ = std::move(listener); }
   // A queued solve does not start while `predicate` says that a better one is about to arrive.
   void set_yield_predicate(std::function<bool(const ScheduledTask&)> predicate) {
     yield_predicate_ = std::move(predicate);
+  }
+  // `delegator` may delegate a queued chain solve, which would otherwise start after `queue_delay`.
+  // It returns whether it did.
+  void set_chain_delegator(std::function<bool(TaskId, Duration queue_delay)> delegator) {
+    chain_delegator_ = std::move(delegator);
   }
   void request_schedule() { schedule_call_.request(); }
 
@@ -107,6 +126,8 @@ class Scheduler {
 
   bool is_stalled(const ScheduledTask& task) const;
   SlotSurvey survey_slots();
+  Duration estimate_queue_delay(const ScheduledTask& task) const;
+  void delegate_chain_solves();
   void schedule();
   void vacate_slot(TaskId task_id, ScheduledTask& task);
   void occupy_slot(TaskId task_id, ScheduledTask& task);
@@ -117,9 +138,10 @@ class Scheduler {
   std::map<TaskId, ScheduledTask> tasks_;
   TaskId last_task_id_ = 0;
   FairShare shares_;
-  double slowness_ = 1;
+  double slowness_ = 0;
   Callback listener_;
   std::function<bool(const ScheduledTask&)> yield_predicate_;
+  std::function<bool(TaskId, Duration)> chain_delegator_;
   DeferredCall schedule_call_;
 };
 

@@ -94,7 +94,7 @@ pb::SliceActivity::Phase SliceComputation::get_phase() const {
     const ScheduledTask& task = *services_.scheduler.find_task(task_id);
     if (task.state == ScheduledTask::State::kQueued) {
       phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
-    } else if (task.task.is_chain()) {
+    } else if (task.is_chain) {
       return pb::SliceActivity::PHASE_CORRECTING;
     } else {
       phase = pb::SliceActivity::PHASE_SOLVING;

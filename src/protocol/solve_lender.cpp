@@ -11,6 +11,26 @@ using State = ScheduledTask::State;
 
 // A solve that has taken this many times its expected duration is expected to take as long again.
 constexpr double kOverdueFactor = 2;
+// What a solve loses by running elsewhere: a worker's start, and the transfer of two states. Both
+// are above the measured values, so that a marginal solve stays where it is.
+constexpr Duration kDelegationLatency = std::chrono::milliseconds(30);
+constexpr double kDelegationBytesPerS = 16e6;
+// A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
+// this many times the delegation cost.
+constexpr double kLongChainSolveFactor = 10;
+
+Duration estimate_delegation_cost(const ScheduledTask& task) {
+  const std::chrono::duration<double> transfer_time(task.job->problem().state_size_bytes() /
+                                                    kDelegationBytesPerS);
+  return kDelegationLatency + std::chrono::duration_cast<Duration>(transfer_time);
+}
+
+// Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
+bool delays_solves(const ScheduledTask& task) {
+  return !task.is_chain ||
+         (task.is_chain_solve() && task.estimate_chain_solve_time() >
+                                       kLongChainSolveFactor * estimate_delegation_cost(task));
+}
 
 pb::Offer make_offer(const ScheduledTask& task, TaskClass task_class) {
   pb::Offer offer;
@@ -23,8 +43,9 @@ pb::Offer make_offer(const ScheduledTask& task, TaskClass task_class) {
 
 }  // namespace
 
-SolveLender::SolveLender(Cluster& cluster, Neighbours& neighbours, Scheduler& scheduler)
-    : cluster_(cluster), neighbours_(neighbours), scheduler_(scheduler) {
+SolveLender::SolveLender(Cluster& cluster, Neighbours& neighbours, const LoadTable& loads,
+                         Scheduler& scheduler)
+    : cluster_(cluster), neighbours_(neighbours), loads_(loads), scheduler_(scheduler) {
   cluster.messenger.set_handler(pb::Envelope::kStealRequest,
                                 std::bind_front(&SolveLender::handle_steal_request, this));
   cluster.messenger.set_handler(pb::Envelope::kSolveReport,
@@ -45,6 +66,28 @@ void SolveLender::update_offer() {
   }
 }
 
+bool SolveLender::push_chain_solve(TaskId task_id, Duration queue_delay) {
+  const ScheduledTask& task = *scheduler_.find_task(task_id);
+  const pb::Offer offer = make_offer(task, task.task_class);
+  const Duration solve_time = task.estimate_chain_solve_time();
+  const auto local_time = queue_delay + scheduler_.get_slowness() * solve_time;
+  std::vector<std::string> names = neighbours_.get_live_names();
+  std::erase_if(names, [&](const std::string& name) {
+    const auto remote_time = get_neighbour_slowness(name) * solve_time;
+    return local_time <=
+               std::max(kHedgeMargin * remote_time, remote_time + estimate_delegation_cost(task)) ||
+           !cluster_.membership.can_compute(name, offer.model_id());
+  });
+  if (names.empty()) return false;
+  // The fastest neighbour would be the choice of many nodes at once.
+  const std::string& name = names[cluster_.runtime.pick_index(names.size())];
+  pb::Envelope message = grant_solve(task_id, offer, get_neighbour_slowness(name));
+  const auto handler =
+      std::bind_front(&SolveLender::handle_push_reply, this, message.solve_grant().grant_id());
+  cluster_.messenger.call(name, std::move(message), handler, kTickPeriod);
+  return true;
+}
+
 void SolveLender::handle_tick() {
   for (auto grant = grants_.begin(); grant != grants_.end();) {
     const auto [grant_id, value] = *grant++;
@@ -56,11 +99,9 @@ void SolveLender::handle_tick() {
 }
 
 SolveLender::Candidate SolveLender::find_surplus_solve() const {
-  // Chain tasks are ignored: they end sooner than a transfer to a thief would pay off.
   std::vector<std::pair<TaskId, const ScheduledTask*>> solves;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (!task.task.is_chain() && task.state != State::kDelegated)
-      solves.emplace_back(task_id, &task);
+    if (delays_solves(task) && task.state != State::kDelegated) solves.emplace_back(task_id, &task);
   }
   const size_t slot_count = cluster_.runtime.get_config().solve_slot_count;
   if (solves.size() <= slot_count) return {};
@@ -70,7 +111,7 @@ SolveLender::Candidate SolveLender::find_surplus_solve() const {
   std::ranges::nth_element(solves, solves.begin() + slot_count, has_precedence);
   solves.erase(solves.begin(), solves.begin() + slot_count);
   std::erase_if(solves, [](const auto& entry) {
-    return entry.second->has_started() || !entry.second->is_stealable;
+    return entry.second->is_chain || entry.second->has_started() || !entry.second->is_stealable;
   });
   if (solves.empty()) return {};
   const auto [task_id, task] = *std::ranges::min_element(solves, has_precedence);
@@ -80,7 +121,7 @@ SolveLender::Candidate SolveLender::find_surplus_solve() const {
 SolveLender::Candidate SolveLender::find_late_solve() const {
   Candidate latest;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (task.task.is_chain() || !task.is_stealable || task.state == State::kQueued) continue;
+    if (task.is_chain || !task.is_stealable || task.state == State::kQueued) continue;
     const double ratio = estimate_remaining_ratio(task_id, task);
     if (ratio <= std::max(kHedgeMargin, latest.offer.remaining_ratio())) continue;
     latest = {task_id, make_offer(task, TaskClass::kSpare)};
@@ -119,6 +160,39 @@ double SolveLender::estimate_remaining_ratio(TaskId task_id, const ScheduledTask
   return slowness - active_time.count() / fastest_us;
 }
 
+// A neighbour is assumed to be as fast as this node until both have timed a solve.
+double SolveLender::get_neighbour_slowness(const std::string& name) const {
+  const double slowness = loads_.get_sample(*cluster_.membership.find(name)).slowness();
+  return slowness >= 1 && scheduler_.get_measured_slowness() > 0 ? slowness
+                                                                 : scheduler_.get_slowness();
+}
+
+pb::Envelope SolveLender::grant_solve(TaskId task_id, const pb::Offer& offer,
+                                      double thief_slowness) {
+  const ScheduledTask& task = *scheduler_.find_task(task_id);
+  pb::Envelope message = task.run->make_envelope(task.task.slice_index());
+  pb::SolveGrant& grant = *message.mutable_solve_grant();
+  grant.set_grant_id(cluster_.runtime.generate_id());
+  *grant.mutable_task() = task.task;
+  grant.set_is_hedge(offer.remaining_ratio() > 0);
+  grant.set_task_class(offer.task_class());
+  if (task.is_chain) grant.set_sequential_work(task.sequential_work);
+  const Instant now = cluster_.runtime.get_time();
+  grants_[grant.grant_id()] = {task_id, thief_slowness, now, now};
+  scheduler_.set_delegated(task_id, true);
+  return message;
+}
+
+void SolveLender::handle_push_reply(uint64_t grant_id, const pb::Envelope* reply) {
+  const auto grant = grants_.find(grant_id);
+  if (grant == grants_.end() || (reply && !reply->solve_report().is_abandoned())) return;
+  // After a timeout the chain has waited long enough.
+  if (!reply && scheduler_.find_task(grant->second.task_id)) {
+    scheduler_.forbid_stealing(grant->second.task_id);
+  }
+  revoke_grant(grant_id);
+}
+
 void SolveLender::revoke_grant(uint64_t grant_id) {
   const TaskId task_id = grants_.extract(grant_id).mapped().task_id;
   const bool has_other_grant = std::ranges::any_of(
@@ -134,15 +208,7 @@ void SolveLender::handle_steal_request(const pb::Envelope& message) {
   if (candidate.task_id && candidate.offer.task_class() <= request.worst_task_class() &&
       cluster_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
       (!is_hedge || kHedgeMargin * request.slowness() < candidate.offer.remaining_ratio())) {
-    const ScheduledTask& task = *scheduler_.find_task(candidate.task_id);
-    const uint64_t grant_id = cluster_.runtime.generate_id();
-    const Instant now = cluster_.runtime.get_time();
-    grants_[grant_id] = {candidate.task_id, request.slowness(), now, now};
-    scheduler_.set_delegated(candidate.task_id, true);
-    reply = task.run->make_envelope(task.task.slice_index());
-    reply.mutable_solve_grant()->set_grant_id(grant_id);
-    reply.mutable_solve_grant()->set_is_hedge(is_hedge);
-    *reply.mutable_solve_grant()->mutable_task() = task.task;
+    reply = grant_solve(candidate.task_id, candidate.offer, request.slowness());
   }
   cluster_.messenger.reply(Caller(message), std::move(reply));
 }

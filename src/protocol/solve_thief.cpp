@@ -28,6 +28,8 @@ SolveThief::SolveThief(Cluster& cluster, BlobExchange& exchange, RunDirectory& r
   cluster.messenger.set_handler(pb::Envelope::kOffer, [this](const pb::Envelope& message) {
     record_offer(message.sender().name(), message.offer());
   });
+  cluster.messenger.set_run_handler(pb::Envelope::kSolveGrant,
+                                    std::bind_front(&SolveThief::handle_pushed_grant, this));
 }
 
 void SolveThief::record_offer(const std::string& name, const pb::Offer& offer) {
@@ -79,7 +81,7 @@ bool SolveThief::is_behind_solve(TaskId task_id) const {
   if (!task || task->state == ScheduledTask::State::kRunning) return false;
   const auto solve_count = std::ranges::count_if(scheduler_.get_tasks(), [](const auto& entry) {
     const ScheduledTask& other = entry.second;
-    return !other.task.is_chain() && !other.is_hedge && other.has_started();
+    return !other.is_chain && !other.is_hedge && other.has_started();
   });
   return solve_count >= cluster_.runtime.get_config().solve_slot_count;
 }
@@ -102,6 +104,7 @@ void SolveThief::submit_when_fetched(StolenSolve& solve) {
   task.task = solve.grant.task();
   task.is_stealable = false;
   task.is_hedge = solve.grant.is_hedge();
+  task.sequential_work = solve.grant.sequential_work();
   // The solve cancels its task before it is erased.
   task.handler = [this, &solve](const TaskOutcome& outcome) {
     if (outcome.result) *solve.report.mutable_result() = *outcome.result;
@@ -137,7 +140,7 @@ int SolveThief::find_worst_acceptable_class() const {
     counts[static_cast<int>(task.task_class)] += task.state != ScheduledTask::State::kDelegated;
   }
   for (const auto& [grant_id, solve] : solves_) {
-    counts[static_cast<int>(solve.task_class)] += solve.is_fetching();
+    counts[std::clamp(solve.grant.task_class(), 0, kSpareClass)] += solve.is_fetching();
   }
   int free_slot_count = cluster_.runtime.get_config().solve_slot_count;
   for (int task_class = 0; task_class <= kSpareClass; ++task_class) {
@@ -171,32 +174,39 @@ void SolveThief::steal_best_offer(int worst_class,
   pb::Envelope message;
   message.mutable_steal_request()->set_worst_task_class(worst_class);
   message.mutable_steal_request()->set_slowness(scheduler_.get_slowness());
-  const auto handle_reply =
-      [this, name = chosen.key(),
-       task_class = TaskClass(chosen.mapped().offer.task_class())](const pb::Envelope* reply) {
-        is_stealing_ = false;
-        if (reply) handle_grant(name, task_class, *reply);
-        scheduler_.request_schedule();
-      };
+  const auto handle_reply = [this](const pb::Envelope* reply) {
+    is_stealing_ = false;
+    if (reply) accept_grant(*reply);
+    scheduler_.request_schedule();
+  };
   is_stealing_ = true;
   stole_at_ = cluster_.runtime.get_time();
   cluster_.messenger.call(chosen.key(), std::move(message), handle_reply, kStealTimeout);
 }
 
-void SolveThief::handle_grant(const std::string& lender_name, TaskClass task_class,
-                              const pb::Envelope& reply) {
-  const pb::SolveGrant& grant = reply.solve_grant();
+void SolveThief::handle_pushed_grant(const pb::Envelope& message) {
+  const pb::SolveGrant& grant = message.solve_grant();
+  if (cluster_.is_ready && grant.task_class() <= find_worst_acceptable_class()) {
+    accept_grant(message);
+    request_update();
+  }
+  pb::Envelope reply;
+  reply.mutable_solve_report()->set_is_abandoned(!solves_.contains(grant.grant_id()));
+  cluster_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void SolveThief::accept_grant(const pb::Envelope& message) {
+  const std::string& lender_name = message.sender().name();
+  const pb::SolveGrant& grant = message.solve_grant();
   if (grant.grant_id() == 0 || solves_.contains(grant.grant_id()) ||
-      !is_valid_run_id(reply.run_id())) {
+      !is_valid_run_id(message.run_id())) {
     return;
   }
   StolenSolve& solve = solves_[grant.grant_id()];
   solve.lender_name = lender_name;
-  solve.run = runs_.get_run(reply.run_id());
-  solve.run->merge_progress(reply.progress());
+  solve.run = runs_.get_run(message.run_id());
+  solve.run->merge_progress(message.progress());
   solve.grant = grant;
-  solve.task_class =
-      grant.is_hedge() ? TaskClass::kSpare : std::min(task_class, TaskClass::kLowSolve);
   solve.report.set_grant_id(grant.grant_id());
   solve.reported_at = solve.confirmed_at = cluster_.runtime.get_time();
   ++(grant.is_hedge() ? cluster_.statistics.hedged_task_total

@@ -1,4 +1,5 @@
-// The idle node's side of work stealing: takes its neighbours' best offer and reports the result.
+// The thief's side of work stealing: takes its neighbours' best offer, or a chain solve that one of
+// them pushes, and reports the result.
 #pragma once
 
 #include <map>
@@ -29,7 +30,6 @@ class SolveThief {
     std::string lender_name;
     std::shared_ptr<Run> run;
     pb::SolveGrant grant;
-    TaskClass task_class;
     TaskId task_id = 0;  // 0 while the inputs are fetched.
     pb::SolveReport report;
     Instant reported_at;
@@ -51,8 +51,8 @@ class SolveThief {
   int find_worst_acceptable_class() const;
   // Steals the best offer of at most `worst_class` that ranks before `rank_limit`, if there is one.
   void steal_best_offer(int worst_class, const std::optional<Scheduler::Rank>& rank_limit);
-  void handle_grant(const std::string& lender_name, TaskClass task_class,
-                    const pb::Envelope& reply);
+  void handle_pushed_grant(const pb::Envelope& message);
+  void accept_grant(const pb::Envelope& message);
 
   Cluster& cluster_;
   BlobExchange& exchange_;

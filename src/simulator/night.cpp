@@ -1,6 +1,7 @@
 #include "simulator/night.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "forecast/forecast.h"
 #include "simulator/client_requests.h"
@@ -76,7 +77,7 @@ class Night {
 
   void schedule_submission(size_t index) {
     const pb::Job& job = jobs_[index];
-    const double delay_s = job.priority() == pb::PRIORITY_URGENT ? options_.event_time_s : 0;
+    const double delay_s = std::cmp_equal(index, options_.run_count) ? options_.event_time_s : 0;
     result_.runs.push_back({.name = job.name(), .submission_time_s = delay_s});
     loop_.schedule(from_seconds(delay_s), [this, index, &job] {
       cluster_.retry_request(

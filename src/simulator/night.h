@@ -31,8 +31,9 @@ struct NightOptions {
   // The shares of the nodes that die or freeze for good at `event_time_s`.
   double killed_share = 0;
   double paused_share = 0;
-  // If not empty, an urgent AN run with this schedule is submitted at `event_time_s`.
-  std::string urgent_schedule;
+  // If not empty, one more AN run with this schedule is submitted at `event_time_s`.
+  std::string added_schedule;
+  pb::Priority added_priority = pb::PRIORITY_URGENT;
   double event_time_s = 7200;
 
   double heartbeat_interval_s = 60;

@@ -18,17 +18,17 @@ constexpr std::array kStandardCases{"AN",  "DN", "ANW", "AN",  "DNW", "DN",  "AN
                                     "DN",  "AN", "DNW", "ANW", "DN",  "AN"};
 
 Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
-  const bool is_urgent = run_index == options.run_count;
-  std::string case_name = is_urgent ? "AN" : options.case_name;
+  const bool is_added = run_index == options.run_count;
+  std::string case_name = is_added ? "AN" : options.case_name;
   if (case_name.empty()) case_name = kStandardCases[run_index % kStandardCases.size()];
-  const std::string& schedule = is_urgent ? options.urgent_schedule : options.schedule;
-  // The urgent run is the problem of `--runs 1`, which therefore gives its time when idle.
-  const int model_seed = options.first_model_seed + (is_urgent ? 0 : run_index);
+  const std::string& schedule = is_added ? options.added_schedule : options.schedule;
+  // The added run is the problem of `--runs 1`, which therefore gives its time when idle.
+  const int model_seed = options.first_model_seed + (is_added ? 0 : run_index);
 
   pb::Job job;
-  job.set_name(is_urgent ? "urgent" : fmt::format("{}-{}", case_name, model_seed));
+  job.set_name(is_added ? "added" : fmt::format("{}-{}", case_name, model_seed));
   job.set_owner(fmt::format("analyst-{}", run_index % kOwnerCount));
-  job.set_priority(is_urgent ? pb::PRIORITY_URGENT : pb::PRIORITY_NORMAL);
+  job.set_priority(is_added ? options.added_priority : pb::PRIORITY_NORMAL);
   job.set_step_cost_us(options.step_cost_us);
   pb::Problem& problem = *job.mutable_problem();
   problem.set_step_count(options.step_count);
@@ -49,7 +49,7 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
 
 Result<std::vector<pb::Job>> make_night_jobs(const NightOptions& options) {
   std::vector<pb::Job> jobs;
-  const int job_count = options.run_count + (options.urgent_schedule.empty() ? 0 : 1);
+  const int job_count = options.run_count + (options.added_schedule.empty() ? 0 : 1);
   for (int run_index = 0; run_index < job_count; ++run_index) {
     Result<pb::Job> job = make_night_job(options, run_index);
     RETURN_IF_ERROR(job);

@@ -43,5 +43,21 @@ TEST_F(NightTest, FaultsAndUnequalSpeedsDoNotChangeTheCertifiedWork) {
   EXPECT_GT(night.statistics.takeover_total, 0);
 }
 
+TEST_F(NightTest, SlowNodesDoNotLengthenAChain) {
+  options_.node_count = 64;
+  options_.run_count = 1;
+  const double equal_speeds_s = run_night(options_)->makespan_s;
+  options_.speed_spread = 2;
+  EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);
+}
+
+TEST_F(NightTest, LowPriorityLatencyRunDoesNotDelayOtherRuns) {
+  const double undisturbed_s = run_night(options_)->makespan_s;
+  options_.added_schedule = "latency";
+  options_.added_priority = pb::PRIORITY_LOW;
+  const NightResult night = *run_night(options_);
+  EXPECT_LT(std::max(night.runs[0].duration_s, night.runs[1].duration_s), 1.1 * undisturbed_s);
+}
+
 }  // namespace
 }  // namespace parareal::simulator

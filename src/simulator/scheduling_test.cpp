@@ -1,6 +1,7 @@
 // Timing properties of a healthy cluster, in simulated time.
 #include <gtest/gtest.h>
 
+#include "protocol/hashing.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -33,6 +34,46 @@ TEST(SchedulingTest, FineSolvesStartWhileTheirSweepIsStillTravelling) {
               first_start_times.at({pb::TASK_KIND_COARSE, index + 2}))
         << "slice_index=" << index;
   }
+}
+
+// Records when the tasks of slice 0 start.
+class FirstSliceTest : public testing::Test {
+ protected:
+  static constexpr int kNodeCount = 8;
+
+  FirstSliceTest() {
+    scenario_.get_cluster().set_task_observer([this](const TaskStart& start) {
+      if (start.task.slice_index() > 0) return;
+      start_times_s_[start.task.kind()].push_back(to_seconds(scenario_.get_loop().get_time()));
+      if (start.task.kind() == pb::TASK_KIND_COARSE) coarse_solve_s_ = start.work_s;
+    });
+  }
+
+  Scenario scenario_{{.node_count = kNodeCount, .solve_duration = 200s}};
+  std::map<pb::TaskKind, std::vector<double>> start_times_s_;
+  double coarse_solve_s_ = 0;
+};
+
+TEST_F(FirstSliceTest, SolveBehindALongChainSolveStartsOnAnIdleNode) {
+  scenario_.submit_job();
+  scenario_.wait_until_complete();
+  ASSERT_EQ(scenario_.get_violation(), "");
+  EXPECT_LT(start_times_s_[pb::TASK_KIND_FINE].at(0),
+            start_times_s_[pb::TASK_KIND_COARSE].at(0) + coarse_solve_s_ / 2);
+}
+
+TEST_F(FirstSliceTest, ChainsThatStartOnOneNodeDoNotWaitForEachOther) {
+  std::string request_id = "second";
+  while (compute_hash(compute_run_id(request_id)) % kNodeCount !=
+         compute_hash(scenario_.get_run_id()) % kNodeCount) {
+    request_id += "x";
+  }
+  scenario_.submit_job();
+  scenario_.get_cluster().execute_request(make_submit_request(request_id, scenario_.get_job()));
+  scenario_.wait_until_complete();
+  ASSERT_EQ(scenario_.get_violation(), "");
+  const std::vector<double>& start_times_s = start_times_s_[pb::TASK_KIND_COARSE];
+  EXPECT_LT(start_times_s.at(1), start_times_s.at(0) + coarse_solve_s_ / 2);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <map>
 #include <thread>
 
 #include "simulator/night.h"
@@ -80,8 +81,12 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
   command.add_option("--tolerance", options.tolerance);
   command.add_option("--first-model-seed", options.first_model_seed);
   command.add_option("--step-cost-us", options.step_cost_us)->check(CLI::PositiveNumber);
-  command.add_option("--urgent", options.urgent_schedule, "Add an urgent run with this schedule")
+  command.add_option("--urgent", options.added_schedule, "Add an urgent run with this schedule")
       ->check(is_schedule);
+  const std::map<std::string, pb::Priority> priorities{
+      {"urgent", pb::PRIORITY_URGENT}, {"normal", pb::PRIORITY_NORMAL}, {"low", pb::PRIORITY_LOW}};
+  command.add_option("--added-priority", options.added_priority, "Of the run that --urgent adds")
+      ->transform(CLI::CheckedTransformer(priorities));
   command.add_option("--cache", options.cache_directory, "The directory of the recordings");
   command.add_option("--jobs", options.thread_count, "Threads that record")
       ->check(CLI::PositiveNumber);
