@@ -13,6 +13,10 @@ struct NeighbourWeights {
   Vector west, east, south, north;
 };
 
+// At an interior level of a group, every cell and the cell below it are wet, and every face is
+// open. The masks then change no value, so kInterior omits them.
+enum class LevelKind { kAny, kInterior };
+
 class ColumnGroup {
  public:
   // `x_index` is a multiple of kLaneCount.
@@ -57,38 +61,48 @@ class ColumnGroup {
   int get_end_level() const {
     return basin_.stencil.block_level_counts[column_index_ / kBlockWidth];
   }
+  // Every level above this one is interior.
+  int compute_interior_end_level() const {
+    const Vector open_level_counts =
+        select_min(select_min(west_.open_level_counts, east_.open_level_counts),
+                   select_min(south_.open_level_counts, north_.open_level_counts));
+    return static_cast<int>(-find_max_lane(-open_level_counts)) - 1;
+  }
   int64_t get_column_index() const { return column_index_; }
   Vector get_level_counts() const { return level_counts_; }
   const LevelCoefficients& get_level_coefficients(int level) const { return levels_[level]; }
 
   // Returns `value` in the columns that are wet at `level`, and +0.0 in the others.
+  template <LevelKind kKind = LevelKind::kAny>
   Vector mask_dry(int level, Vector value) const {
-    return level_counts_ > broadcast_value(level_indexes_[level]) ? value : Vector{};
+    return mask_from_level<kKind>(level_counts_, level, value);
   }
 
   // `level` may be nz, which returns unspecified values.
   Vector load_input(int level) const { return load_vector(input_ + level * kBlockWidth); }
   // Dry cells stay +0.0 even next to a non-finite value, so the buffers are safe to reuse.
+  template <LevelKind kKind = LevelKind::kAny>
   void store_output(int level, Vector value) const {
-    store_vector(output_ + level * kBlockWidth, mask_dry(level, value));
+    store_vector(output_ + level * kBlockWidth, mask_dry<kKind>(level, value));
   }
 
   // Each is nonnegative, and 0 for a closed face.
+  template <LevelKind kKind = LevelKind::kAny>
   NeighbourWeights compute_weights(int level) const {
     const float* eastward = eastward_ + level * kBlockWidth;
     const float* northward = northward_ + level * kBlockWidth;
     const Vector west_velocity = load_vector(eastward);
     const Vector east_velocity = shift_in_east(west_velocity, load_vector(eastward + east_offset_));
-    const Vector levels = broadcast_value(level_indexes_[level]);
-    return {west_.compute_weight(levels, west_velocity),
-            east_.compute_weight(levels, east_velocity),
-            south_.compute_weight(levels, load_vector(northward)),
-            north_.compute_weight(levels, load_vector(northward + north_offset_))};
+    return {compute_weight<kKind>(west_, level, west_velocity),
+            compute_weight<kKind>(east_, level, east_velocity),
+            compute_weight<kKind>(south_, level, load_vector(northward)),
+            compute_weight<kKind>(north_, level, load_vector(northward + north_offset_))};
   }
 
   // The sum of weight * (neighbour - centre), where `centre` is load_input(level).
+  template <LevelKind kKind = LevelKind::kAny>
   Vector compute_horizontal_increment(int level, Vector centre) const {
-    const NeighbourWeights weights = compute_weights(level);
+    const NeighbourWeights weights = compute_weights<kKind>(level);
     const double* input = input_ + level * kBlockWidth;
     const Vector west = shift_in_west(load_vector(input + west_offset_), centre);
     const Vector east = shift_in_east(centre, load_vector(input + east_offset_));
@@ -115,10 +129,12 @@ class ColumnGroup {
   }
 
   // The upward flux through the face below `level`; `difference` is lower minus upper temperature.
+  template <LevelKind kKind = LevelKind::kAny>
   Vector compute_vertical_flux(int level, Vector difference) const {
     const LevelCoefficients& coefficients = levels_[level];
-    return mask_dry(level + 1, select_max(coefficients.conductance_m_s * difference,
-                                          coefficients.convective_conductance_m_s * difference));
+    return mask_dry<kKind>(level + 1,
+                           select_max(coefficients.conductance_m_s * difference,
+                                      coefficients.convective_conductance_m_s * difference));
   }
 
  private:
@@ -126,12 +142,19 @@ class ColumnGroup {
     Vector open_level_counts;
     Vector diffusion;
     Vector advection;  // Negative where a positive velocity flows out.
-
-    Vector compute_weight(Vector levels, Vector velocity) const {
-      const Vector weight = select_max(diffusion + advection * velocity, diffusion);
-      return open_level_counts > levels ? weight : Vector{};
-    }
   };
+
+  template <LevelKind kKind>
+  Vector mask_from_level(Vector level_counts, int level, Vector value) const {
+    if constexpr (kKind == LevelKind::kInterior) return value;
+    return level_counts > broadcast_value(level_indexes_[level]) ? value : Vector{};
+  }
+
+  template <LevelKind kKind>
+  Vector compute_weight(const Face& face, int level, Vector velocity) const {
+    const Vector weight = select_max(face.diffusion + face.advection * velocity, face.diffusion);
+    return mask_from_level<kKind>(face.open_level_counts, level, weight);
+  }
 
   Face make_face(const double* neighbour_level_counts, Vector diffusion, Vector advection) const {
     return {select_min(level_counts_, load_vector(neighbour_level_counts)), diffusion, advection};

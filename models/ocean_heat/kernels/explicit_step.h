@@ -12,22 +12,28 @@ namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
   visit_row_groups(basin, step, y_index, first_block, end_block, [&](const ColumnGroup& group) {
     Vector centre = group.load_input(0);
     Vector upper_flux{};
-    const auto update_level = [&](int level, const auto& add_source) {
+    const auto update_level = [&]<LevelKind kKind>(int level, const auto& add_source) {
       const Vector below = group.load_input(level + 1);
-      const Vector lower_flux = group.compute_vertical_flux(level, below - centre);
+      const Vector lower_flux = group.compute_vertical_flux<kKind>(level, below - centre);
       const double flux_weight = duration_s * group.get_level_coefficients(level).inverse_thickness;
-      const Vector increment = group.compute_horizontal_increment(level, centre) +
+      const Vector increment = group.compute_horizontal_increment<kKind>(level, centre) +
                                flux_weight * (lower_flux - upper_flux);
-      group.store_output(level, centre + add_source(increment));
+      group.store_output<kKind>(level, centre + add_source(increment));
       upper_flux = lower_flux;
       centre = below;
     };
     const Vector surface_increment = group.compute_surface_increment(centre);
-    update_level(0, [&](Vector increment) { return increment + surface_increment; });
+    update_level.operator()<LevelKind::kAny>(
+        0, [&](Vector increment) { return increment + surface_increment; });
+    const auto add_no_source = [](Vector increment) { return increment; };
+    const int interior_end_level = group.compute_interior_end_level();
     const int end_level = group.get_end_level();
-    for (int level = 1; level < end_level; ++level) {
-      update_level(level, [](Vector increment) { return increment; });
+    int level = 1;
+    for (; level < interior_end_level; ++level) {
+      update_level.operator()<LevelKind::kInterior>(level, add_no_source);
     }
+    for (; level < end_level; ++level)
+      update_level.operator()<LevelKind::kAny>(level, add_no_source);
   });
 }
 
