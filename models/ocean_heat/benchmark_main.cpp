@@ -36,7 +36,7 @@ void print_timing(std::string_view label, std::string_view unit, double scale,
 void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>& state) {
   constexpr int64_t kFirstStepIndex = 100000;  // Solvers take shorter steps early in a run.
   for (const auto& solver :
-       make_coarse_solvers(integrator, /*tolerance_k=*/1e-3, /*run_step_count=*/200000)) {
+       make_coarse_solvers(integrator, /*tolerance_k=*/1e-3, /*run_step_count=*/200000).solvers) {
     const PararealCoarseSolver description = solver->get_description();
     std::vector<double> output = state;
     std::vector<double> reduced_state(description.reduced_value_count);

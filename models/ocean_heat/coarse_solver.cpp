@@ -1,6 +1,7 @@
 #include "ocean_heat/coarse_solver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ocean_heat/coarsened_solver.h"
 #include "ocean_heat/imex_solver.h"
@@ -17,22 +18,24 @@ void CoarseSolver::prolong_state(std::span<const double> reduced_state, std::spa
   std::ranges::copy(reduced_state, state.begin());
 }
 
-std::vector<std::unique_ptr<CoarseSolver>> make_coarse_solvers(Integrator& integrator,
-                                                               double tolerance_k,
-                                                               int64_t run_step_count) {
+CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
+                                    int64_t run_step_count) {
   const Basin& basin = integrator.get_basin();
   std::vector<std::unique_ptr<CoarseSolver>> solvers;
-  solvers.push_back(
-      std::make_unique<MultirateSolver>(integrator, get_chain_settings(basin), run_step_count));
+  const auto add_multirate_solver = [&](const MultirateSettings& settings) {
+    solvers.push_back(std::make_unique<MultirateSolver>(integrator, settings, run_step_count));
+    return static_cast<int>(solvers.size()) - 1;
+  };
+  add_multirate_solver(get_chain_settings(basin));
   solvers.push_back(std::make_unique<ImexSolver>(integrator, ImexSolver::kFullGridMinStepRatio));
   solvers.push_back(std::make_unique<CoarsenedSolver>(integrator));
   solvers.push_back(std::make_unique<RedBlackSolver>(basin));
-  solvers.push_back(std::make_unique<MultirateSolver>(integrator, get_relaxation_settings(basin),
-                                                      run_step_count));
-  solvers.push_back(std::make_unique<MultirateSolver>(
-      integrator, get_middle_settings(basin, tolerance_k), run_step_count));
-  if (tolerance_k < kMinMultirateToleranceK) solvers[0].swap(solvers[1]);
-  return solvers;
+  const int relaxation_index = add_multirate_solver(get_relaxation_settings(basin));
+  const int middle_index = add_multirate_solver(get_middle_settings(basin, tolerance_k));
+  if (tolerance_k >= kMinMultirateToleranceK)
+    return {std::move(solvers), relaxation_index, middle_index};
+  solvers[0].swap(solvers[1]);
+  return {.solvers = std::move(solvers)};
 }
 
 }  // namespace parareal::ocean_heat

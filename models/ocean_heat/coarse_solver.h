@@ -25,10 +25,16 @@ class CoarseSolver {
   virtual void prolong_state(std::span<const double> reduced_state, std::span<double> state);
 };
 
-// The model's solvers in order of preference; the last two are the relaxation solver and the
-// middle solver for `tolerance_k`. They share the fine solver's `integrator`.
-std::vector<std::unique_ptr<CoarseSolver>> make_coarse_solvers(Integrator& integrator,
-                                                               double tolerance_k,
-                                                               int64_t run_step_count);
+struct CoarseSolverSet {
+  // In order of preference. Stored runs refer to solvers by index, so add new ones at the end.
+  std::vector<std::unique_ptr<CoarseSolver>> solvers;
+  // As in PararealModelInfo.
+  int relaxation_solver_index = 0;
+  int middle_solver_index = 0;
+};
+
+// The solvers share the fine solver's `integrator`.
+CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
+                                    int64_t run_step_count);
 
 }  // namespace parareal::ocean_heat

@@ -6,7 +6,6 @@
 #include "ocean_heat/coarse_solver.h"
 #include "ocean_heat/error_bounds.h"
 #include "ocean_heat/integrator.h"
-#include "ocean_heat/multirate_settings.h"
 #include "ocean_heat/output_fields.h"
 #include "ocean_heat/problem.h"
 
@@ -20,13 +19,13 @@ struct Instance {
   Instance(Problem job_problem, const PararealConfig& config)
       : problem(std::move(job_problem)),
         integrator(problem.basin),
-        coarse_solvers(make_coarse_solvers(integrator, config.tolerance, config.step_count)) {}
+        coarse(make_coarse_solvers(integrator, config.tolerance, config.step_count)) {}
 
   size_t get_value_count() const { return problem.basin.grid.get_cell_count(); }
 
   Problem problem;
   Integrator integrator;
-  std::vector<std::unique_ptr<CoarseSolver>> coarse_solvers;
+  CoarseSolverSet coarse;
   PararealModelInfo info{};
   int64_t wet_cell_count = problem.basin.grid.count_wet_cells();
   int64_t run_step_count = 0;
@@ -54,13 +53,11 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   info.minimum_value = bounds->start_range.minimum;
   info.maximum_value = bounds->start_range.maximum;
   info.step_duration_s = parameters.dt_s;
-  for (const auto& solver : instance->coarse_solvers) {
+  for (const auto& solver : instance->coarse.solvers) {
     info.coarse_solvers[info.coarse_solver_count++] = solver->get_description();
   }
-  if (config.tolerance >= kMinMultirateToleranceK) {
-    info.relaxation_solver_index = info.coarse_solver_count - 2;
-    info.middle_solver_index = info.coarse_solver_count - 1;
-  }
+  info.relaxation_solver_index = instance->coarse.relaxation_solver_index;
+  info.middle_solver_index = instance->coarse.middle_solver_index;
   return instance;
 }
 
@@ -70,7 +67,7 @@ int32_t call_coarse_solver(void* pointer, int32_t solver_index, const Function& 
   Instance& instance = get_instance(pointer);
   if (solver_index < 0 || solver_index >= instance.info.coarse_solver_count) return kFailure;
   const size_t reduced_count = instance.info.coarse_solvers[solver_index].reduced_value_count;
-  function(instance, *instance.coarse_solvers[solver_index],
+  function(instance, *instance.coarse.solvers[solver_index],
            reduced_count == 0 ? instance.get_value_count() : reduced_count);
   return kSuccess;
 }
