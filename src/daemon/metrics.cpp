@@ -39,6 +39,8 @@ std::vector<api::Metric> collect_metrics(const NodeServices& services,
 
   add_metric("sent_blobs_total", transport.sent.blob_total, "Blobs sent to peers.");
   add_metric("sent_blob_bytes_total", transport.sent.bytes_total, "Size of the blobs sent.");
+  add_metric("sent_blob_encoded_bytes_total", transport.sent_blob_encoded_bytes_total,
+             "Size of the blobs sent, after compression.");
   add_metric("sent_blob_seconds_total", transport.sent.seconds_total,
              "Sum of the durations of outgoing transfers.");
   add_metric("received_blobs_total", transport.received.blob_total, "Blobs received from peers.");

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <vector>
+
+#include "transport/chunk_codec.h"
 
 namespace parareal {
 namespace {
@@ -14,15 +17,30 @@ asio::awaitable<void> send_reply(TlsStream& stream, BlobReply reply) {
   co_await stream.flush_output();
 }
 
+asio::awaitable<void> read_encoded_chunk(TlsStream& stream, std::span<char> encoding_buffer,
+                                         std::span<char> chunk) {
+  const size_t encoded_size_bytes = co_await stream.read_frame_header(chunk.size());
+  co_await stream.read_exactly(encoding_buffer.first(encoded_size_bytes));
+  const Result<void> outcome = decode_chunk(encoding_buffer, encoded_size_bytes, chunk);
+  if (!outcome) throw PeerError(outcome.error().message);
+}
+
 // Reads the content to its end even if `writer` is null or fails, so the connection stays usable.
-asio::awaitable<Result<void>> read_content(TlsStream& stream, size_t size_bytes,
+asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& offer,
                                            BlobWriter* writer) {
+  size_t size_bytes = offer.size_bytes;
+  const bool is_encoded = !offer.is_inline() && stream.has_chunk_encoding();
+  std::vector<char> encoding_buffer(is_encoded ? get_encoding_buffer_size(kBlobChunkSizeBytes) : 0);
   const auto buffer =
       std::make_unique_for_overwrite<char[]>(std::min(size_bytes, kBlobChunkSizeBytes));
   Result<void> outcome;
   while (size_bytes > 0) {
     const std::span chunk(buffer.get(), std::min(size_bytes, kBlobChunkSizeBytes));
-    co_await stream.read_exactly(chunk);
+    if (is_encoded) {
+      co_await read_encoded_chunk(stream, encoding_buffer, chunk);
+    } else {
+      co_await stream.read_exactly(chunk);
+    }
     if (writer != nullptr && outcome) outcome = writer->append(std::as_bytes(chunk));
     size_bytes -= chunk.size();
     // A read of buffered input does not yield, and one transfer must not starve the others.
@@ -35,16 +53,16 @@ asio::awaitable<Result<BlobHandle>> receive_blob(LinkContext& context, TlsStream
                                                  const BlobOffer& offer) {
   const auto start_time = TlsStream::Clock::now();
   if (BlobHandle blob = context.store.find(offer.digest); blob && context.store.verify(blob)) {
-    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer.size_bytes, nullptr);
+    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
     co_return blob;
   }
   const auto writer = context.store.create_writer(offer.digest, offer.size_bytes);
   if (!writer) {
-    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer.size_bytes, nullptr);
+    if (offer.is_inline()) std::ignore = co_await read_content(stream, offer, nullptr);
     co_return writer.error();
   }
   if (!offer.is_inline()) co_await send_reply(stream, BlobReply::kSendContent);
-  const Result<void> outcome = co_await read_content(stream, offer.size_bytes, writer->get());
+  const Result<void> outcome = co_await read_content(stream, offer, writer->get());
   if (!outcome) co_return outcome.error();
   context.statistics.received.record_transfer(offer.size_bytes,
                                               TlsStream::Clock::now() - start_time);

@@ -5,8 +5,12 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "transport/chunk_codec.h"
+
 namespace parareal {
 namespace {
+
+constexpr size_t kEncodingBufferSizeBytes = get_encoding_buffer_size(kBlobChunkSizeBytes);
 
 asio::awaitable<BlobReply> read_reply(TlsStream& stream) {
   const std::string payload = co_await stream.read_frame(sizeof(BlobReply));
@@ -19,7 +23,8 @@ asio::awaitable<BlobReply> read_reply(TlsStream& stream) {
 BlobSender::BlobSender(asio::any_io_executor executor, LinkContext& context)
     : executor_(std::move(executor)),
       context_(context),
-      chunk_buffer_(std::make_unique_for_overwrite<char[]>(kBlobChunkSizeBytes)) {}
+      chunk_buffer_(std::make_unique_for_overwrite<char[]>(kBlobChunkSizeBytes)),
+      encoding_buffer_(std::make_unique_for_overwrite<char[]>(kEncodingBufferSizeBytes)) {}
 
 void BlobSender::send_blob(const std::string& address, BlobHandle blob) {
   const LinkKey key{address, blob->size_bytes <= kMaxInlineBlobSizeBytes};
@@ -95,6 +100,7 @@ asio::awaitable<BlobReply> BlobSender::transfer_blob(TlsStream& stream, BlobHand
 
 asio::awaitable<BlobReply> BlobSender::send_content(TlsStream& stream, const FileDescriptor& file,
                                                     BlobHandle blob) {
+  const bool is_encoded = blob->size_bytes > kMaxInlineBlobSizeBytes && stream.has_chunk_encoding();
   size_t remaining_size_bytes = blob->size_bytes;
   do {
     const std::span chunk(chunk_buffer_.get(), std::min(remaining_size_bytes, kBlobChunkSizeBytes));
@@ -103,11 +109,21 @@ asio::awaitable<BlobReply> BlobSender::send_content(TlsStream& stream, const Fil
       std::ignore = context_.store.verify(blob);
       throw std::runtime_error(error.message);
     }
-    stream.append_output({chunk.data(), chunk.size()});
+    append_chunk(stream, {chunk.data(), chunk.size()}, is_encoded);
     remaining_size_bytes -= chunk.size();
     co_await stream.flush_output();
   } while (remaining_size_bytes > 0);
   co_return co_await read_reply(stream);
+}
+
+void BlobSender::append_chunk(TlsStream& stream, std::string_view chunk, bool is_encoded) {
+  std::string frame;
+  if (is_encoded) {
+    append_frame(encode_chunk(chunk, {encoding_buffer_.get(), kEncodingBufferSizeBytes}), frame);
+  }
+  const std::string_view bytes = is_encoded ? frame : chunk;
+  context_.statistics.sent_blob_encoded_bytes_total += std::ssize(bytes);
+  stream.append_output(bytes);
 }
 
 }  // namespace parareal

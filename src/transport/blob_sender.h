@@ -38,12 +38,14 @@ class BlobSender {
   asio::awaitable<BlobReply> transfer_blob(TlsStream& stream, BlobHandle blob);
   asio::awaitable<BlobReply> send_content(TlsStream& stream, const FileDescriptor& file,
                                           BlobHandle blob);
+  void append_chunk(TlsStream& stream, std::string_view chunk, bool is_encoded);
 
   const asio::any_io_executor executor_;
   LinkContext& context_;
   std::map<LinkKey, Link> links_;
-  // Shared by all links: a chunk is read and encrypted without yielding.
+  // Shared by all links: a chunk is read, encoded and encrypted without yielding.
   const std::unique_ptr<char[]> chunk_buffer_;
+  const std::unique_ptr<char[]> encoding_buffer_;
 };
 
 }  // namespace parareal

@@ -89,6 +89,13 @@ asio::awaitable<void> TlsStream::perform_handshake(Role role) {
   }
 }
 
+bool TlsStream::has_chunk_encoding() const {
+  const unsigned char* protocol_name = nullptr;
+  unsigned name_size = 0;
+  SSL_get0_alpn_selected(session_.get(), &protocol_name, &name_size);
+  return name_size > 0;  // TlsContext knows one protocol.
+}
+
 asio::awaitable<void> TlsStream::read_exactly(std::span<char> bytes) {
   while (!bytes.empty()) {
     if (!is_open()) throw_disconnection();
@@ -104,10 +111,15 @@ asio::awaitable<void> TlsStream::read_exactly(std::span<char> bytes) {
   }
 }
 
-asio::awaitable<std::string> TlsStream::read_frame(size_t max_size_bytes) {
+asio::awaitable<size_t> TlsStream::read_frame_header(size_t max_size_bytes) {
   std::array<char, kFrameHeaderSizeBytes> header;
   co_await read_exactly(header);
-  std::string payload(get_or_throw(parse_frame_header(header, max_size_bytes)), '\0');
+  co_return get_or_throw(parse_frame_header(header, max_size_bytes));
+}
+
+asio::awaitable<std::string> TlsStream::read_frame(size_t max_size_bytes) {
+  const size_t size_bytes = co_await read_frame_header(max_size_bytes);
+  std::string payload(size_bytes, '\0');
   co_await read_exactly(payload);
   co_return payload;
 }

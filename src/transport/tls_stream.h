@@ -47,7 +47,11 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Clock::duration get_idle_duration() const { return Clock::now() - last_activity_time_; }
 
   asio::awaitable<void> perform_handshake(Role role);
+  // Whether the handshake agreed on the encoding of chunk_codec.h.
+  bool has_chunk_encoding() const;
   asio::awaitable<void> read_exactly(std::span<char> bytes);
+  // Returns the size of the payload that follows.
+  asio::awaitable<size_t> read_frame_header(size_t max_size_bytes);
   // Returns the payload of the next frame.
   asio::awaitable<std::string> read_frame(size_t max_size_bytes);
   // Encrypts `bytes` into a buffer for `flush_output`.

@@ -121,6 +121,16 @@ TEST_F(TransportTest, BlobsArriveUnaltered) {
   }
 }
 
+TEST_F(TransportTest, LargeBlobIsCompressedInTransit) {
+  const std::string content =
+      generate_content(kBlobChunkSizeBytes) + std::string(kLargeSizeBytes, 'x');
+  const Digest digest = send_blob(content);
+  ASSERT_TRUE(wait_for_blobs(1));
+  EXPECT_TRUE(receiver_->read_blob(digest) == content);
+  EXPECT_GT(sender_->get_statistics().sent_blob_encoded_bytes_total, kBlobChunkSizeBytes);
+  EXPECT_LT(sender_->get_statistics().sent_blob_encoded_bytes_total, content.size() / 2);
+}
+
 TEST_F(TransportTest, MessagesDoNotWaitForAStalledBlobTransfer) {
   receiver_->transfer_thread.stop_thread();
   send_blob(generate_content(kLargeSizeBytes));
