@@ -123,6 +123,7 @@ void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest
 
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   services_.worker_pool.prepare_worker(job->problem());
+  services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }
 
 void NodeHost::start_task(TaskId task_id, const std::string& run_id,

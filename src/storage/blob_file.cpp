@@ -22,16 +22,33 @@ Result<void> close_written_file(FileDescriptor& file, const std::filesystem::pat
   return {};
 }
 
-Result<Checksum> verify_remainder(const FileDescriptor& file, const std::filesystem::path& path,
-                                  size_t remaining_size_bytes, BlobVerifier& verifier) {
+// Unlike O_TRUNC, keeps the page cache of an existing file.
+Result<FileDescriptor> open_with_size(const std::filesystem::path& path, int64_t size_bytes) {
+  auto file = open_file(path, O_RDWR | O_CREAT);
+  RETURN_IF_ERROR(file);
+  if (ftruncate(file->get(), size_bytes) == 0) return file;
+  const Error error = make_errno_error("resize", path);
+  unlink(path.c_str());
+  return error;
+}
+
+Result<void> read_chunks(const FileDescriptor& file, const std::filesystem::path& path,
+                         size_t remaining_size_bytes, const auto& consume_chunk) {
   const auto buffer = std::make_unique_for_overwrite<std::byte[]>(
       std::min(remaining_size_bytes, kBlobChunkSizeBytes));
   while (remaining_size_bytes > 0) {
     const std::span chunk(buffer.get(), std::min(remaining_size_bytes, kBlobChunkSizeBytes));
     if (!read_exactly(file.get(), chunk)) return make_errno_error("read", path);
-    verifier.append(chunk);
+    consume_chunk(chunk);
     remaining_size_bytes -= chunk.size();
   }
+  return {};
+}
+
+Result<Checksum> verify_remainder(const FileDescriptor& file, const std::filesystem::path& path,
+                                  size_t remaining_size_bytes, BlobVerifier& verifier) {
+  const auto append_chunk = [&](std::span<const std::byte> chunk) { verifier.append(chunk); };
+  RETURN_IF_ERROR(read_chunks(file, path, remaining_size_bytes, append_chunk));
   return verifier.finish();
 }
 
@@ -89,9 +106,16 @@ Result<void> BlobReader::read_chunk(std::span<std::byte> chunk) {
   return {};
 }
 
+Result<void> create_cached_file(const std::filesystem::path& path, int64_t size_bytes) {
+  const auto file = open_with_size(path, size_bytes);
+  RETURN_IF_ERROR(file);
+  // POSIX_FADV_WILLNEED reads only one readahead window.
+  return read_chunks(*file, path, size_bytes, [](std::span<const std::byte>) {});
+}
+
 Result<Checksum> write_blob_file(const std::filesystem::path& path,
                                  std::span<const std::byte> content) {
-  auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+  auto file = open_with_size(path, std::ssize(content));
   RETURN_IF_ERROR(file);
   ChecksumBuilder checksum_builder;
   while (!content.empty()) {
@@ -116,7 +140,7 @@ Result<BlobMapping> map_blob_file(const BlobFile& blob) {
 }
 
 Result<std::unique_ptr<BlobWriter>> BlobWriter::create(BlobFile blob) {
-  auto file = open_file(blob.path, O_WRONLY | O_CREAT | O_EXCL);
+  auto file = open_with_size(blob.path, blob.size_bytes);
   RETURN_IF_ERROR(file);
   return std::make_unique<BlobWriter>(std::move(blob), *std::move(file));
 }

@@ -44,7 +44,11 @@ Result<FileDescriptor> open_blob_file(const BlobFile& blob);
 // Reads the whole file and returns its checksum if it is intact.
 Result<Checksum> verify_blob_file(const BlobFile& blob);
 
-// Writes a new file with content whose digest the caller knows, and returns its checksum.
+// Creates a sparse file and reads it, which allocates its page cache.
+Result<void> create_cached_file(const std::filesystem::path& path, int64_t size_bytes);
+
+// Creates or overwrites a file with content whose digest the caller knows, and returns its
+// checksum.
 Result<Checksum> write_blob_file(const std::filesystem::path& path,
                                  std::span<const std::byte> content);
 
@@ -73,7 +77,7 @@ struct BlobMapping {
 // truncation raises SIGBUS.
 Result<BlobMapping> map_blob_file(const BlobFile& blob);
 
-// Writes a new file, and computes the digest of its content on the way.
+// Creates or overwrites a file, and computes the digest of its content on the way.
 class BlobWriter {
  public:
   // `blob` holds the expected digest and size.

@@ -39,6 +39,7 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
     if (Clock::now() >= deadline) {
       sync_blobs(std::exchange(deferred_blobs_, {}));
       store_.collect_garbage();
+      store_.get_spare_files().maintain();
       scrub_blobs();
       deadline = Clock::now() + options_.interval;
     }

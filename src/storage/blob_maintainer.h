@@ -1,4 +1,4 @@
-// The thread that fsyncs, unlinks and scrubs the files of a BlobStore.
+// The thread that prepares, fsyncs, unlinks and scrubs the files of a BlobStore.
 #pragma once
 
 #include <chrono>
@@ -14,7 +14,7 @@
 namespace parareal {
 
 struct MaintenanceOptions {
-  // Garbage is collected, and the scrub advances, once per interval.
+  // Garbage is collected, spare files are prepared, and the scrub advances, once per interval.
   std::chrono::milliseconds interval{1000};
   int64_t scrub_bytes_per_interval = int64_t{2} << 20;
   // The pause between two passes of the scrub.

@@ -73,6 +73,14 @@ TEST_F(BlobMaintainerTest, ScrubFindsCorruptionInABlobThatNobodyReads) {
   EXPECT_THAT(store->list_digests(), ElementsAre(intact_digest));
 }
 
+TEST_F(BlobMaintainerTest, SpareFilesArePrepared) {
+  start_maintainer();
+  EXPECT_TRUE(wait_until([&] {
+    store->get_spare_files().expect_size(SpareFiles::kMinSizeBytes);
+    return count_files() == 1 + SpareFiles::kFileCount;
+  }));
+}
+
 TEST_F(BlobMaintainerTest, RemovedBlobIsUnlinked) {
   start_maintainer();
   store->remove(digest_);

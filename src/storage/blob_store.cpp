@@ -118,7 +118,7 @@ std::filesystem::path BlobStore::make_temporary_path() {
 Result<std::unique_ptr<BlobWriter>> BlobStore::create_writer(const Digest& digest,
                                                              int64_t size_bytes) {
   RETURN_IF_ERROR(check_free_space(size_bytes));
-  return BlobWriter::create({make_temporary_path(), digest, size_bytes});
+  return BlobWriter::create({spare_files_.take_path(size_bytes), digest, size_bytes});
 }
 
 BlobHandle BlobStore::insert_entry(const BlobFile& file, bool is_published) {

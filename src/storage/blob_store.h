@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/blob_file.h"
+#include "storage/spare_files.h"
 
 namespace parareal {
 
@@ -52,6 +53,7 @@ class BlobStore {
   Result<void> check_free_space(int64_t size_bytes) const;
   // Returns an unused path on the store's file system. `open` removes all paths that begin with it.
   std::filesystem::path make_temporary_path();
+  SpareFiles& get_spare_files() { return spare_files_; }
   // Starts a temporary file for `commit`. Blocks.
   Result<std::unique_ptr<BlobWriter>> create_writer(const Digest& digest, int64_t size_bytes);
   // Consumes a verified temporary file. An intact copy in the store is kept instead, since it may
@@ -102,6 +104,7 @@ class BlobStore {
   std::atomic<int64_t> free_bytes_ = 0;
   std::atomic<int64_t> stored_bytes_ = 0;
   std::atomic<uint64_t> temporary_file_count_ = 0;
+  SpareFiles spare_files_{[this] { return make_temporary_path(); }};
 
   // Makes a rename or unlink atomic with its index update. Locked before `index_mutex_`.
   std::mutex file_mutex_;

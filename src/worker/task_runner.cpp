@@ -28,6 +28,11 @@ TaskFailure classify_error(const Error& error) {
   return is_local ? TaskFailure::kLocal : TaskFailure::kWorkerDied;
 }
 
+bool has_full_state_output(const pb::Task& task) {
+  return task.kind() == pb::TASK_KIND_COARSE || task.kind() == pb::TASK_KIND_CORRECTION ||
+         task.kind() == pb::TASK_KIND_LIFT;
+}
+
 // Blocks.
 void remove_output_files(const std::string& output_path_prefix) {
   int output_index = 0;
@@ -38,6 +43,8 @@ void remove_output_files(const std::string& output_path_prefix) {
 std::vector<Result<BlobHandle>> commit_output_files(BlobStore& store,
                                                     const std::string& output_path_prefix,
                                                     const pb::WorkerResponse& response) {
+  // A failed value leaves its spare file.
+  if (response.result().outputs().empty()) remove_output_files(output_path_prefix);
   std::vector<Result<BlobHandle>> outputs;
   for (int index = 0; index < response.result().outputs_size(); ++index) {
     const pb::Blob& blob = response.result().outputs(index);
@@ -57,6 +64,7 @@ struct TaskRunner::ActiveTask {
   std::shared_ptr<WorkerProcess> worker{};
   std::vector<BlobHandle> inputs{};  // Those of the task, then those of the job.
   std::string output_path_prefix{};
+  std::shared_ptr<const void> refill_pause{};
   pb::TaskResult result{};
   std::vector<Result<BlobHandle>> outputs{};
   // After the worker's response, the commit of the outputs overlaps the artificial cost.
@@ -97,10 +105,8 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
     RETURN_IF_ERROR(blob);
     task->inputs.push_back(*blob);
   }
-  task->output_path_prefix = store_.make_temporary_path();
   pb::WorkerRequest request;
   *request.mutable_run_task()->mutable_task() = description;
-  request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   add_worker_inputs(store_, task->inputs, *request.mutable_run_task()->mutable_inputs());
 
   const auto problem_inputs = find_problem_inputs(store_, problem);
@@ -109,6 +115,8 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto worker = pool_.acquire_worker(problem);
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
+  choose_output_path(*task, description);
+  request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
   const double timeout_s = task->job->solve_timeout_s();
@@ -116,6 +124,15 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
     (*worker)->terminate(fmt::format("computed for longer than solve_timeout_s={}", timeout_s));
   });
   return {};
+}
+
+// Only the chain waits for every write, so the spare files are kept for it.
+void TaskRunner::choose_output_path(ActiveTask& task, const pb::Task& description) {
+  SpareFiles& spare_files = store_.get_spare_files();
+  if (description.is_chain()) task.refill_pause = spare_files.pause_refill();
+  task.output_path_prefix = description.is_chain() && has_full_state_output(description)
+                                ? spare_files.take_path(task.job->problem().state_size_bytes())
+                                : store_.make_temporary_path();
 }
 
 void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response) {

@@ -39,6 +39,7 @@ class TaskRunner {
   using TaskPointer = std::shared_ptr<ActiveTask>;
 
   Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description);
+  void choose_output_path(ActiveTask& task, const pb::Task& description);
   void handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response);
   void commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response);
   void charge_cost(const TaskPointer& task, const pb::WorkerResponse& response);

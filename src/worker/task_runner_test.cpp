@@ -157,6 +157,29 @@ TEST_F(TaskRunnerTest, IdleWorkerExits) {
   EXPECT_TRUE(run_until([&] { return pool_->get_statistics().process_count == 0; }));
 }
 
+TEST_F(TaskRunnerTest, ChainTaskConsumesASpareFileWithOrWithoutAnOutput) {
+  const auto job = make_job();
+  job->mutable_problem()->set_state_size_bytes(SpareFiles::kMinSizeBytes);
+  store->get_spare_files().expect_size(SpareFiles::kMinSizeBytes);
+  store->get_spare_files().maintain();
+  const int64_t file_count = count_files();
+  const pb::Blob start = describe_blob(start_state_);
+  const std::vector<double> other_state = {4, 8};
+  add_blob({reinterpret_cast<const char*>(other_state.data()), 2 * sizeof(double)});
+
+  runner_->start_task(
+      1, job,
+      make_chain_task(pb::TASK_KIND_CORRECTION, 0, {start, start, describe_blob(other_state)}));
+  wait_for_end(1);
+  EXPECT_TRUE(store->verify(*store->find_expected(compute_digest(std::vector{-2.0, -4.0}))));
+  EXPECT_EQ(count_files(), file_count + 1);
+
+  runner_->start_task(2, job, make_chain_task(pb::TASK_KIND_COARSE, 0, {start}));
+  wait_for_end(2);
+  EXPECT_THAT(results_[2].failure(), HasSubstr("0 coarse solvers"));
+  EXPECT_EQ(count_files(), file_count);
+}
+
 TEST_F(TaskRunnerTest, StandardOutputDoesNotCorruptTheChannel) {
   expect_result(start_task(make_job("print")));
 }

@@ -3,6 +3,7 @@
 namespace parareal {
 
 std::filesystem::path get_output_path(const std::string& output_path_prefix, int output_index) {
+  if (output_index == 0) return output_path_prefix;
   return fmt::format("{}-{}", output_path_prefix, output_index);
 }
 

@@ -17,6 +17,7 @@ inline constexpr const char* kWorkerFlag = "--worker";
 inline constexpr int kWorkerChannelDescriptor = 3;
 
 // The file to which a worker writes output `output_index`. It writes them in ascending order.
+// Output 0 goes to `output_path_prefix` itself, which may be a spare file.
 std::filesystem::path get_output_path(const std::string& output_path_prefix, int output_index);
 
 // Describes `blobs` in `inputs`. They must stay pinned until the worker has answered.
