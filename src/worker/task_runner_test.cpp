@@ -137,6 +137,22 @@ TEST_F(TaskRunnerTest, PreparedWorkerServesConsecutiveTasks) {
   EXPECT_EQ(count_files(), 2);
 }
 
+TEST_F(TaskRunnerTest, WorkerIsPreparedBesideABusyOne) {
+  const auto job = make_job("hang");
+  start_task(job);
+  pool_->prepare_worker(job->problem());
+  pool_->prepare_worker(job->problem());
+  EXPECT_EQ(pool_->get_statistics().started_process_total, 2);
+}
+
+TEST_F(TaskRunnerTest, PreparationProtectsAnIdleWorkerFromEviction) {
+  configure_runner({.max_idle_count = 2});
+  for (const char* name : {"a", "b"}) expect_result(start_task(make_job(name)));
+  pool_->prepare_worker(make_job("a")->problem());
+  for (const char* name : {"c", "a"}) expect_result(start_task(make_job(name)));
+  EXPECT_EQ(pool_->get_statistics().started_process_total, 3);
+}
+
 TEST_F(TaskRunnerTest, PoolEvictsTheLeastRecentlyUsedWorker) {
   configure_runner({.max_idle_count = 2});
   for (const char* name : {"a", "b", "a", "c", "a"}) expect_result(start_task(make_job(name)));

@@ -23,12 +23,6 @@ WorkerPool::WorkerPool(const boost::asio::any_io_executor& executor, const BlobS
     : store_(store), options_(std::move(options)), idle_timer_(executor) {}
 
 void WorkerPool::prepare_worker(const pb::Problem& problem) {
-  const Digest digest = compute_problem_digest(problem);
-  if (std::ranges::any_of(entries_, [&](const Entry& entry) {
-        return entry.problem_digest == digest && entry.worker->is_running();
-      })) {
-    return;
-  }
   // The first task repeats a failure and reports it.
   if (const auto worker = acquire_worker(problem)) release_worker(*worker);
 }

@@ -37,7 +37,8 @@ class WorkerPool {
   WorkerPool(const boost::asio::any_io_executor& executor, const BlobStore& store,
              WorkerPoolOptions options);
 
-  // Starts a worker for `problem` unless one exists.
+  // Starts a worker for `problem` unless an idle one exists, which then counts as just used. A busy
+  // one does not suffice: the next task may preempt it.
   void prepare_worker(const pb::Problem& problem);
   // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
   Result<std::shared_ptr<WorkerProcess>> acquire_worker(const pb::Problem& problem);

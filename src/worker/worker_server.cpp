@@ -143,9 +143,9 @@ class WorkerServer {
     const double start_cpu_time_s = get_model_cpu_time_s();
     const auto start_time = Clock::now();
     TaskOutput output = execute_task(**model_, problem_, request.task(), inputs->arrays);
-    RETURN_IF_ERROR(verify_inputs(*inputs));
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
     response.set_cpu_time_s(get_model_cpu_time_s() - start_cpu_time_s);
+    RETURN_IF_ERROR(verify_inputs(*inputs));
 
     for (int index = 0; index < std::ssize(output.arrays); ++index) {
       const auto checksum = write_blob_file(get_output_path(request.output_path_prefix(), index),
