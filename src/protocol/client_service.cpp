@@ -33,24 +33,10 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
 }  // namespace
 
 void ClientService::handle_request(const pb::ClientRequest& request, ResponseHandler handler) {
-  if (!cluster_.is_ready) {
-    handler(make_error_response(make_error(ErrorCode::kUnavailable,
-                                           "node {} has not joined the cluster yet",
-                                           cluster_.runtime.get_name())));
-    return;
-  }
-  // A first seed with an empty disk founds a cluster of its own if the other seeds are unreachable,
-  // and other empty nodes may join it. A lone node refuses a submission anyway.
-  const size_t member_count = cluster_.membership.get_table().get_entries().size();
-  const size_t seed_count = cluster_.runtime.get_config().seed_addresses.size();
-  if (2 * member_count <= seed_count && !request.has_get_cluster() &&
-      !(request.has_submit() && member_count == 1)) {
-    handler(make_error_response(make_error(
-        ErrorCode::kUnavailable,
-        "node {} knows {} nodes; expected more than half as many as its {} seed_addresses",
-        cluster_.runtime.get_name(), member_count, seed_count)));
-    return;
-  }
+  // The roster shows an operator why a node that has joined serves nothing else.
+  const Result<void> readiness =
+      request.has_get_cluster() ? gossip_.check_joined() : gossip_.check_seed_majority();
+  if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
       return submit_job(cluster_, blobs_, loads_, request, std::move(handler));
@@ -79,7 +65,7 @@ void ClientService::delete_run(const pb::ClientRequest& request, ResponseHandler
   const std::string& run_id = request.delete_run().run_id();
   const auto handle_response = [run_id, handler = std::move(handler)](pb::ClientResponse response) {
     // Finding the run deleted is the success of this request, whether or not it is a retry.
-    if (response.error_message() == make_deleted_run_error(run_id).message) {
+    if (response.is_run_deleted()) {
       response.Clear();
       response.mutable_run()->set_run_id(run_id);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/copy_maker.h"
+#include "protocol/gossip.h"
 #include "protocol/load_table.h"
 #include "protocol/run_listing.h"
 
@@ -9,9 +10,14 @@ namespace parareal {
 
 class ClientService {
  public:
-  ClientService(Cluster& cluster, BlobTable& blobs, CopyMaker& copies, const LoadTable& loads,
-                RunLister& lister)
-      : cluster_(cluster), blobs_(blobs), copies_(copies), loads_(loads), lister_(lister) {}
+  ClientService(Cluster& cluster, const Gossip& gossip, BlobTable& blobs, CopyMaker& copies,
+                const LoadTable& loads, RunLister& lister)
+      : cluster_(cluster),
+        gossip_(gossip),
+        blobs_(blobs),
+        copies_(copies),
+        loads_(loads),
+        lister_(lister) {}
 
   // `handler` runs once, perhaps before the function returns.
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
@@ -24,6 +30,7 @@ class ClientService {
   pb::ClientResponse set_node_mode(const pb::ClientRequest::SetNodeMode& request);
 
   Cluster& cluster_;
+  const Gossip& gossip_;
   BlobTable& blobs_;
   CopyMaker& copies_;
   const LoadTable& loads_;

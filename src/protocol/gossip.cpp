@@ -55,6 +55,23 @@ void Gossip::handle_tick() {
   }
 }
 
+Result<void> Gossip::check_joined() const {
+  if (cluster_.is_ready) return {};
+  return make_error(ErrorCode::kUnavailable, "node {} has not joined the cluster yet",
+                    cluster_.runtime.get_name());
+}
+
+Result<void> Gossip::check_seed_majority() const {
+  RETURN_IF_ERROR(check_joined());
+  const size_t member_count = cluster_.membership.get_table().get_entries().size();
+  const size_t seed_count = cluster_.runtime.get_config().seed_addresses.size();
+  if (2 * member_count > seed_count) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "node {} knows {} nodes; expected more than half as many as its {} seed_addresses",
+      cluster_.runtime.get_name(), member_count, seed_count);
+}
+
 uint64_t Gossip::get_table_hash() const {
   return cluster_.membership.get_table().get_hash() ^ cluster_.catalog.get_table().get_hash();
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "common/result.h"
 #include "protocol/cluster.h"
 #include "protocol/load_table.h"
 #include "protocol/neighbours.h"
@@ -19,6 +20,12 @@ class Gossip {
          LoadTable& loads, const SolveLender& lender, SolveThief& thief);
 
   void handle_tick();
+
+  // Fails with kUnavailable until the node has joined a cluster.
+  Result<void> check_joined() const;
+  // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
+  // Until then it may be in a cluster that was founded while the other seeds were unreachable.
+  Result<void> check_seed_majority() const;
 
  private:
   uint64_t get_table_hash() const;

@@ -31,7 +31,7 @@ struct Node::Components {
         slices({cluster, blobs, exchange, scheduler}, runs, stored_state),
         records(cluster, blobs, runs, copies, stored_state),
         lister(cluster, neighbours, records),
-        clients(cluster, blobs, copies, loads, lister) {
+        clients(cluster, gossip, blobs, copies, loads, lister) {
     scheduler.set_yield_predicate(std::bind_front(&SolveThief::has_better_solve, &thief));
     scheduler.set_chain_delegator(std::bind_front(&SolveLender::push_chain_solve, &lender));
     scheduler.set_listener([this] {

@@ -136,7 +136,7 @@ void RecordKeeper::handle_forwarded_request(const pb::Envelope& message) {
   const Caller caller(message);
   const pb::ClientRequest& request = message.forwarded_request().request();
   if (cluster_.catalog.is_deleted(message.run_id())) {
-    send_response(caller, make_error_response(make_deleted_run_error(message.run_id())));
+    send_response(caller, make_deleted_run_response(message.run_id()));
     return;
   }
   RecordReplica* replica = open_replica(message.run_id(), message.forwarded_request().decided());
@@ -183,7 +183,7 @@ pb::ClientResponse RecordKeeper::answer_request(const RecordState& state,
     return make_error_response(make_error(ErrorCode::kUnavailable, "no majority answered"));
   }
   if (state.get_summary().is_deleted()) {
-    return make_error_response(make_deleted_run_error(state.get_run_id()));
+    return make_deleted_run_response(state.get_run_id());
   }
   if (request.has_submit() &&
       request.submit().job().SerializeAsString() != state.get_job().SerializeAsString()) {

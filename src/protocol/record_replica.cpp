@@ -42,10 +42,7 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, message.vote_request(), sync_.is_caught_up());
   reply.mutable_vote()->set_is_sender_established(cluster_.is_established);
-  cluster_.metadata.run_when_durable(
-      state_.get_write_position(), [&messenger = cluster_.messenger, caller = Caller(message),
-                                    reply = std::move(reply)] { messenger.reply(caller, reply); });
-  advance_call_.request();
+  sync_.reply_when_durable(Caller(message), std::move(reply));
 }
 
 void RecordReplica::handle_report(const pb::Envelope& message) {

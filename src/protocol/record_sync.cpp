@@ -49,8 +49,12 @@ void RecordSync::handle_request(const pb::Envelope& message) {
   sync.set_is_caught_up(is_caught_up_);
   sync.set_has_inputs(has_inputs());
   sync.set_wall_time_ms(cluster_.runtime.get_environment().get_wall_time_ms());
+  reply_when_durable(Caller(message), std::move(reply));
+}
+
+void RecordSync::reply_when_durable(Caller caller, pb::Envelope reply) {
   cluster_.metadata.run_when_durable(
-      state_.get_write_position(), [&messenger = cluster_.messenger, caller = Caller(message),
+      state_.get_write_position(), [&messenger = cluster_.messenger, caller = std::move(caller),
                                     reply = std::move(reply)] { messenger.reply(caller, reply); });
   advance_call_.request();
 }

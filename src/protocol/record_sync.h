@@ -38,6 +38,8 @@ class RecordSync {
   // A linearizable read: merges a majority, and then writes the result back to a majority.
   void confirm(ConfirmationHandler handler);
   void handle_request(const pb::Envelope& message);
+  // Sends `reply` once the replica's changes so far are fsynced.
+  void reply_when_durable(Caller caller, pb::Envelope reply);
   // With `should_update_peers`, also brings every live holder up to date.
   void advance(bool should_update_peers);
   // Whether the last `advance` left nothing to do.

@@ -36,7 +36,7 @@ pb::ClientResponse answer_for_lost_record(Catalog& catalog, pb::RunSummary summa
     // No holder is left to disagree.
     summary.set_is_deleted(true);
     catalog.merge(summary, /*is_rumor=*/true);
-    return make_error_response(make_deleted_run_error(summary.run_id()));
+    return make_deleted_run_response(summary.run_id());
   }
   pb::ClientResponse response;
   response.mutable_run()->set_run_id(summary.run_id());
@@ -168,7 +168,7 @@ void route_request(Cluster& cluster, const std::string& run_id, const pb::Client
   } else if (!summary) {
     find_run(cluster, run_id, request, std::move(handler));
   } else if (summary->is_deleted()) {
-    handler(make_error_response(make_deleted_run_error(run_id)));
+    handler(make_deleted_run_response(run_id));
   } else if (count_surviving_holders(cluster.membership, *summary) > 0) {
     forward_request(cluster, *summary, request, std::move(handler));
   } else {

@@ -128,9 +128,12 @@ TEST(RecoveryTest, FirstSeedWithAnEmptyDiskDoesNotDenyRunsWhileItIsAlone) {
   Scenario scenario({.node_count = 3});
   scenario.submit_job();
   for (const int index : {0, 1, 2}) scenario.get_node(index).pause();
-  const SimulatedNode& founder = scenario.get_cluster().add_node({.seed_address = "n3"});
+  SimulatedNode& founder = scenario.get_cluster().add_node({.seed_address = "n3"});
   scenario.get_loop().run_for(10s);
   ASSERT_TRUE(founder.is_ready());
+  const pb::ClientRequest submission = make_submit_request("alone", scenario.get_job());
+  EXPECT_TRUE(has_error(scenario.get_cluster().execute_request(founder, submission),
+                        ErrorCode::kUnavailable));
   query_every_node(scenario.get_cluster());
   for (const int index : {0, 1, 2}) scenario.get_node(index).resume();
   scenario.wait_until_complete();
