@@ -7,6 +7,7 @@
 #include "protocol/metadata_writer.h"
 #include "protocol/node.h"
 #include "protocol/runtime.h"
+#include "protocol/settled_roster.h"
 
 namespace parareal {
 
@@ -17,19 +18,22 @@ struct Cluster {
         metadata(runtime),
         membership(runtime, metadata, stored_state),
         messenger(runtime, membership),
-        catalog(metadata, stored_state) {}
+        catalog(metadata, stored_state),
+        settled_roster(membership, metadata, stored_state),
+        is_caught_up(stored_state.metadata.empty()) {}
 
   Runtime runtime;
   MetadataWriter metadata;
   Membership membership;
   Messenger messenger;
   Catalog catalog;
+  SettledRoster settled_roster;
   NodeStatistics statistics;
   // The roster and the catalog have been merged with a peer's since this process started.
   bool is_ready = false;
-  // Since it first joined, this node has merged the tables of each of its neighbours, or has tried
-  // to for a long time. Until then it may have missed a run that is older than itself.
-  bool is_established = false;
+  // The disk is new, or the node has collected the other members' runs since this process started.
+  // Until then it may have forgotten a run for which it voted.
+  bool is_caught_up;
 };
 
 }  // namespace parareal

@@ -23,10 +23,8 @@ Gossip::Gossip(Cluster& cluster, const StoredState& stored_state, Neighbours& ne
       last_seed_check_time_(started_at_),
       rumor_call_(cluster.runtime, [this] { send_rumors(); }) {
   // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
-  for (const auto& join : load_messages<pb::StoredJoin>(stored_state, kJoinKey)) {
-    has_stored_roster_ = cluster.membership.get_roster().size() > 1;
-    cluster.is_established = join.is_established();
-  }
+  has_stored_roster_ =
+      stored_state.metadata.contains(kJoinKey) && cluster.membership.get_roster().size() > 1;
   const NodeConfig& config = cluster.runtime.get_config();
   unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
   unanswered_seed_addresses_.erase(config.address);
@@ -47,12 +45,16 @@ Gossip::Gossip(Cluster& cluster, const StoredState& stored_state, Neighbours& ne
 void Gossip::handle_tick() {
   if (!cluster_.metadata.is_durable(1)) return;
   contact_seeds();
-  check_establishment();
   send_rumors();
   if (!cluster_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
   for (const std::string& name : neighbours_.get_names()) {
     send_heartbeat(cluster_.membership.find(name)->process().address(), /*is_answer=*/false);
   }
+}
+
+bool Gossip::has_completed_join() const {
+  return cluster_.is_ready && (cluster_.settled_roster.contains_self() ||
+                               cluster_.runtime.has_elapsed(ready_at_, kCallTimeout));
 }
 
 Result<void> Gossip::check_joined() const {
@@ -73,7 +75,8 @@ Result<void> Gossip::check_seed_majority() const {
 }
 
 uint64_t Gossip::get_table_hash() const {
-  return cluster_.membership.get_table().get_hash() ^ cluster_.catalog.get_table().get_hash();
+  return cluster_.membership.get_table().get_hash() ^ cluster_.catalog.get_table().get_hash() ^
+         cluster_.settled_roster.get_value().change_count();
 }
 
 void Gossip::contact_seeds() {
@@ -137,13 +140,14 @@ void Gossip::pull_tables(const std::string& address) {
   *request.mutable_sender() = cluster_.membership.get_self();
   *request.mutable_member_bucket_hashes() = cluster_.membership.get_table().get_bucket_hashes();
   *request.mutable_run_bucket_hashes() = cluster_.catalog.get_table().get_bucket_hashes();
+  request.set_settled_change_count(cluster_.settled_roster.get_value().change_count());
   const auto handle_reply = [this, address](const pb::Envelope* reply) {
     pulling_addresses_.erase(address);
     if (!reply) return;
     unanswered_seed_addresses_.erase(address);
     merge_rumors(reply->rumors(), /*should_spread=*/false);
     if (!reply->rumors().has_joined()) return;
-    merged_names_.insert(reply->sender().name());
+    cluster_.settled_roster.adopt(reply->rumors().settled_roster());
     become_ready();
   };
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
@@ -181,6 +185,10 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
                                                       *rumors.mutable_members());
   cluster_.catalog.get_table().collect_differences(request.run_bucket_hashes(),
                                                    *rumors.mutable_runs());
+  const pb::SettledRoster& settled_roster = cluster_.settled_roster.get_value();
+  if (settled_roster.change_count() > request.settled_change_count()) {
+    *rumors.mutable_settled_roster() = settled_roster;
+  }
   cluster_.messenger.reply(Caller(message), std::move(reply));
 }
 
@@ -198,28 +206,11 @@ void Gossip::become_ready() {
   ready_at_ = cluster_.runtime.get_time();
   cluster_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
                              cluster_.membership.get_roster().size());
-  store_join();
-}
-
-void Gossip::check_establishment() {
-  if (cluster_.is_established || !cluster_.is_ready) return;
-  if (!cluster_.runtime.has_elapsed(ready_at_, kRosterSettlingTime)) {
-    if (!neighbours_.is_current()) return;
-    std::vector<std::string> names = neighbours_.get_names();
-    std::erase_if(names, [&](const auto& name) { return merged_names_.contains(name); });
-    for (const std::string& name : names) {
-      pull_tables(cluster_.membership.find(name)->process().address());
-    }
-    if (!names.empty()) return;
+  cluster_.metadata.put(kJoinKey, pb::StoredJoin());
+  // Every later settled roster descends from this first one.
+  if (cluster_.settled_roster.get_value().entries().empty()) {
+    cluster_.settled_roster.settle_current_roster({});
   }
-  cluster_.is_established = true;
-  store_join();
-}
-
-void Gossip::store_join() {
-  pb::StoredJoin join;
-  join.set_is_established(cluster_.is_established);
-  cluster_.metadata.put(kJoinKey, join);
 }
 
 }  // namespace parareal

@@ -21,6 +21,9 @@ class Gossip {
 
   void handle_tick();
 
+  // Whether the node has joined, and has waited briefly for a settled roster that contains it.
+  // Before that, the cluster tolerates no more failures than it did without this node.
+  bool has_completed_join() const;
   // Fails with kUnavailable until the node has joined a cluster.
   Result<void> check_joined() const;
   // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
@@ -38,8 +41,6 @@ class Gossip {
   void handle_table_request(const pb::Envelope& message);
   void merge_rumors(const pb::Rumors& rumors, bool should_spread);
   void become_ready();
-  void check_establishment();
-  void store_join();
 
   Cluster& cluster_;
   Neighbours& neighbours_;
@@ -51,7 +52,6 @@ class Gossip {
   const Instant started_at_;
   std::set<std::string> unanswered_seed_addresses_;
   std::set<std::string> pulling_addresses_;
-  std::set<std::string> merged_names_;
   Instant ready_at_{};
   Instant last_heartbeat_time_ = kDistantPast;
   Instant last_pull_time_ = kDistantPast;

@@ -24,6 +24,12 @@ auto get_process_order(const pb::Member::Process& process) {
   return std::tuple(process.incarnation(), process.is_suspected(), process.boot_id());
 }
 
+uint64_t hash_roster_entry(const pb::Member& member) {
+  if (member.mode() == pb::NODE_MODE_REMOVED) return 0;
+  return compute_hash(member.name(),
+                      compute_hash(member.process().failure_domain(), member.process().disk_id()));
+}
+
 auto get_mode_order(const pb::Member& member) {
   return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
 }
@@ -65,6 +71,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
 
   for (const auto& member : load_messages<pb::Member>(stored_state, table_.get_key_prefix())) {
     table_.restore(member.name(), member);
+    roster_hash_ ^= hash_roster_entry(member);
     if (member.process().is_suspected()) suspicions_[member.name()] = {runtime.get_time()};
   }
   pb::Member self = find(config.name) ? get_self() : pb::Member();
@@ -84,6 +91,14 @@ std::vector<const pb::Member*> Membership::get_roster() const {
     if (member.mode() != pb::NODE_MODE_REMOVED) roster.push_back(&member);
   }
   return roster;
+}
+
+uint64_t Membership::count_roster_changes() const {
+  uint64_t count = 0;
+  for (const auto& [name, member] : table_.get_entries()) {
+    count += member.known_disk_ids_size() + (member.mode() == pb::NODE_MODE_REMOVED);
+  }
+  return count;
 }
 
 bool Membership::is_alive(const std::string& name) const {
@@ -217,12 +232,11 @@ void Membership::handle_own_entry(pb::Member self) {
 
 void Membership::store(const pb::Member& member, bool is_rumor) {
   const pb::Member* known = find(member.name());
-  if (known && ((member.mode() == pb::NODE_MODE_REMOVED && known->mode() != member.mode()) ||
-                member.known_disk_ids_size() > known->known_disk_ids_size())) {
-    removal_time_ = runtime_.get_time();
-  }
+  const uint64_t hash_change = (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
   if (!table_.put(member.name(), member, is_rumor)) return;
   ++view_version_;
+  roster_hash_ ^= hash_change;
+  if (hash_change != 0 && roster_listener_) roster_listener_();
   if (member.process().is_suspected()) {
     suspicions_.try_emplace(member.name(), Suspicion{runtime_.get_time()});
   } else {

@@ -23,6 +23,12 @@ class Membership {
   const pb::NodeReference& get_self_reference() const { return self_reference_; }
   // Every member that is not removed, dead ones included, in order of name.
   std::vector<const pb::Member*> get_roster() const;
+  // Of the roster's names, disks and failure domains, which determine a run's first holders.
+  uint64_t get_roster_hash() const { return roster_hash_; }
+  // The number of joins, replaced disks and removals so far.
+  uint64_t count_roster_changes() const;
+  // `listener` is called after each change of the roster's hash.
+  void set_roster_listener(Callback listener) { roster_listener_ = std::move(listener); }
 
   // Changes whenever any of the answers below may have changed.
   uint64_t get_view_version() const { return view_version_; }
@@ -36,11 +42,6 @@ class Membership {
   bool is_retired(const pb::NodeReference& node) const;
   // Whether what that disk holds must move: it is retired, draining, or dead for kRepairDelay.
   bool needs_replacement(const pb::NodeReference& node) const;
-  // Whether this node learned within kRosterSettlingTime that a node was removed or its disk
-  // replaced.
-  bool has_recent_removal() const {
-    return !runtime_.has_elapsed(removal_time_, kRosterSettlingTime);
-  }
   // Both are empty or 0 for an unknown name.
   const std::string& get_failure_domain(const std::string& name) const;
   uint64_t get_boot_id(const std::string& name) const;
@@ -70,7 +71,8 @@ class Membership {
   pb::Member::Process own_process_;
   std::unordered_map<std::string, Suspicion> suspicions_;
   uint64_t view_version_ = 1;
-  Instant removal_time_ = kDistantPast;
+  uint64_t roster_hash_ = 0;
+  Callback roster_listener_;
 };
 
 inline bool is_same_disk(const pb::NodeReference& first, const pb::NodeReference& second) {

@@ -3,6 +3,7 @@
 #include "protocol/client_service.h"
 #include "protocol/gossip.h"
 #include "protocol/record_keeper.h"
+#include "protocol/roster_handover.h"
 #include "protocol/slice_host.h"
 
 namespace parareal {
@@ -30,6 +31,7 @@ struct Node::Components {
         copies(cluster, blobs, exchange, runs, scheduler),
         slices({cluster, blobs, exchange, scheduler}, runs, stored_state),
         records(cluster, blobs, runs, copies, stored_state),
+        handover(cluster, neighbours, records),
         lister(cluster, neighbours, records),
         clients(cluster, gossip, blobs, copies, loads, lister) {
     scheduler.set_yield_predicate(std::bind_front(&SolveThief::has_better_solve, &thief));
@@ -51,6 +53,7 @@ struct Node::Components {
         static_cast<double>(scheduler.get_running_count()) / runtime.get_config().solve_slot_count,
         scheduler.get_measured_slowness());
     gossip.handle_tick();
+    handover.handle_tick();
     scheduler.handle_tick();
     lender.handle_tick();
     copies.handle_tick();
@@ -86,6 +89,7 @@ struct Node::Components {
   CopyMaker copies;
   SliceHost slices;
   RecordKeeper records;
+  RosterHandover handover;
   RunLister lister;
   ClientService clients;
   Instant last_tick_time = cluster.runtime.get_time();
@@ -161,7 +165,7 @@ void Node::handle_task_failed(TaskId task_id, TaskFailure failure, const std::st
       [&] { components_->scheduler.handle_failed(task_id, failure, message); });
 }
 
-bool Node::is_ready() const { return components_->cluster.is_ready; }
+bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 
 NodeStatistics Node::get_statistics() const {
   const Membership& membership = components_->cluster.membership;

@@ -9,8 +9,6 @@
 namespace parareal {
 namespace {
 
-constexpr size_t kMaxNeighbourOffsetCount = 8;
-
 // Rendezvous order: adding or removing a member does not reorder the others.
 Members rank_members(const Members& members, std::string_view key) {
   const uint64_t seed = compute_hash(key);
@@ -56,7 +54,7 @@ Members order_ring(Members roster) {
 
 std::vector<size_t> get_neighbour_offsets(size_t ring_size) {
   std::vector<size_t> offsets;
-  const bool is_full_mesh = ring_size / 2 <= kMaxNeighbourOffsetCount;
+  const bool is_full_mesh = ring_size <= kMaxFullMeshSize;
   // A geometric series up to 0.4 of the ring keeps the diameter logarithmic. The seventh root is
   // found by bisection, because std::pow differs between processors.
   double ratio = 1;

@@ -12,6 +12,9 @@ namespace parareal {
 using Members = std::vector<const pb::Member*>;
 
 inline constexpr int kMaxRecordHolderCount = 5;
+inline constexpr size_t kMaxNeighbourOffsetCount = 8;
+// Up to this size of the roster, all nodes are neighbours.
+inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;
 
 // Orders `roster` as a ring in which each failure domain is spread evenly.
 Members order_ring(Members roster);
@@ -33,7 +36,7 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains);
 
-// The holders of version 0 of a run. Dead members count, so both sides of a partition agree.
+// The holders of version 1 of a run. Dead members count, so both sides of a partition agree.
 pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id);
 
 pb::NodeReference make_reference(const pb::Member& member);

@@ -1,5 +1,6 @@
 #include "protocol/proposal.h"
 
+#include <algorithm>
 #include <memory>
 
 namespace parareal {
@@ -11,13 +12,20 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
            std::function<void(const ProposalOutcome&)> handler)
       : cluster_(cluster), value_(std::move(value)), handler_(std::move(handler)) {
     *request_.mutable_base() = base;
+    if (base.summary().version() == 0) {
+      const std::string& run_id = base.summary().run_id();
+      empty_quorums_ = cluster.settled_roster.make_creation_quorums(run_id);
+      *request_.mutable_base()->mutable_summary() = make_creation_summary(run_id, empty_quorums_);
+      request_.set_roster_hash(cluster.membership.get_roster_hash());
+    }
     request_.mutable_ballot()->set_round(round);
     request_.mutable_ballot()->set_proposal_id(cluster.runtime.generate_id());
     outcome_.highest_round = round;
   }
 
   void start_phase() {
-    granted_count_ = established_count_ = pending_count_ = 0;
+    granted_count_ = pending_count_ = 0;
+    creation_quorums_ = empty_quorums_;
     pb::Envelope message = make_envelope(get_base_summary().run_id());
     *message.mutable_vote_request() = request_;
     for (const pb::NodeReference& holder : get_base_summary().holders()) {
@@ -37,7 +45,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
                     const pb::Envelope* reply) {
     if (!handler_ || is_second_phase != request_.has_value()) return;
     --pending_count_;
-    if (reply && is_same_disk(reply->sender(), holder)) count_vote(reply->vote());
+    if (reply && is_same_disk(reply->sender(), holder)) count_vote(holder, reply->vote());
     if (reply && !reply->rumors().runs().empty()) {
       // The base is out of date, and that holder does not have the register that replaced it.
       cluster_.catalog.merge(reply->rumors().runs(0), /*is_rumor=*/false);
@@ -61,16 +69,11 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
 
   bool has_enough_grants() const {
     const pb::RunSummary& summary = get_base_summary();
-    const int quorum_size = get_quorum_size(cluster_.membership, summary);
-    if (granted_count_ < quorum_size) return false;
-    if (summary.version() > 0) return true;
-    // New nodes may have displaced first holders that created the run already, and a disk that was
-    // just retired may have voted for it.
-    return established_count_ >= quorum_size + cluster_.membership.has_recent_removal() ||
-           granted_count_ >= count_surviving_holders(cluster_.membership, summary);
+    return summary.version() > 0 ? granted_count_ >= get_quorum_size(cluster_.membership, summary)
+                                 : std::ranges::all_of(creation_quorums_, &Quorum::is_met);
   }
 
-  void count_vote(const pb::Vote& vote) {
+  void count_vote(const pb::NodeReference& holder, const pb::Vote& vote) {
     const std::string& run_id = get_base_summary().run_id();
     if (is_valid_register(vote.newer(), run_id)) outcome_.decided = vote.newer();
     const pb::AcceptorState& acceptor = vote.acceptor();
@@ -78,7 +81,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
     is_outbid_ |= is_lower_ballot(request_.ballot(), acceptor.promised());
     if (!vote.is_granted()) return;
     ++granted_count_;
-    established_count_ += vote.is_sender_established();
+    for (Quorum& quorum : creation_quorums_) quorum.add_answer(holder, vote.is_sender_caught_up());
     if (!request_.has_value() && is_lower_ballot(highest_accepted_, acceptor.accepted()) &&
         is_valid_register(acceptor.accepted_value(), run_id)) {
       highest_accepted_ = acceptor.accepted();
@@ -95,7 +98,9 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   pb::Ballot highest_accepted_;
   ProposalOutcome outcome_;
   int granted_count_ = 0;
-  int established_count_ = 0;
+  // At version 0: before any vote, and with the votes of this phase.
+  std::vector<Quorum> empty_quorums_;
+  std::vector<Quorum> creation_quorums_;
   bool is_outbid_ = false;
   int pending_count_ = 0;
 };
@@ -108,14 +113,14 @@ void propose_register(Cluster& cluster, const pb::Register& base, pb::Register v
       ->start_phase();
 }
 
-pb::Vote cast_vote(RecordState& state, const pb::VoteRequest& request, bool is_caught_up) {
+pb::Vote cast_vote(RecordState& state, const pb::VoteRequest& request, bool may_grant) {
   state.adopt_register(request.base());
   pb::Vote vote;
   if (is_newer_summary(state.get_summary(), request.base().summary())) {
     *vote.mutable_newer() = state.get_register();
     return vote;
   }
-  if (is_caught_up && !is_lower_ballot(request.ballot(), state.get_acceptor().promised())) {
+  if (may_grant && !is_lower_ballot(request.ballot(), state.get_acceptor().promised())) {
     pb::AcceptorState change;
     *change.mutable_promised() = request.ballot();
     if (request.has_value()) {

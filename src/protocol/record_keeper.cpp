@@ -39,12 +39,24 @@ RecordKeeper::RecordKeeper(Cluster& cluster, BlobTable& blobs, RunDirectory& run
   runs.set_record_reader(std::bind_front(&RecordKeeper::read_record, this));
 }
 
+std::vector<pb::RunSummary> RecordKeeper::get_unpublished_runs() const {
+  std::vector<pb::RunSummary> runs;
+  for (const auto& [run_id, replica] : replicas_) {
+    if (cluster_.catalog.find(run_id)) continue;
+    const RecordState& state = replica->get_state();
+    if (state.get_summary().version() > 0) {
+      runs.push_back(state.get_summary());
+    } else if (state.get_acceptor().has_accepted_value()) {
+      runs.emplace_back(state.get_acceptor().accepted_value().summary()).set_version(0);
+    }
+  }
+  return runs;
+}
+
 std::vector<std::string> RecordKeeper::get_unpublished_run_ids() const {
   std::vector<std::string> run_ids;
-  for (const auto& [run_id, replica] : replicas_) {
-    if (replica->get_state().get_summary().version() > 0 && !cluster_.catalog.find(run_id)) {
-      run_ids.push_back(run_id);
-    }
+  for (const pb::RunSummary& summary : get_unpublished_runs()) {
+    if (summary.version() > 0) run_ids.push_back(summary.run_id());
   }
   return run_ids;
 }

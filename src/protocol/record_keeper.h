@@ -16,7 +16,10 @@ class RecordKeeper {
                const StoredState& stored_state);
 
   size_t get_record_count() const { return replicas_.size(); }
-  // The runs of which this node holds a record that the catalog lacks.
+  // The runs that the catalog lacks, and of which this node holds a record or has accepted the
+  // creation. The latter have version 0.
+  std::vector<pb::RunSummary> get_unpublished_runs() const;
+  // The IDs of those above version 0.
   std::vector<std::string> get_unpublished_run_ids() const;
   void handle_tick();
 

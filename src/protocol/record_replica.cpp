@@ -39,9 +39,12 @@ void RecordReplica::decide(Change change, RecordSync::ConfirmationHandler handle
 }
 
 void RecordReplica::handle_vote_request(const pb::Envelope& message) {
+  const pb::VoteRequest& request = message.vote_request();
+  const bool has_other_roster =
+      request.has_roster_hash() && request.roster_hash() != cluster_.membership.get_roster_hash();
   pb::Envelope reply;
-  *reply.mutable_vote() = cast_vote(state_, message.vote_request(), sync_.is_caught_up());
-  reply.mutable_vote()->set_is_sender_established(cluster_.is_established);
+  *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);
+  reply.mutable_vote()->set_is_sender_caught_up(cluster_.is_caught_up);
   sync_.reply_when_durable(Caller(message), std::move(reply));
 }
 

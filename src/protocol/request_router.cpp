@@ -16,19 +16,8 @@ namespace {
 // The next holder is asked as well if one has not answered by then, since it may be paused.
 constexpr Intervals kHedgeDelay{1.5};
 constexpr Intervals kRequestTimeout{kQuorumTimeout.count + 1};
-
-pb::ClientResponse make_unavailable_response(const Membership& membership,
-                                             const pb::RunSummary& summary) {
-  std::vector<std::string> names;
-  for (const pb::NodeReference& holder : summary.holders()) {
-    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : " (down)"));
-  }
-  return make_error_response(make_error(
-      ErrorCode::kUnavailable,
-      "run_id={} is unavailable: too few of its record holders {} answered; restart those that are "
-      "down, or remove those that are lost for good",
-      summary.run_id(), fmt::join(names, ", ")));
-}
+// Bounds the connections that one request opens.
+constexpr size_t kMaxVoterCount = 64;
 
 pb::ClientResponse answer_for_lost_record(Catalog& catalog, pb::RunSummary summary,
                                           const pb::ClientRequest& request) {
@@ -118,16 +107,19 @@ void forward_request(Cluster& cluster, const pb::RunSummary& summary,
 // Asks the first holders about a run that the catalog lacks.
 void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,
               ResponseHandler handler) {
+  if (const Result<void> checked = check_voter_count(cluster, run_id); !checked) {
+    return handler(make_error_response(checked.error()));
+  }
   struct Search {
-    pb::RunSummary summary;
+    std::vector<Quorum> denials;
     pb::ClientRequest request;
     ResponseHandler handler;
+    pb::RunSummary summary{};
     int pending_count = 0;
-    int denial_count = 0;
-    int established_denial_count = 0;
   };
   const auto search = std::make_shared<Search>(
-      Search{choose_first_holders(cluster.membership, run_id), request, std::move(handler)});
+      Search{cluster.settled_roster.make_creation_quorums(run_id), request, std::move(handler)});
+  search->summary = make_creation_summary(run_id, search->denials);
   const auto handle_reply = [&cluster, search](const pb::Envelope* reply) {
     if (!search->handler) return;
     pb::RunSummary& summary = search->summary;
@@ -136,12 +128,12 @@ void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientReque
       forward_request(cluster, summary, search->request, std::exchange(search->handler, nullptr));
       return;
     }
-    search->denial_count += reply != nullptr;
-    search->established_denial_count += reply && reply->run_information().is_sender_established();
-    // A majority has stored each acknowledged run, and one of them may have lost its disk since.
-    // New nodes may have displaced them as first holders, so their denials count only if unanimous.
-    if (search->denial_count == summary.holders_size() ||
-        search->established_denial_count >= (summary.holders_size() + 3) / 2) {
+    if (reply && !reply->run_information().has_other_roster()) {
+      for (Quorum& quorum : search->denials)
+        quorum.add_answer(reply->sender(), /*is_caught_up=*/false);
+    }
+    // A majority has stored each acknowledged run, and one of them may have an old disk now.
+    if (std::ranges::all_of(search->denials, &Quorum::tolerates_old_disk)) {
       std::exchange(search->handler, nullptr)(make_error_response(
           make_error(ErrorCode::kNotFound, "run_id={} is unknown", summary.run_id())));
     } else if (--search->pending_count == 0) {
@@ -149,7 +141,7 @@ void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientReque
     }
   };
   pb::Envelope query = make_envelope(run_id);
-  query.mutable_run_query();
+  query.mutable_run_query()->set_roster_hash(cluster.membership.get_roster_hash());
   for (const pb::NodeReference& holder : search->summary.holders()) {
     ++search->pending_count;
     cluster.messenger.call(holder.name(), query, handle_reply,
@@ -158,6 +150,29 @@ void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientReque
 }
 
 }  // namespace
+
+pb::ClientResponse make_unavailable_response(const Membership& membership,
+                                             const pb::RunSummary& summary) {
+  std::vector<std::string> names;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : " (down)"));
+  }
+  return make_error_response(make_error(
+      ErrorCode::kUnavailable,
+      "run_id={} is unavailable: too few of its record holders {} answered; restart those that are "
+      "down, or remove those that are lost for good",
+      summary.run_id(), fmt::join(names, ", ")));
+}
+
+Result<void> check_voter_count(const Cluster& cluster, const std::string& run_id) {
+  const size_t count = cluster.settled_roster.make_creation_quorums(run_id)[0].get_voters().size();
+  if (count <= kMaxVoterCount) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "run_id={} has {} possible record holders, because many nodes have joined and "
+                    "the roster has not settled; expected at most {}. If this lasts, restart or "
+                    "remove the nodes that are down",
+                    run_id, count, kMaxVoterCount);
+}
 
 void route_request(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,
                    ResponseHandler handler) {

@@ -203,12 +203,14 @@ void RunDirectory::handle_query(const pb::Envelope& message) {
   if (!cluster_.is_ready) return;
   pb::Envelope reply;
   pb::RunInformation& information = *reply.mutable_run_information();
-  information.set_is_sender_established(cluster_.is_established);
+  const pb::RunQuery& query = message.run_query();
+  information.set_has_other_roster(query.has_roster_hash() &&
+                                   query.roster_hash() != cluster_.membership.get_roster_hash());
   const auto run = runs_.find(message.run_id());
   if (!record_reader_(message, reply) && run != runs_.end() && run->second->definition_) {
     *reply.mutable_progress() = run->second->progress_;
     *information.mutable_holders() = run->second->holders_;
-    if (message.run_query().include_definition()) {
+    if (query.include_definition()) {
       *information.mutable_definition() = *run->second->definition_;
     }
   }

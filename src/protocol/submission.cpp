@@ -67,6 +67,7 @@ Result<void> check_capacity(Cluster& cluster, const LoadTable& loads, int64_t st
 Result<pb::Register> admit_job(Cluster& cluster, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(cluster.membership));
+  RETURN_IF_ERROR(check_voter_count(cluster, run_id));
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
     if (!blobs.contains(input.blob().digest())) {
       return make_error(ErrorCode::kUnavailable,
@@ -148,8 +149,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void propose(uint64_t round) {
     ++proposal_count_;
     pb::Register base;
-    *base.mutable_summary() = value_.summary();
-    base.mutable_summary()->set_version(0);
+    base.mutable_summary()->set_run_id(value_.summary().run_id());
     propose_register(cluster_, base, value_, round,
                      std::bind_front(&Creation::handle_outcome, shared_from_this()));
   }
@@ -168,9 +168,10 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   void fail() {
-    handler_(make_error_response(make_error(ErrorCode::kUnavailable,
-                                            "too few record holders of run_id={} stored the job",
-                                            value_.summary().run_id())));
+    const std::string& run_id = value_.summary().run_id();
+    handler_(make_unavailable_response(
+        cluster_.membership,
+        make_creation_summary(run_id, cluster_.settled_roster.make_creation_quorums(run_id))));
   }
 
   Cluster& cluster_;

@@ -25,11 +25,6 @@ inline constexpr Intervals kLingerTime{10};
 // How long a record holder tries to reach a majority for one request.
 inline constexpr Intervals kQuorumTimeout{5};
 
-// For this long after a join or removal, other nodes may still choose first holders from the
-// earlier roster. It is bounded, so that a node that is down for good does not keep runs from being
-// created.
-inline constexpr Intervals kRosterSettlingTime{60};
-
 // Earlier than any reading of the clock, with room for arithmetic.
 inline constexpr Instant kDistantPast = Instant::min() / 4;
 

@@ -45,7 +45,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
   });
 }
 
-void FaultInjector::start() {
+void FaultInjector::start(Duration max_fault_duration) {
+  max_fault_duration_ = max_fault_duration;
   static constexpr std::array kFaults{&FaultInjector::crash_node,
                                       &FaultInjector::crash_node,
                                       &FaultInjector::cut_all_power,
@@ -67,6 +68,7 @@ void FaultInjector::start() {
                                       &FaultInjector::kill_workers,
                                       &FaultInjector::skew_clock,
                                       &FaultInjector::join_node,
+                                      &FaultInjector::join_nodes_in_partition,
                                       &FaultInjector::drain_node,
                                       &FaultInjector::remove_node};
   // Swarm testing: a few kinds at a high rate reach states that an even mix does not.
@@ -140,7 +142,9 @@ void FaultInjector::schedule_fault(Duration max_gap) {
   });
 }
 
-Duration FaultInjector::draw_fault_duration() { return random_.draw_skewed_duration(32s, 7); }
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_skewed_duration(max_fault_duration_, 7);
+}
 
 SimulatedNode& FaultInjector::draw_node() { return random_.draw_element(cluster_.get_nodes()); }
 

@@ -15,7 +15,8 @@ class FaultInjector {
   explicit FaultInjector(SimulatedCluster& cluster);
 
   // Draws a subset of the fault kinds and injects them until stop. The cluster is healthy.
-  void start();
+  // No single fault lasts longer than `max_fault_duration`.
+  void start(Duration max_fault_duration);
   // Ends every fault, except that a destroyed machine stays down, and runs the cluster until every
   // node has the modes that were last requested.
   void stop();
@@ -45,6 +46,8 @@ class FaultInjector {
   void start_node(SimulatedNode& node);
   void supervise_rolled_back_node(SimulatedNode& node);
   void block_directions(const std::vector<std::pair<int, int>>& directions);
+  // The nodes from index `old_node_count` on are all on one side.
+  void partition_nodes(size_t old_node_count);
   void change_machine(SimulatedNode& node, const std::function<void(MachineFaults&)>& change);
   int count_active_domains(const SimulatedNode* ignored_node) const;
   // Returns whether `node` may lose irreplaceable data now.
@@ -75,6 +78,7 @@ class FaultInjector {
   void kill_workers();
   void skew_clock();
   void join_node();
+  void join_nodes_in_partition();
   void drain_node();
   void remove_node();
 
@@ -82,6 +86,7 @@ class FaultInjector {
   EventLoop& loop_;
   Random& random_;
   std::vector<Fault> enabled_faults_;
+  Duration max_fault_duration_{0};
   uint64_t stop_count_ = 0;
   int join_count_ = 0;
 

@@ -1,4 +1,6 @@
 // The faults of FaultInjector. Each starts now and schedules its own end.
+#include <utility>
+
 #include "simulator/fault_injector.h"
 
 namespace parareal::simulator {
@@ -6,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kMaxJoinCount = 5;
+constexpr int kMaxJoinCount = 10;
 
 }  // namespace
 
@@ -33,11 +35,14 @@ void FaultInjector::pause_node() {
   schedule(draw_fault_duration(), [&node] { node.resume(); });
 }
 
-void FaultInjector::partition_network() {
+void FaultInjector::partition_network() { partition_nodes(cluster_.get_nodes().size()); }
+
+void FaultInjector::partition_nodes(size_t old_node_count) {
   const bool is_one_way = random_.draw_boolean(0.3);
   std::vector<int> sides[2];
   for (const SimulatedNode& node : cluster_.get_nodes()) {
-    sides[random_.draw_integer(0, 1)].push_back(node.get_index());
+    const bool is_new = std::cmp_greater_equal(node.get_index(), old_node_count);
+    sides[is_new ? 1 : random_.draw_integer(0, 1)].push_back(node.get_index());
   }
   std::vector<std::pair<int, int>> directions;
   for (const int first : sides[0]) {
@@ -164,6 +169,12 @@ void FaultInjector::join_node() {
   NodeOptions options = draw_node_options(random_);
   options.seed_address = intact_node_->get_config().address;
   cluster_.add_node(options);
+}
+
+void FaultInjector::join_nodes_in_partition() {
+  const size_t old_node_count = cluster_.get_nodes().size();
+  for (int64_t count = random_.draw_integer(1, 6); count > 0; --count) join_node();
+  partition_nodes(old_node_count);
 }
 
 void FaultInjector::drain_node() {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -80,48 +81,136 @@ TEST(RegressionTest, NodesThatHaveNotJoinedDoNotFormAClusterByRestarting) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// Submits runs to n0 and n1, stops both, and has three nodes join through n2, which missed the
-// runs.
-void hide_runs_from_new_nodes(Scenario& scenario) {
+void drop_messages(SimulatedCluster& cluster, pb::Envelope::BodyCase body_case) {
+  cluster.get_network().set_filter([body_case](const NetworkMessage& message) {
+    pb::Envelope envelope;
+    return !envelope.ParseFromString(message.bytes) || envelope.body_case() != body_case;
+  });
+}
+
+// Each run has other first holders.
+void submit_hidden_runs(Scenario& scenario) {
+  for (int index = 0; index < kHiddenRunCount; ++index) {
+    const pb::ClientRequest request =
+        make_submit_request(std::to_string(index), scenario.get_job());
+    ASSERT_EQ(scenario.get_cluster().execute_request(request).error_code(), 0);
+  }
+}
+
+// Submits runs to n0 and n1, stops both, and has nodes join through n2, which missed the runs.
+void hide_runs_from_new_nodes(Scenario& scenario, int new_node_count = 3) {
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_node(2).crash(CrashKind::kProcess);
   scenario.get_loop().run_for(10s);
-  // Each run has other first holders.
-  for (int index = 0; index < kHiddenRunCount; ++index) {
-    cluster.execute_request(make_submit_request(std::to_string(index), scenario.get_job()));
-  }
+  submit_hidden_runs(scenario);
   for (const int index : {0, 1}) scenario.get_node(index).crash(CrashKind::kProcess);
   scenario.get_loop().run_for(1s);
   scenario.get_node(2).start();
-  for (int count = 0; count < 3; ++count) cluster.add_node();
+  for (int count = 0; count < new_node_count; ++count) cluster.add_node();
   scenario.get_loop().run_for(10s);
 }
 
-// Returns how many of the hidden runs' request IDs n3 accepts for the same job again.
-int submit_hidden_runs_again(Scenario& scenario) {
+// Returns how many of the hidden runs' request IDs the node accepts for the same job again.
+int submit_hidden_runs_again(Scenario& scenario, int node_index = 3) {
   int accepted_count = 0;
   for (int index = 0; index < kHiddenRunCount; ++index) {
     const pb::ClientRequest request =
         make_submit_request(std::to_string(index), scenario.get_job());
-    accepted_count +=
-        scenario.get_cluster().execute_request(scenario.get_node(3), request).error_code() == 0;
+    accepted_count += scenario.get_cluster()
+                          .execute_request(scenario.get_node(node_index), request)
+                          .error_code() == 0;
   }
   return accepted_count;
 }
 
 TEST(RegressionTest, NewNodesNeitherDenyNorRecreateARunWhoseHoldersAreDown) {
+  // With 20 new nodes, not all nodes are neighbours.
+  for (const int new_node_count : {3, 8, 20}) {
+    Scenario scenario({.node_count = 3});
+    hide_runs_from_new_nodes(scenario, new_node_count);
+    for (const Duration delay : {0min, 5min}) {
+      scenario.get_loop().run_for(delay);
+      query_every_node(scenario.get_cluster());
+      EXPECT_EQ(submit_hidden_runs_again(scenario), 0) << new_node_count;
+    }
+    for (const int index : {0, 1}) scenario.get_node(index).start();
+    wait_for_recovery(scenario.get_cluster());
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(RegressionTest, NodeWithAnOldDiskDoesNotRecreateARun) {
   Scenario scenario({.node_count = 3});
-  hide_runs_from_new_nodes(scenario);
-  query_every_node(scenario.get_cluster());
+  const DiskImage image = scenario.get_node(0).get_disk().get_image();
+  isolate_node(scenario.get_cluster(), 2);
+  submit_hidden_runs(scenario);
+  for (const int index : {0, 1}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+  scenario.get_node(0).get_disk().restore_image(image);
+  scenario.get_loop().run_for(1s);
+  scenario.get_node(0).start();
+  scenario.get_cluster().get_network().unblock_all();
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(submit_hidden_runs_again(scenario, /*node_index=*/0), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, NodesThatMissedJoinsDoNotCreateARunUnderTheirRoster) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_node(2).pause();
+  for (int count = 0; count < 12; ++count) cluster.add_node();
+  for (int index = 3; index < 15; ++index) cluster.get_network().block_direction(index, 2);
+  for (const int index : {0, 1}) cluster.get_network().block_direction(index, 2);
+  scenario.get_loop().run_for(20s);
+  // From here on, n0 and n1 hear nothing of the new nodes' runs.
+  separate_nodes(cluster, /*first_side_count=*/3);
+  scenario.get_loop().run_for(10s);
+  ASSERT_GT(submit_hidden_runs_again(scenario), 0);
+  // n2 can call n0 and n1, but learns no roster from them.
+  drop_messages(cluster, pb::Envelope::kRumors);
+  for (const int index : {0, 1}) cluster.get_network().unblock_direction(index, 2);
+  scenario.get_node(2).resume();
+  scenario.get_loop().run_for(1s);
+  EXPECT_EQ(submit_hidden_runs_again(scenario, /*node_index=*/2), 0);
+  query_every_node(cluster);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, HandoverCarriesARunThatIsInNoCatalog) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  // The runs are decided, but no holder can confirm and publish them.
+  drop_messages(cluster, pb::Envelope::kRecordSync);
+  ASSERT_EQ(submit_hidden_runs_again(scenario, /*node_index=*/0), 0);
+  for (int count = 0; count < 12; ++count) cluster.add_node();
+  cluster.wait_until_formed();
+  scenario.get_loop().run_for(5s);
+  separate_nodes(cluster, /*first_side_count=*/3);
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(submit_hidden_runs_again(scenario, /*node_index=*/0), kHiddenRunCount);
   EXPECT_EQ(submit_hidden_runs_again(scenario), 0);
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, NewClusterAcceptsRunsWithoutItsFirstNodes) {
+  for (const int node_count : {5, 40}) {
+    Scenario scenario({.node_count = node_count});
+    for (const int index : {0, 1}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+    submit_hidden_runs(scenario);
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
 }
 
 TEST(RegressionTest, RunThatWasCreatedTwiceStillEnds) {
   Scenario scenario({.node_count = 3, .solve_duration = 20s});
   scenario.get_cluster().get_checker().allow_record_loss();
   hide_runs_from_new_nodes(scenario);
-  scenario.get_loop().run_for(1min);
+  // The operator wrongly declares a majority of the holders lost, while they are only cut off.
+  for (const char* name : {"n0", "n1"}) {
+    scenario.get_cluster().execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
+  }
+  scenario.get_loop().run_for(5s);
   ASSERT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount);
   for (const int index : {0, 1}) scenario.get_node(index).start();
   wait_for_recovery(scenario.get_cluster());
@@ -131,14 +220,9 @@ TEST(RegressionTest, RunThatWasCreatedTwiceStillEnds) {
 TEST(RegressionTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
   Scenario scenario({.node_count = 6});
   SimulatedCluster& cluster = scenario.get_cluster();
-  for (const int first : {0, 1, 2}) {
-    for (const int second : {3, 4, 5}) {
-      cluster.get_network().block_direction(first, second);
-      cluster.get_network().block_direction(second, first);
-    }
-  }
+  separate_nodes(cluster, /*first_side_count=*/3);
   cluster.execute_request(scenario.get_node(3), make_mode_request("n2", pb::NODE_MODE_REMOVED));
-  scenario.get_loop().run_for(10s);
+  scenario.get_loop().run_for(5min);
   for (int index = 0; index < 10; ++index) {
     const pb::ClientRequest request =
         make_submit_request(std::to_string(index), scenario.get_job());
@@ -153,14 +237,18 @@ TEST(RegressionTest, NodeWithAReplacedDiskIsNoMajorityForCreatingARun) {
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_node(2).crash(CrashKind::kPowerLoss);
   scenario.get_node(2).get_disk().restore_image({});
-  scenario.get_node(2).start();
-  scenario.get_loop().run_for(5s);
   // Only n0 could know of a run for which the lost disk had voted.
   isolate_node(cluster, 0);
-  scenario.get_loop().run_for(10s);
+  scenario.get_node(2).start();
   const pb::ClientRequest request = make_submit_request("again", scenario.get_job());
-  EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(1), request)));
-  scenario.get_loop().run_for(1min);
+  for (const Duration delay : {10s, 300s}) {
+    scenario.get_loop().run_for(delay);
+    EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(1), request)));
+  }
+  cluster.get_network().unblock_all();
+  scenario.get_loop().run_for(10s);
+  isolate_node(cluster, 0);
+  scenario.get_loop().run_for(10s);
   EXPECT_EQ(cluster.execute_request(scenario.get_node(1), request).error_code(), 0);
   EXPECT_EQ(scenario.get_violation(), "");
 }

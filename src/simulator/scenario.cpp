@@ -66,4 +66,13 @@ void isolate_node(SimulatedCluster& cluster, int index) {
   }
 }
 
+void separate_nodes(SimulatedCluster& cluster, int first_side_count) {
+  for (int first = 0; first < first_side_count; ++first) {
+    for (int second = first_side_count; second < std::ssize(cluster.get_nodes()); ++second) {
+      cluster.get_network().block_direction(first, second);
+      cluster.get_network().block_direction(second, first);
+    }
+  }
+}
+
 }  // namespace parareal::simulator

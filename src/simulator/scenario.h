@@ -49,5 +49,7 @@ class Scenario {
 void query_every_node(SimulatedCluster& cluster);
 // Blocks all traffic from and to the node.
 void isolate_node(SimulatedCluster& cluster, int index);
+// Blocks all traffic between the first `first_side_count` nodes and the others.
+void separate_nodes(SimulatedCluster& cluster, int first_side_count);
 
 }  // namespace parareal::simulator

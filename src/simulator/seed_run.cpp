@@ -42,9 +42,11 @@ void form_cluster(SimulatedCluster& cluster) {
 
 void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
   EventLoop& loop = cluster.get_loop();
-  const Duration duration = loop.get_random().draw_skewed_duration(48s, 3);
+  // Long periods show that no guarantee depends on a fault ending before some timeout.
+  const int time_scale = loop.get_random().draw_boolean(0.05) ? 6 : 1;
+  const Duration duration = loop.get_random().draw_skewed_duration(time_scale * 48s, 3);
   workload.start(duration);
-  injector.start();
+  injector.start(time_scale * 32s);
   loop.run_for(duration);
   injector.stop();
   if (injector.needs_operator()) injector.remove_destroyed_nodes();

@@ -36,6 +36,7 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
 }
 
 void SimulatedNetwork::deliver_message(NetworkMessage message) {
+  if (filter_ && !filter_(message)) return;
   const bool is_blocked =
       blocked_directions_.contains({message.source_index, message.destination_index});
   if (loop_.is_logging()) {

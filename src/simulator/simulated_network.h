@@ -61,6 +61,10 @@ class SimulatedNetwork {
   void block_direction(int source_index, int destination_index);
   void unblock_direction(int source_index, int destination_index);
   void unblock_all() { blocked_directions_.clear(); }
+  // Only messages for which `filter` is true are delivered. All are if it is empty.
+  void set_filter(std::function<bool(const NetworkMessage&)> filter) {
+    filter_ = std::move(filter);
+  }
   // `observer` is called with every message, just before its delivery.
   void set_observer(std::function<void(const NetworkMessage&)> observer);
 
@@ -83,6 +87,7 @@ class SimulatedNetwork {
   std::unordered_map<std::string, int> endpoint_indexes_;
   std::multiset<std::pair<int, int>> blocked_directions_;
   std::function<void(const NetworkMessage&)> observer_;
+  std::function<bool(const NetworkMessage&)> filter_;
   NetworkStatistics statistics_;
 };
 

@@ -1,0 +1,41 @@
+#include "protocol/quorum.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/placement.h"
+
+namespace parareal {
+
+void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up) {
+  for (Voter& voter : voters_) {
+    if (!is_same_disk(voter.node, node)) continue;
+    voter.has_answered = true;
+    voter.is_caught_up = is_caught_up;
+  }
+}
+
+bool Quorum::is_met() const {
+  return compute_margin(&Voter::is_caught_up) >= 1 || tolerates_old_disk();
+}
+
+bool Quorum::tolerates_old_disk() const {
+  return compute_margin(&Voter::has_answered) >= 2 ||
+         std::ranges::all_of(voters_, [&](const Voter& voter) {
+           return voter.has_answered || membership_->is_retired(voter.node);
+         });
+}
+
+int Quorum::compute_margin(bool Voter::* is_counted) const {
+  // The worst roster has every missing voter, and of the others only the stable ones.
+  std::set<std::string_view> domains;
+  std::set<std::string_view> missing_domains;
+  for (const Voter& voter : voters_) {
+    if (!(voter.*is_counted)) missing_domains.insert(voter.failure_domain);
+    if (!(voter.*is_counted) || voter.is_stable) domains.insert(voter.failure_domain);
+  }
+  return std::min(static_cast<int>(domains.size()), kMaxRecordHolderCount) -
+         2 * static_cast<int>(missing_domains.size());
+}
+
+}  // namespace parareal
