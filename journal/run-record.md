@@ -34,3 +34,79 @@ one, which is what carries the certificates across a change of holders.
 With SWIM's "dead" state in the gossip, a healed partition makes each side adopt the other side's
 verdict on itself until every node has refuted it, and slices move for nothing. Here only the
 suspicion is gossiped and each node runs its own timer, so the refutation arrives before any death.
+
+## Narrowing the wait after a restart
+
+With holders D1 and D2 of five destroyed and A restarted, B and C cannot help A. Compare two histories.
+In the first, nothing else happened. In the second, B and C missed some messages, A, D1 and D2 decided a
+cancel, and A came back with its disk from before. A, B and C have the same states in both, so whatever
+completes the run in the first contradicts an answer in the second. The same holds for one of three.
+
+| Idea | Why not |
+|---|---|
+| Acknowledge only after all unsuspected holders have stored it | A, D1 and D2 may suspect B and C without their knowledge. Excluding that needs leases, so clocks would affect safety. |
+| Acknowledge at four of five | Two failures would then stop every run, not only those with a restart too. |
+| A clean-shutdown mark, or a write counter in another directory | A snapshot of the machine restores it as well. |
+
+The wait stays.
+
+## Creating a run under a changing roster
+
+Release 0.1.0 trusted a new node after 60 s, or at once if all first holders agreed, and asked for one
+more vote during 60 s after a removal. A longer partition or five new nodes therefore let one request
+ID create two runs. Reading the rule showed a third case that no document named: a voter with an old disk
+counted fully, because a replica at version 0 had "nothing to catch up with".
+
+| Option | Result |
+|---|---|
+| A fixed committee decides every creation | A global vote for each run, which guarantee 7 excludes. Not built. |
+| A majority under the old and under the new roster | By argument, misses a roster in between that settled elsewhere. Not built. |
+| A majority under every roster from the settled to the current one | Chosen. It is one count: walk the ranking to the fifth unchanged failure domain, and allow a minority to be missing. `QuorumTest` compares it with an enumeration. |
+| Settle when the neighbours have answered and few others are suspected | Built, and wrong: with 20 nodes joining two crashed ones, the roster settled before anybody suspected them, and a run was called unknown. |
+| Settle on answers that neighbours relay, one byte per member | Chosen. It needs no failure detector, and no connection beyond the neighbours. |
+
+The argument: a roster settles only after a member of every majority has stored it and reported its runs.
+A creation that this member voted for earlier is in that report. It refuses any later one unless the
+proposer has its roster, and that proposer then needs a majority under the settled roster too.
+
+The costs:
+
+- While three failure domains are down, or one of two, or two of three or four, a changed roster does not
+  settle. Submissions then need the old holders as well as the new ones.
+- A cluster of three with one node down and another restarted refuses submissions, as it already
+  refused reads.
+- A new cluster tolerates no failure before its roster settles. A joining node therefore reports ready
+  only then, or after three intervals, so that `cluster up` returns a cluster that does.
+
+Catching up after a restart still lets the neighbours stand for the others above 17 nodes, because a
+relayed answer may be older than the forgotten vote. Removing a majority that is only cut off cannot be
+made safe: the survivors' view equals that of a real loss, after which guarantee 6 makes them continue.
+
+## Founding
+
+Three empty nodes with the first seed among them have the same inputs as a new installation, which the
+documents promise will serve. So only state outside the data directory can tell the two apart.
+
+| Option | Why not |
+|---|---|
+| Found only when all seeds answer | Breaks an installation with three of five hosts up, and five wiped seeds repeat it. |
+| A founding flag or token for one use | Configurations of 0.1.0 have none, and a flag that stays in a file is repeated. |
+| A mark "has founded" beside the configuration | After every disk is emptied on purpose, nothing would start. |
+
+The first seed writes the members' addresses beside its configuration, and founds only when all of them
+are empty. Writing them at the next tick was too late: a six-node `cluster up` and a submission ended
+within 220 ms. They are now also written when a node asks to join.
+
+## Connections of the seeds
+
+Every joining node calls every seed, and an unused connection stayed open for 60 s. A node now closes
+the least recently used message connections above 64, once they have been idle for 2 s. Sockets in
+`/proc/PID/fd` 5 s after `cluster up --nodes 256` on a loaded host, one trial each:
+
+| | Median | Most | First seed | Peak memory, most |
+|---|---|---|---|---|
+| 0.1.0 | 45 | 258 | 257 | 20.4 MiB |
+| With the limit | 41 | 74 | 65 | 20.4 MiB |
+
+The peak memory did not change. A seed still holds every node that joined in the last 2 s, since closing
+a connection before its request is answered would make an overloaded start slower.

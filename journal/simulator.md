@@ -68,7 +68,8 @@ submissions in any cluster with a dead member. Three seeds then showed that two 
 partition are enough. A new node now counts once it has merged every neighbour's tables, which takes a
 tick or two in a healthy cluster, or after 60 s. The timeout bounds the blocking and leaves a gap, in
 which the run fails explicitly. Publishing the flag in the roster and choosing among established
-members would close more of the gap, at the price of one more rumor per join; it was not built.
+members would close more of the gap, at the price of one more rumor per join; it was not built. A handover
+without timeouts later replaced this rule (`run-record.md`).
 
 ## Planted bugs
 

@@ -1,5 +1,6 @@
 """The client while nodes fail or answer wrongly."""
 
+import contextlib
 import http.server
 import json
 import shutil
@@ -124,9 +125,30 @@ def test_two_wiped_seeds_neither_deny_nor_recreate_a_run(start_cluster, make_job
     first, second = (Path(node["data_directory"]) for node in cluster.nodes[:2])
     shutil.rmtree(first)
     shutil.rmtree(second)
+    (first.parent / "node.toml.members").unlink(missing_ok=True)
     with start_daemon(first.parent / "node.toml"), start_daemon(second.parent / "node.toml"):
         client = cluster.make_client(0)
         wait_until(lambda: "node-1" in client.start("cluster", "status").communicate()[0])
         client.run("status", run_id, "--retry-timeout", 1, exit_code=3)
         other_job = make_job(tolerance=0)
         client.run("submit", other_job, "--request-id", "a", "--retry-timeout", 1, exit_code=3)
+
+
+def test_wiped_seeds_found_a_cluster_only_if_every_member_is_empty(start_cluster, make_job):
+    cluster = start_cluster(6)
+    run_id = cluster.read_json("submit", make_job(), "--request-id", "a")["run_id"]
+    directories = [Path(node["data_directory"]).parent for node in cluster.nodes]
+    member_file = directories[0] / "node.toml.members"
+    wait_until(lambda: member_file.exists() and len(member_file.read_text().split()) == 5)
+    cluster.stop_nodes()
+    with contextlib.ExitStack() as stack:
+        for directory in directories[:5]:
+            shutil.rmtree(directory / "data")
+            stack.enter_context(start_daemon(directory / "node.toml"))
+        client = cluster.make_client(0, 1, 2)
+        client.run("status", run_id, "--retry-timeout", 2, exit_code=3)
+        other_job = make_job(tolerance=0)
+        client.run("submit", other_job, "--request-id", "a", "--retry-timeout", 1, exit_code=3)
+    shutil.rmtree(directories[5] / "data")
+    cluster.start_nodes()
+    cluster.run("submit", other_job, "--request-id", "a")

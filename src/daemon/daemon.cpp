@@ -1,5 +1,6 @@
 #include "daemon/daemon.h"
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -8,6 +9,7 @@
 
 #include "api/server.h"
 #include "daemon/api_backend.h"
+#include "daemon/member_file.h"
 #include "daemon/metrics.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
@@ -52,6 +54,8 @@ class Daemon {
         store_result(TlsContext::create(config_.certificate_file, config_.key_file), tls_context_));
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
+    RETURN_IF_ERROR(
+        store_result(read_member_file(config_.member_file), stored_state.member_addresses));
     NodeConfig node_config = config_.node;
     node_config.models = start_workers();
     node_config.random_seed = generate_random_seed();
@@ -167,7 +171,8 @@ class Daemon {
                                 *worker_pool_,
                                 *task_runner_,
                                 config_.disk_share,
-                                std::bind_front(&Daemon::retire_node, this)};
+                                std::bind_front(&Daemon::retire_node, this),
+                                std::bind_front(&Daemon::store_member_addresses, this)};
     host_.emplace(services, node_config, stored_state);
     backend_.emplace(BackendServices{
         event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, [this, services] {
@@ -184,6 +189,18 @@ class Daemon {
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
+  void store_member_addresses(std::vector<std::string> addresses) {
+    asio::post(transfer_loop_, [this, version = ++member_file_version_,
+                                addresses = std::move(addresses)] {
+      if (version != member_file_version_) return;  // A later write is queued.
+      const Result<void> written = write_member_file(config_.member_file, addresses);
+      if (written) return;
+      logger_.write_log(LogLevel::kWarning,
+                        "with an empty data directory, this node could found a second cluster: " +
+                            written.error().message);
+    });
+  }
+
   void retire_node(const std::string& reason) {
     logger_.write_log(LogLevel::kError, "stopping: " + reason);
     exit_code_ = DaemonExitCode::kRetired;
@@ -194,6 +211,7 @@ class Daemon {
   const DaemonConfig& config_;
   Logger& logger_;
   DaemonExitCode exit_code_ = DaemonExitCode::kTerminated;
+  std::atomic<uint64_t> member_file_version_ = 0;
 
   // The loops' pending handlers own sockets, files and workers, which need these until the end.
   FileDescriptor directory_lock_;

@@ -20,6 +20,7 @@ struct DaemonConfig {
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
   std::filesystem::path token_file;
+  std::filesystem::path member_file;
   double cost_scale = 1;
   double disk_share = 1;
   LogLevel log_level = LogLevel::kInfo;

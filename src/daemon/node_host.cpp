@@ -113,6 +113,10 @@ void NodeHost::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writ
   services_.metadata_committer.submit_batch(batch_id, std::move(writes));
 }
 
+void NodeHost::store_member_addresses(std::vector<std::string> addresses) {
+  services_.store_member_addresses(std::move(addresses));
+}
+
 void NodeHost::sync_blob(const Digest& digest) {
   if (const auto blob = services_.store.find_expected(digest)) {
     services_.blob_maintainer.request_sync(*blob);

@@ -28,6 +28,7 @@ struct NodeServices {
   TaskRunner& task_runner;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
+  std::function<void(std::vector<std::string> addresses)> store_member_addresses;
 };
 
 // Use it on the event loop only.
@@ -60,6 +61,7 @@ class NodeHost final : private Environment {
   void send_message(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
+  void store_member_addresses(std::vector<std::string> addresses) override;
   void sync_blob(const Digest& digest) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;

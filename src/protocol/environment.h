@@ -51,6 +51,8 @@ class Environment {
   // Applies `writes` atomically, after all earlier ones. Node::handle_metadata_written(batch_id)
   // follows once they are fsynced. A failed write is retried and never acknowledged.
   virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
+  // Replaces StoredState::member_addresses, which outlives the disk. May fail silently.
+  virtual void store_member_addresses(std::vector<std::string> addresses) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced. If either
   // fails, removes the blob; then Node::handle_blob_lost.
   virtual void sync_blob(const Digest& digest) = 0;

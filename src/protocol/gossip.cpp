@@ -8,6 +8,8 @@ namespace {
 // A member rumor reaches all but about e^-kRumorFanout of the nodes; the rest pull it.
 constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
+// Bounds the connections that a first seed with an empty disk opens in one tick.
+constexpr int kFormerMemberPullCount = 8;
 constexpr const char* kJoinKey = "join";
 
 }  // namespace
@@ -20,6 +22,8 @@ Gossip::Gossip(Cluster& cluster, const StoredState& stored_state, Neighbours& ne
       lender_(lender),
       thief_(thief),
       started_at_(cluster.runtime.get_time()),
+      stored_member_addresses_(stored_state.member_addresses),
+      unanswered_member_addresses_(stored_state.member_addresses),
       last_seed_check_time_(started_at_),
       rumor_call_(cluster.runtime, [this] { send_rumors(); }) {
   // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
@@ -28,6 +32,7 @@ Gossip::Gossip(Cluster& cluster, const StoredState& stored_state, Neighbours& ne
   const NodeConfig& config = cluster.runtime.get_config();
   unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
   unanswered_seed_addresses_.erase(config.address);
+  std::erase(unanswered_member_addresses_, config.address);
 
   Messenger& messenger = cluster.messenger;
   messenger.set_handler(pb::Envelope::kHeartbeat, std::bind_front(&Gossip::handle_heartbeat, this));
@@ -45,6 +50,7 @@ Gossip::Gossip(Cluster& cluster, const StoredState& stored_state, Neighbours& ne
 void Gossip::handle_tick() {
   if (!cluster_.metadata.is_durable(1)) return;
   contact_seeds();
+  store_member_addresses();
   send_rumors();
   if (!cluster_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
   for (const std::string& name : neighbours_.get_names()) {
@@ -79,6 +85,11 @@ uint64_t Gossip::get_table_hash() const {
          cluster_.settled_roster.get_value().change_count();
 }
 
+bool Gossip::is_first_seed() const {
+  const NodeConfig& config = cluster_.runtime.get_config();
+  return config.seed_addresses.empty() || config.seed_addresses[0] == config.address;
+}
+
 void Gossip::contact_seeds() {
   Runtime& runtime = cluster_.runtime;
   const NodeConfig& config = runtime.get_config();
@@ -93,12 +104,10 @@ void Gossip::contact_seeds() {
     return;
   }
 
-  const bool is_founder = !has_stored_roster_ && (config.seed_addresses.empty() ||
-                                                  config.seed_addresses[0] == config.address);
-  if (is_founder &&
+  if (is_first_seed() && !has_stored_roster_ &&
       (unanswered_seed_addresses_.empty() || runtime.has_elapsed(started_at_, kSuspicionTimeout))) {
-    become_ready();
-    return;
+    if (unanswered_member_addresses_.empty()) return become_ready();
+    contact_former_members();
   }
   for (const std::string& address : config.seed_addresses) pull_tables(address);
   const std::vector<std::string> names = neighbours_.get_names();
@@ -106,6 +115,35 @@ void Gossip::contact_seeds() {
     pull_tables(
         cluster_.membership.find(names[runtime.pick_index(names.size())])->process().address());
   }
+}
+
+void Gossip::contact_former_members() {
+  Runtime& runtime = cluster_.runtime;
+  const std::vector<std::string>& addresses = unanswered_member_addresses_;
+  for (int count = 0; count < kFormerMemberPullCount; ++count) {
+    pull_tables(addresses[runtime.pick_index(addresses.size())]);
+  }
+  if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
+  runtime.write_log(LogLevel::kWarning,
+                    "waiting for {} former members, such as address={}; if the cluster is lost for "
+                    "good, delete the .members file beside this node's configuration and restart",
+                    addresses.size(), addresses[0]);
+}
+
+void Gossip::store_member_addresses() {
+  const Membership& membership = cluster_.membership;
+  if (!cluster_.is_ready || !is_first_seed() ||
+      std::exchange(stored_view_version_, membership.get_view_version()) ==
+          membership.get_view_version()) {
+    return;
+  }
+  std::vector<std::string> addresses;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (member != &membership.get_self()) addresses.push_back(member->process().address());
+  }
+  if (addresses == stored_member_addresses_) return;
+  stored_member_addresses_ = addresses;
+  cluster_.runtime.get_environment().store_member_addresses(std::move(addresses));
 }
 
 void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
@@ -145,6 +183,7 @@ void Gossip::pull_tables(const std::string& address) {
     pulling_addresses_.erase(address);
     if (!reply) return;
     unanswered_seed_addresses_.erase(address);
+    std::erase(unanswered_member_addresses_, address);
     merge_rumors(reply->rumors(), /*should_spread=*/false);
     if (!reply->rumors().has_joined()) return;
     cluster_.settled_roster.adopt(reply->rumors().settled_roster());
@@ -178,6 +217,7 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!cluster_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
   cluster_.membership.merge(request.sender(), /*is_rumor=*/true);
+  store_member_addresses();
   pb::Envelope reply;
   pb::Rumors& rumors = *reply.mutable_rumors();
   rumors.set_has_joined(cluster_.is_ready || has_stored_roster_);

@@ -4,6 +4,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "protocol/cluster.h"
@@ -32,7 +33,10 @@ class Gossip {
 
  private:
   uint64_t get_table_hash() const;
+  bool is_first_seed() const;
   void contact_seeds();
+  void contact_former_members();
+  void store_member_addresses();
   void send_heartbeat(const std::string& address, bool is_answer);
   void send_rumors();
   void pull_tables(const std::string& address);
@@ -51,6 +55,10 @@ class Gossip {
   bool has_stored_roster_ = false;
   const Instant started_at_;
   std::set<std::string> unanswered_seed_addresses_;
+  std::vector<std::string> stored_member_addresses_;
+  uint64_t stored_view_version_ = 0;
+  // Any of them may still be in the cluster that this node was in before it lost its disk.
+  std::vector<std::string> unanswered_member_addresses_;
   std::set<std::string> pulling_addresses_;
   Instant ready_at_{};
   Instant last_heartbeat_time_ = kDistantPast;

@@ -16,7 +16,8 @@ struct NodeConfig {
   std::string api_url;
   std::string failure_domain;
   // A node with an empty disk waits for one of these. With none but its own address, or with its
-  // own address first, it founds the cluster if no other answers within the failure timeout.
+  // own address first, it founds the cluster if no other answers within the failure timeout,
+  // and every one of StoredState::member_addresses answers that it is in no cluster.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   // Each is format_model_id(name, version).
@@ -31,6 +32,8 @@ struct StoredState {
   std::map<std::string, std::string> metadata;
   // The blobs in the store, not yet verified.
   std::vector<Digest> blob_digests;
+  // The other members that this node, as the first seed, last knew. They are not on its disk.
+  std::vector<std::string> member_addresses = {};
 };
 
 inline std::string format_model_id(const std::string& name, const std::string& version) {

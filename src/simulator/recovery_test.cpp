@@ -141,6 +141,37 @@ TEST(RecoveryTest, FirstSeedWithAnEmptyDiskDoesNotDenyRunsWhileItIsAlone) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+void restart_with_empty_disks(Scenario& scenario, int node_count) {
+  for (int index = 0; index < node_count; ++index) {
+    scenario.get_node(index).crash(CrashKind::kPowerLoss);
+    scenario.get_node(index).get_disk().restore_image({});
+    scenario.get_node(index).start();
+  }
+}
+
+TEST(RecoveryTest, WipedNodesThatAreCutOffFoundNoSecondCluster) {
+  Scenario scenario({.node_count = 8});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(1s);
+  separate_nodes(cluster, /*first_side_count=*/7);
+  restart_with_empty_disks(scenario, /*node_count=*/7);
+  scenario.get_loop().run_for(5min);
+  for (int index = 0; index < 7; ++index) EXPECT_FALSE(scenario.get_node(index).is_ready());
+  cluster.get_network().unblock_all();
+  cluster.wait_until_formed();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecoveryTest, ClusterIsFoundedAgainOnceEveryDiskIsEmpty) {
+  Scenario scenario({.node_count = 20});
+  scenario.get_loop().run_for(1s);
+  restart_with_empty_disks(scenario, /*node_count=*/20);
+  scenario.get_cluster().wait_until_formed();
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RecoveryTest, WorkerThatAlwaysDiesFailsTheRunExplicitly) {
   Scenario scenario;
   for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {

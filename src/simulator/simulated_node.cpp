@@ -25,7 +25,6 @@ SimulatedNode::SimulatedNode(NodeContext& context, int index, NodeConfig config,
 }
 
 void SimulatedNode::add_seed_address(const std::string& address) {
-  if (is_running()) std::erase(config_.seed_addresses, config_.address);
   std::erase(config_.seed_addresses, address);
   config_.seed_addresses.push_back(address);
 }
@@ -38,7 +37,9 @@ void SimulatedNode::start() {
   clock_value_ = random.draw_skewed_duration(std::chrono::hours(1000), 40);
   clock_set_time_ = loop_.get_time();
   stop_reason_.clear();
-  node_ = std::make_unique<Node>(config_, disk_.get_stored_state(), *this);
+  StoredState stored_state = disk_.get_stored_state();
+  stored_state.member_addresses = member_addresses_;
+  node_ = std::make_unique<Node>(config_, stored_state, *this);
   post(random.draw_duration(Duration(0), node_->get_tick_interval()), [this] { schedule_tick(); });
 }
 

@@ -70,8 +70,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   // Returns the time at which the oldest unanswered client request arrived.
   std::optional<Instant> get_oldest_request_time() const;
 
-  // Takes effect at the next start. A running node also drops its own address from its seeds, so
-  // that it founds no second cluster when it is wiped.
+  // Takes effect at the next start.
   void add_seed_address(const std::string& address);
 
   // Each of these does nothing if the machine is already in the requested state.
@@ -99,6 +98,9 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void send_message(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
+  void store_member_addresses(std::vector<std::string> addresses) override {
+    member_addresses_ = std::move(addresses);
+  }
   void sync_blob(const Digest& digest) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
@@ -139,6 +141,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   MachineProperties properties_;
   MachineFaults faults_;
   SimulatedDisk disk_;
+  std::vector<std::string> member_addresses_;
   SimulatedProcessor processor_;
 
   // The monotonic clock read `clock_value_` at the simulated time `clock_set_time_`.

@@ -1,8 +1,10 @@
 #include "transport/message_links.h"
 
+#include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <vector>
 
 namespace parareal {
 namespace {
@@ -36,6 +38,7 @@ void MessageLinks::send_message(const std::string& address, std::string_view mes
   if (!std::exchange(link.is_writing, true)) {
     asio::co_spawn(executor_, write_frames(address, link), propagate_exception);
   }
+  close_excess_links();
 }
 
 void MessageLinks::add_connection(const std::string& address, std::shared_ptr<TlsStream> stream) {
@@ -96,6 +99,28 @@ void MessageLinks::erase_unused_link(const std::string& address) {
   if (link != links_.end() && !link->second.is_writing && !has_usable_stream(link->second)) {
     links_.erase(link);
   }
+}
+
+void MessageLinks::close_excess_links() {
+  const TransportOptions& options = context_.options;
+  if (links_.size() <= options.max_message_link_count) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_excess_check_time_) return;
+  next_excess_check_time_ = now + options.link_timeout / 16;
+
+  std::vector<std::pair<std::chrono::steady_clock::duration, TlsStream*>> unused_streams;
+  for (const auto& [address, link] : links_) {
+    if (link.is_writing || !link.stream) continue;
+    const auto idle_duration = link.stream->get_idle_duration();
+    if (idle_duration >= options.link_timeout / 2) {
+      unused_streams.emplace_back(idle_duration, link.stream.get());
+    }
+  }
+  std::ranges::sort(unused_streams, std::greater());
+  unused_streams.resize(
+      std::min(unused_streams.size(), links_.size() - options.max_message_link_count));
+  // read_frames then erases the link.
+  for (const auto& [idle_duration, stream] : unused_streams) stream->close();
 }
 
 }  // namespace parareal

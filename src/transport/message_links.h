@@ -30,10 +30,12 @@ class MessageLinks {
   asio::awaitable<void> write_frames(std::string address, Link& link);
   asio::awaitable<void> read_frames(std::string address, std::shared_ptr<TlsStream> stream);
   void erase_unused_link(const std::string& address);
+  void close_excess_links();
 
   const asio::any_io_executor executor_;
   LinkContext& context_;
   std::map<std::string, Link> links_;
+  std::chrono::steady_clock::time_point next_excess_check_time_;
 };
 
 }  // namespace parareal

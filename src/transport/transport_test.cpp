@@ -77,6 +77,20 @@ TEST_F(TransportTest, IdleConnectionIsReplacedWithoutLoss) {
   EXPECT_EQ(sender_->get_statistics().opened_connection_total, 3);
 }
 
+TEST_F(TransportTest, LeastRecentlyUsedConnectionIsClosedPastTheLimit) {
+  restart_receiver({.link_timeout = 400ms, .max_message_link_count = 1});
+  ASSERT_TRUE(deliver_message("first"));
+  TestPeer busy_peer(credentials_);
+  for (int count = 0; count < 50; ++count) {
+    receiver_->send_message(busy_peer.get_address(), "heartbeat");
+    ASSERT_TRUE(
+        wait_until([&] { return std::cmp_greater(busy_peer.messages.get_count(), count); }));
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_TRUE(deliver_message("second"));
+  EXPECT_GT(sender_->get_statistics().opened_connection_total, 1);
+}
+
 TEST_F(TransportTest, LinksWorkAfterThePeerRestarts) {
   ASSERT_TRUE(deliver_message("before"));
   send_blob("before");

@@ -1,7 +1,7 @@
 #include "cli/client/client_config.h"
 
-#include "cli/support/atomic_file.h"
 #include "cli/support/toml_file.h"
+#include "common/atomic_file.h"
 #include "job/json_reader.h"
 #include "transport/credentials.h"
 

@@ -7,8 +7,8 @@
 
 #include "cli/client/client_config.h"
 #include "cli/cluster/port_allocation.h"
-#include "cli/support/atomic_file.h"
 #include "cli/support/toml_file.h"
+#include "common/atomic_file.h"
 #include "transport/credentials.h"
 
 namespace parareal::cli {

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "cli/support/atomic_file.h"
+#include "common/atomic_file.h"
 #include "common/file.h"
 
 namespace parareal::cli {

@@ -6,9 +6,9 @@
 #include "cli/client/client_config.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/commands/commands.h"
-#include "cli/support/atomic_file.h"
 #include "cli/support/console.h"
 #include "cli/support/toml_file.h"
+#include "common/atomic_file.h"
 #include "transport/credentials.h"
 
 namespace parareal::cli {

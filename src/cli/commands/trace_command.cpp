@@ -2,9 +2,9 @@
 
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
-#include "cli/support/atomic_file.h"
 #include "cli/support/console.h"
 #include "cli/trace/merged_trace.h"
+#include "common/atomic_file.h"
 
 namespace parareal::cli {
 namespace {

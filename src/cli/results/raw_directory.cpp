@@ -4,8 +4,8 @@
 #include <bit>
 #include <vector>
 
-#include "cli/support/atomic_file.h"
 #include "cli/support/uncached_file.h"
+#include "common/atomic_file.h"
 #include "common/file.h"
 
 namespace parareal::cli {

@@ -5,7 +5,7 @@
 
 #include "common/result.h"
 
-namespace parareal::cli {
+namespace parareal {
 
 enum class Durability { kSynced, kUntilReboot };
 
@@ -13,4 +13,4 @@ enum class Durability { kSynced, kUntilReboot };
 Result<void> replace_file(const std::filesystem::path& path, std::string_view content,
                           Durability durability = Durability::kSynced);
 
-}  // namespace parareal::cli
+}  // namespace parareal

@@ -1,4 +1,4 @@
-#include "cli/support/atomic_file.h"
+#include "common/atomic_file.h"
 
 #include <unistd.h>
 
@@ -6,7 +6,7 @@
 
 #include "common/file.h"
 
-namespace parareal::cli {
+namespace parareal {
 
 Result<void> replace_file(const std::filesystem::path& path, std::string_view content,
                           Durability durability) {
@@ -22,4 +22,4 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
   return result && should_sync ? sync_path(temporary_path.parent_path()) : result;
 }
 
-}  // namespace parareal::cli
+}  // namespace parareal
