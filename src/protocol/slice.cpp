@@ -43,7 +43,10 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
 void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = cluster_.runtime.get_time();
   job_source_name_ = message.sender().name();
-  if (is_demand(message, *run_)) demanded_at_ = now;
+  if (is_demand(message, *run_)) {
+    const bool is_regeneration = message.has_blob_request() || message.slice_pull().is_replay();
+    (is_regeneration ? regeneration_demanded_at_ : progress_demanded_at_) = now;
+  }
   switch (message.body_case()) {
     case pb::Envelope::kSlicePush:
       predecessor_link_.handle_push(message.slice_push());
@@ -146,7 +149,12 @@ void Slice::advance() {
   if (output.failure) advance_call_.request();
 }
 
-bool Slice::is_demanded() const { return !cluster_.runtime.has_elapsed(demanded_at_, kLingerTime); }
+bool Slice::is_demanded() const {
+  const Runtime& runtime = cluster_.runtime;
+  return !runtime.has_elapsed(regeneration_demanded_at_, kLingerTime) ||
+         (!runtime.has_elapsed(progress_demanded_at_, kLingerTime) &&
+          !cluster_.catalog.has_ended(run_->get_id()));
+}
 
 void Slice::serve_blob_requests() {
   std::erase_if(blob_request_times_, [&](const auto& entry) {

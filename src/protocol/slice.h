@@ -65,7 +65,9 @@ class Slice {
   bool has_been_owner_ = false;
   // When the slice last belonged here or had a task here.
   Instant owned_at_;
-  Instant demanded_at_ = kDistantPast;
+  // The latest demands: for the run's progress, and to regenerate something that was lost.
+  Instant progress_demanded_at_ = kDistantPast;
+  Instant regeneration_demanded_at_ = kDistantPast;
   Instant prompted_at_ = kDistantPast;
   LinkPeer next_owner_;
   int handed_over_result_count_ = 0;

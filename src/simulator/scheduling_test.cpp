@@ -36,6 +36,17 @@ TEST(SchedulingTest, FineSolvesStartWhileTheirSweepIsStillTravelling) {
   }
 }
 
+TEST(SchedulingTest, CancelledRunFreesItsSlotsAtOnce) {
+  Scenario scenario({.node_count = 4, .solve_duration = 300s});
+  scenario.submit_job();
+  scenario.get_loop().run_for(60s);
+  ASSERT_GT(scenario.sum_statistic(&NodeStatistics::running_task_count), 0);
+  scenario.get_cluster().execute_request(make_cancel_request(scenario.get_run_id()));
+  scenario.get_loop().run_for(2s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::running_task_count), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // Records when the tasks of slice 0 start.
 class FirstSliceTest : public testing::Test {
  protected:
