@@ -114,7 +114,11 @@ SolveLender::Candidate SolveLender::find_surplus_solve() const {
     return entry.second->is_chain || entry.second->has_started() || !entry.second->is_stealable;
   });
   if (solves.empty()) return {};
-  const auto [task_id, task] = *std::ranges::min_element(solves, has_precedence);
+  // Thieves apply their own fair shares. This node's would hide a solve for which a chain waits
+  // from all of them (journal/scheduling.md).
+  const auto [task_id, task] = *std::ranges::min_element(solves, {}, [](const auto& entry) {
+    return std::pair(entry.second->task_class, -entry.second->urgency);
+  });
   return {task_id, make_offer(*task, task->task_class)};
 }
 
