@@ -60,7 +60,73 @@ combinations, utilization 0.96). They matter once the chain is the limit:
 The scaled night is `--step-cost-us 50000 --link-mbit-s 520 --state-cpu-ms 130 --heartbeat-s 6`, which
 imitates one-core virtual machines. The price is twice the stolen solves on the unscaled night.
 
+## Chain solves can move too
+
+A task trace showed the cluster fully busy except for 387 s per node at the start and 171 s at the end.
+DNW's coarse solve takes 22.5 s, so its sweep alone is 3.2 h. Two runs that started on one node lost
+131 s to each other, slice 0's fine solve waited 131 s beside idle nodes, and a 30 ms correction could
+wait for another run's coarse solve. With speeds spread 2x the mean of 1 / speed is 1.04, and a chain
+that visits every node pays exactly that.
+
+| Change, cumulative | Night, h (two seeds) | Speeds spread 2x, h | Stolen solves |
+|---|---|---|---|
+| None | 3.505, 3.530 | 3.645 | 6,629 |
+| Vector arithmetic preempts coarse solves | 3.488, 3.487 | 3.589 | 6,646 |
+| A queued chain solve is pushed to a faster or less occupied neighbour | 3.460, 3.457 | 3.472 | 6,674 |
+| Solves behind a long chain solve are offered | 3.443, 3.451 | 3.461 | 6,909 |
+
+A push is a call to one neighbour, because an offer would make 16 of them race and the nearest win,
+not the fastest. It must save more than a fixed estimate of two transfers. On the scaled night with slow
+transfers, the three changes then neither gain nor lose (0.410 h). With 160 nodes the chain is the limit:
+3.44 h became 3.35 h, and with unequal speeds 3.54 h became 3.01 h, since the chains move to fast nodes.
+
+On 128 real node processes (`benchmarks/night --nodes 128 --runs 10 --no-check`, one sample each on a busy
+host), the night went from 116.2 to 115.5 s, and with `--speed-spread 2` from 120.3 to 116.3 s.
+
+## One late middle-level solve delays the whole run
+
+The second sweep follows the first at the same speed, so it lags by the longest wait of any
+middle-level solve so far. A few of DNW's waited over 330 s for a thief. Their owner was over its share
+on that node, which therefore offered something else.
+
+| Change | Night on 131, 135 and 140 nodes, h | An owner of 2 runs beside one of 8, 64 nodes, h |
+|---|---|---|
+| None | 3.42, 3.42, 3.39 | 4.06 |
+| No fair share at all, for reference | 3.38, 3.36, 3.35 | |
+| Middle-level solves count as 10% further left | 3.41, 3.44, 3.38 | |
+| A chain solve is pushed instead of preempting another | 3.44, 3.45, 3.38 | |
+| A middle-level solve counts as 0.3 solves of the share | 3.39, 3.45, 3.43 | 4.22 |
+| Only offers of middle-level solves ignore the share | 3.38, 3.35, 3.35 | 4.28 |
+| All offers ignore the share (chosen) | 3.38, 3.35, 3.35 | 4.25 |
+
+The price is 5% for the small owner, whose runs still end long before the other's 6.73 h.
+
+## A latency run's coarse solves
+
+They were chain tasks, which preempt every solve, but they run on all slices at once. They now count as
+solves, and towards their owner's share by their cost, unless the run is urgent: an urgent run would
+otherwise wait for the other runs' chains in every sweep. The tasks keep their `is_chain` flag, which is
+part of stored logs. With `--urgent latency --added-priority P`:
+
+| Priority | The night's DNW run, h: before, after | The added run, h | All runs, h |
+|---|---|---|---|
+| low | 3.88, 3.44 | 2.12, 2.20 | 4.12, 4.20 |
+| normal | 4.12, 3.41 | 2.11, 2.09 | 4.13, 4.58 |
+| urgent | 4.11, 4.11 | 0.80, 0.80 | 4.13, 4.13 |
+
+At normal priority the owner's own two runs now pay for the added one, and their chains end last. Alone,
+a normal latency run is unchanged on 512 nodes (0.298 h), and 4% slower on 128.
+
+## The forecast
+
+It was up to 25% long, and 99% for a latency run, because it counted only accepted slices, and
+extrapolated the W of the first slices, which include the initial transient. The activity query has the
+exact progress, but it visits every started slice of every run. The forecast instead replays its own
+model over the elapsed time, and limits the result by the accepted slices. Scaling the remaining time by
+a run's lateness was not built: a run that had waited behind others would be predicted far too late.
+
 ## What is left
 
-The first 10 minutes are half idle, because 40 chains cannot hand out work to 512 machines any sooner.
-That is 3 of the remaining 4 points of utilization.
+The start idles 285 s per node, because the first three coarse solves of each chain take 131, 54 and
+36 s and nothing else can run. The end idles 131 s, of which half a fine solve, 105 s, cannot be avoided
+without moving running solves. A paused node stops a chain that reaches it for the failure timeout.

@@ -1,10 +1,12 @@
 // A fluid model. Each run is an amount of work that can use at most work / latency slots at once,
 // where latency is its duration on an unlimited cluster. Slots go to the highest priority first,
-// and within one priority in proportion to these limits.
+// and within one priority in proportion to these limits. The same model, applied to the time since
+// each submission, estimates the work that is done but not yet accepted.
 #include "forecast/forecast.h"
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 
 namespace parareal {
@@ -15,15 +17,23 @@ struct MethodModel {
   double work_ratio;           // Assumed until the run has accepted slices.
   double chain_relative_cost;  // Sequential work per slice, relative to its fine solve.
   double startup_solve_count;  // Sequential fine solves that do not depend on the window.
+  double max_pending_share;    // Of the run's work, that is done on slices that have not accepted.
+  int transient_state_count;   // Per slice, in the links' logs while all slices iterate at once.
 };
-constexpr MethodModel kWindowedModel{2.4, 0.10, 7};
-constexpr MethodModel kMultilevelModel{1.4, 0.08, 3};
-constexpr MethodModel kLatencyModel{2.4, 0.0007, 3.4};
+constexpr MethodModel kWindowedModel{2.4, 0.10, 7, 0.05, 0};
+constexpr MethodModel kMultilevelModel{1.4, 0.087, 3, 0.12, 0};
+constexpr MethodModel kLatencyModel{2.8, 0.0007, 2.2, 1, 16};
 // Demand and capacity combine as a norm of this order. Where they are close, runs wait for each
 // other at their start and leave slots idle at their end, which a plain minimum would ignore.
-constexpr double kContentionOrder = 3.5;
+constexpr double kContentionOrder = 6;
 // The assumed work ratio weighs as much as this many accepted slices.
 constexpr double kPriorSliceCount = 32;
+// The initial transient costs kTransientSolveCount more solves, half of them in the first
+// kTransientSliceCount slices. They are left out of the measured work ratio.
+constexpr double kTransientSolveCount = 8;
+constexpr double kTransientSliceCount = 8;
+// A run that is late keeps at least this share of its unaccepted work.
+constexpr double kMinRemainingShare = 0.1;
 constexpr double kNativeCostPerValueS = 1.5e-9;
 constexpr double kHopLatencyS = 0.005;
 constexpr double kLinkBytesPerS = 125e6;
@@ -34,6 +44,9 @@ struct FluidRun {
   pb::Priority priority;
   double remaining_work_s;
   double max_slot_count;
+  double accepted_work_s;
+  double max_pending_work_s;
+  double elapsed_s;
   RunForecast* forecast;
 };
 
@@ -62,8 +75,18 @@ double compute_used_slot_count(double demand, double slot_count) {
   return lower / std::pow(1 + std::pow(ratio, kContentionOrder), 1 / kContentionOrder);
 }
 
-// Fills everything in `forecast` that does not depend on the other runs.
-FluidRun model_run(const ForecastInput& input, double slot_count, RunForecast& forecast) {
+double estimate_remaining_work_ratio(const MethodModel& model, double accepted_count,
+                                     double accepted_work_ratio) {
+  const double transient_count =
+      kTransientSolveCount * accepted_count / (accepted_count + kTransientSliceCount);
+  const double solve_count =
+      std::max(accepted_count, accepted_count * accepted_work_ratio - transient_count);
+  return (kPriorSliceCount * model.work_ratio + solve_count) / (kPriorSliceCount + accepted_count);
+}
+
+// Fills everything in `forecast` but the remaining times. The remaining work is that of the
+// unaccepted slices.
+FluidRun model_run(const ForecastInput& input, RunForecast& forecast) {
   const pb::Problem& problem = input.job.problem();
   const MethodModel& model = get_method_model(problem.scheme());
   const double slice_count = std::max(1, problem.slice_count());
@@ -72,15 +95,16 @@ FluidRun model_run(const ForecastInput& input, double slot_count, RunForecast& f
   forecast.serial_s = std::max(estimate_native_step_s(input.job), input.job.step_cost_us() * 1e-6) *
                       problem.step_count();
   forecast.result_size_bytes = problem.state_size_bytes() * problem.slice_count();
-  forecast.storage_size_bytes = kStoredStatesPerSlice * forecast.result_size_bytes;
+  forecast.storage_size_bytes =
+      kStoredStatesPerSlice * forecast.result_size_bytes +
+      model.transient_state_count * count_iterated_slices(problem) * problem.state_size_bytes();
 
   const double solve_s = forecast.serial_s / slice_count;
   const double hop_s = kHopLatencyS + problem.state_size_bytes() / kLinkBytesPerS;
   const double iterated_count = std::min<double>(count_iterated_slices(problem), remaining_count);
   const double serial_count = remaining_count - iterated_count;
   const double iterated_work_ratio =
-      (kPriorSliceCount * model.work_ratio + accepted_count * input.work_ratio) /
-      (kPriorSliceCount + accepted_count);
+      estimate_remaining_work_ratio(model, accepted_count, input.work_ratio);
   const double round_count =
       iterated_count * (iterated_work_ratio / std::max(1, problem.scheme().max_window()) +
                         model.startup_solve_count / slice_count);
@@ -90,13 +114,19 @@ FluidRun model_run(const ForecastInput& input, double slot_count, RunForecast& f
   const double solve_count = serial_count + iterated_count * iterated_work_ratio;
   forecast.work_ratio = (accepted_count * input.work_ratio + solve_count) / slice_count;
   const double work_s = solve_count * solve_s;
-  if (work_s <= 0) return {input.job.priority(), 0, 0, &forecast};
-  forecast.idle_remaining_s = work_s / compute_used_slot_count(work_s / latency_s, slot_count);
-  return {input.job.priority(), work_s, work_s / latency_s, &forecast};
+  const double pending_share = iterated_count > 0 ? model.max_pending_share : 0;
+  return {.priority = input.job.priority(),
+          .remaining_work_s = work_s,
+          .max_slot_count = work_s > 0 ? work_s / latency_s : 0,
+          .accepted_work_s = accepted_count * input.work_ratio * solve_s,
+          .max_pending_work_s = std::min(pending_share * forecast.work_ratio * forecast.serial_s,
+                                         (1 - kMinRemainingShare) * work_s),
+          .elapsed_s = input.elapsed_s,
+          .forecast = &forecast};
 }
 
 // Returns the slots that each of `runs` uses while all of them are active.
-std::vector<double> share_slots(const std::vector<FluidRun>& runs, double slot_count) {
+std::vector<double> share_slots(std::span<const FluidRun> runs, double slot_count) {
   std::vector<double> shares(runs.size());
   for (const auto priority : {pb::PRIORITY_URGENT, pb::PRIORITY_NORMAL, pb::PRIORITY_LOW}) {
     double demand = 0;
@@ -110,6 +140,25 @@ std::vector<double> share_slots(const std::vector<FluidRun>& runs, double slot_c
     slot_count -= granted;
   }
   return shares;
+}
+
+// Replays the time since the first submission. What a run has received beyond its accepted work is
+// pending, up to a limit, because runs that have ended since also took slots. Reorders `runs`.
+void subtract_pending_work(std::span<FluidRun> runs, double slot_count) {
+  std::ranges::stable_sort(runs, std::greater(), &FluidRun::elapsed_s);
+  std::vector<double> received_work_s(runs.size());
+  for (size_t count = 1; count <= runs.size(); ++count) {
+    const double interval_s =
+        runs[count - 1].elapsed_s - (count < runs.size() ? runs[count].elapsed_s : 0);
+    const std::vector<double> shares = share_slots(runs.first(count), slot_count);
+    for (size_t index = 0; index < count; ++index)
+      received_work_s[index] += shares[index] * interval_s;
+  }
+  for (size_t index = 0; index < runs.size(); ++index) {
+    FluidRun& run = runs[index];
+    run.remaining_work_s -=
+        std::clamp(received_work_s[index] - run.accepted_work_s, 0.0, run.max_pending_work_s);
+  }
 }
 
 // Advances from one run's end to the next, and sets each one's remaining_s.
@@ -152,10 +201,15 @@ Forecast compute_forecast(std::span<const ForecastInput> inputs, int solve_slot_
   forecast.runs.resize(inputs.size());
   std::vector<FluidRun> runs;
   for (size_t index = 0; index < inputs.size(); ++index) {
-    const FluidRun run = model_run(inputs[index], slot_count, forecast.runs[index]);
+    const FluidRun run = model_run(inputs[index], forecast.runs[index]);
     forecast.storage_size_bytes += forecast.runs[index].storage_size_bytes;
-    forecast.remaining_work_s += run.remaining_work_s;
     if (run.remaining_work_s > 0) runs.push_back(run);
+  }
+  subtract_pending_work(runs, slot_count);
+  for (const FluidRun& run : runs) {
+    forecast.remaining_work_s += run.remaining_work_s;
+    run.forecast->idle_remaining_s =
+        run.remaining_work_s / compute_used_slot_count(run.max_slot_count, slot_count);
   }
   drain_runs(std::move(runs), slot_count);
   for (size_t index = 0; index < inputs.size(); ++index) {

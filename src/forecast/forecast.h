@@ -23,7 +23,7 @@ struct RunForecast {
   double serial_s = 0;             // The serial fine solve on one slot.
   double work_ratio = 0;           // W of the whole run.
   int64_t result_size_bytes = 0;   // One copy of every slice's output.
-  int64_t storage_size_bytes = 0;  // All copies that the cluster keeps, start states included.
+  int64_t storage_size_bytes = 0;  // The peak: all saved copies, and a latency run's logs.
 };
 
 struct Forecast {

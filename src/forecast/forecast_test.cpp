@@ -20,6 +20,13 @@ ForecastInput make_standard_run() {
   return input;
 }
 
+ForecastInput make_latency_run() {
+  ForecastInput input = make_standard_run();
+  input.job.mutable_problem()->mutable_scheme()->mutable_latency();
+  input.job.mutable_problem()->mutable_scheme()->set_max_window(512);
+  return input;
+}
+
 TEST(ForecastTest, EmptyInputTakesNoTime) {
   const Forecast forecast = compute_forecast({}, 0);
   EXPECT_EQ(forecast.makespan_s, 0);
@@ -50,7 +57,7 @@ TEST(ForecastTest, MakespanIsAtLeastWorkOverCapacityAndTheSlowestRun) {
   const std::vector<ForecastInput> inputs(40, make_standard_run());
   for (const int slot_count : {1, 64, 512, 100000}) {
     const Forecast forecast = compute_forecast(inputs, slot_count);
-    EXPECT_GE(forecast.makespan_s, forecast.remaining_work_s / slot_count);
+    EXPECT_GE(forecast.makespan_s * (1 + 1e-9), forecast.remaining_work_s / slot_count);
     EXPECT_GE(forecast.makespan_s * (1 + 1e-9), forecast.runs[0].idle_remaining_s);
   }
 }
@@ -82,6 +89,38 @@ TEST(ForecastTest, ProgressShortensTheRemainingTimeToZero) {
     previous_s = remaining_s;
   }
   EXPECT_EQ(previous_s, 0);
+}
+
+TEST(ForecastTest, LatencyRunKeepsItsFinishTimeBeforeAnySliceAccepts) {
+  ForecastInput input = make_latency_run();
+  const double duration_s = compute_forecast({&input, 1}, 512).makespan_s;
+  input.elapsed_s = 0.8 * duration_s;
+  EXPECT_NEAR(compute_forecast({&input, 1}, 512).makespan_s / duration_s, 0.2, 1e-6);
+}
+
+TEST(ForecastTest, LateRunFollowsItsAcceptedSlices) {
+  ForecastInput input = make_standard_run();
+  const double duration_s = compute_forecast({&input, 1}, 512).makespan_s;
+  input.elapsed_s = 10 * duration_s;
+  input.accepted_count = 256;
+  input.work_ratio = 2.4;
+  EXPECT_NEAR(compute_forecast({&input, 1}, 512).makespan_s / duration_s, 0.5, 0.1);
+}
+
+TEST(ForecastTest, TimeBehindRunsOfHigherPriorityIsNotProgress) {
+  std::vector<ForecastInput> inputs(200, make_standard_run());
+  inputs[0] = make_latency_run();
+  inputs[0].job.set_priority(pb::PRIORITY_LOW);
+  const double initial_s = compute_forecast(inputs, 512).runs[0].idle_remaining_s;
+  for (ForecastInput& input : inputs) input.elapsed_s = kHourS;
+  EXPECT_NEAR(compute_forecast(inputs, 512).runs[0].idle_remaining_s / initial_s, 1, 0.01);
+}
+
+TEST(ForecastTest, StorageOfALatencyRunIncludesItsLogs) {
+  const std::vector<ForecastInput> inputs{make_standard_run(), make_latency_run()};
+  const Forecast forecast = compute_forecast(inputs, 512);
+  EXPECT_EQ(forecast.runs[0].storage_size_bytes, 4 * forecast.runs[0].result_size_bytes);
+  EXPECT_GT(forecast.runs[1].storage_size_bytes, 16 * forecast.runs[1].result_size_bytes);
 }
 
 }  // namespace

@@ -133,11 +133,22 @@ class Night {
         work_s += node.get_processor().get_completed_work_s();
       }
       work_samples_s_.push_back(work_s);
+      result_.peak_stored_state_count =
+          std::max(result_.peak_stored_state_count, count_stored_states_per_slice());
       forecast_samples_s_.push_back(predict_makespan_s());
       loop_.run_for(from_seconds(solve_s_ / kSamplesPerSolve));
       loop_.require(get_elapsed_s() - progress_time_s_ < timeout_s,
                     "liveness: no slice was accepted since {:.0f} s", progress_time_s_);
     }
+  }
+
+  double count_stored_states_per_slice() {
+    double size_bytes = 0;
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      for (const auto& [digest, blob] : node.get_disk().get_image().blobs)
+        size_bytes += blob.size_bytes;
+    }
+    return size_bytes / jobs_[0].problem().state_size_bytes() / jobs_.size() / options_.slice_count;
   }
 
   double predict_makespan_s() const {

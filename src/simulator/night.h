@@ -69,6 +69,8 @@ struct NightResult {
   // predicts at its start.
   std::vector<double> busy_share_timeline;
   std::vector<double> forecast_timeline_s;
+  // The largest total of all disks, in states per slice.
+  double peak_stored_state_count = 0;
   NodeStatistics statistics;  // The totals of the surviving nodes.
   NetworkStatistics network;
   int64_t event_count = 0;

@@ -55,6 +55,7 @@ int run_night_command(const NightOptions& options) {
   fmt::print("{} messages of {} MB, {} blob transfers, {} events\n", night->network.message_count,
              night->network.message_bytes / 1'000'000, night->network.blob_count,
              night->event_count);
+  fmt::print("peak storage {:.1f} states per slice\n", night->peak_stored_state_count);
   fmt::print("makespan {:.3f} h, W {:.3f}, utilization {:.3f}, busy {:.3f}\n",
              night->makespan_s / kHourS, night->work_ratio, night->utilization, night->busy_share);
   return 0;
