@@ -4,6 +4,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <cstdlib>
 #include <random>
 #include <thread>
 
@@ -39,6 +40,17 @@ Result<void> store_result(Result<Value> result, Value& target) {
 uint64_t generate_random_seed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// Unlike std::filesystem::temp_directory_path, does not fail if the directory is missing.
+std::filesystem::path get_temporary_root() {
+  const char* directory = std::getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/tmp";
+}
+
+// The lock on the data directory makes its path unique on a host. Containers differ in their names.
+std::string get_node_key(const DaemonConfig& config) {
+  return config.node.name + ":" + std::filesystem::absolute(config.data_directory).string();
 }
 
 // Has four threads: the event loop (Node, messages, API, workers' channels), the transfer loop
@@ -119,7 +131,10 @@ class Daemon {
 
   // Returns the IDs of the models that load.
   std::vector<std::string> start_workers() {
-    WorkerPoolOptions options{.command = {config_.model_directory}};
+    worker_directories_.emplace(get_temporary_root(), get_node_key(config_),
+                                transfer_loop_.get_executor());
+    WorkerPoolOptions options{.command = {.model_directory = config_.model_directory,
+                                          .directories = &*worker_directories_}};
     options.max_idle_count *= config_.node.solve_slot_count;
     options.max_resident_size_bytes *= config_.node.solve_slot_count;
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);
@@ -215,6 +230,7 @@ class Daemon {
 
   // The loops' pending handlers own sockets, files and workers, which need these until the end.
   FileDescriptor directory_lock_;
+  std::optional<WorkerDirectories> worker_directories_;
   std::unique_ptr<TlsContext> tls_context_;
   std::unique_ptr<BlobStore> store_;
   std::optional<LinkContext> link_context_;

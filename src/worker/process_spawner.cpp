@@ -18,7 +18,8 @@ namespace {
 constexpr int kKillPipeDescriptor = kWorkerChannelDescriptor + 1;
 
 // Returns 0 or an error number.
-int spawn_process(const WorkerCommand& command, int channel, int kill_pipe, pid_t& process_id) {
+int spawn_process(const WorkerCommand& command, int channel, int kill_pipe,
+                  SpawnedProcess& process) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   // `kill_pipe` was opened after both ends of `channel`, so the first dup2 cannot overwrite it.
@@ -38,9 +39,10 @@ int spawn_process(const WorkerCommand& command, int channel, int kill_pipe, pid_
   // Not a new session: its scheduler autogroup would cancel the effect of the worker's nice value.
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
 
-  const std::array<const char*, 4> arguments = {"parareald", kWorkerFlag,
-                                                command.model_directory.c_str(), nullptr};
-  const int error_number = posix_spawn(&process_id, command.executable.c_str(), &actions,
+  const std::array<const char*, 5> arguments = {"parareald", kWorkerFlag,
+                                                command.model_directory.c_str(),
+                                                process.temporary_directory.c_str(), nullptr};
+  const int error_number = posix_spawn(&process.process_id, command.executable.c_str(), &actions,
                                        &attributes, const_cast<char**>(arguments.data()), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
@@ -69,7 +71,9 @@ Result<SpawnedProcess> spawn_worker(const WorkerCommand& command) {
   const FileDescriptor child_pipe(ends[0]);
   process.kill_pipe = FileDescriptor(ends[1]);
 
-  errno = spawn_process(command, child_channel.get(), child_pipe.get(), process.process_id);
+  if (command.directories != nullptr)
+    process.temporary_directory = command.directories->make_path();
+  errno = spawn_process(command, child_channel.get(), child_pipe.get(), process);
   if (errno != 0) return make_spawn_error();
   process.process_descriptor =
       FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));

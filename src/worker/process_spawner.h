@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "common/file.h"
+#include "worker/worker_directories.h"
 
 namespace parareal {
 
@@ -13,6 +14,8 @@ struct WorkerCommand {
   std::filesystem::path model_directory{};
   // The default stays this very program after an upgrade has replaced its file.
   std::filesystem::path executable = "/proc/self/exe";
+  // Outlives the workers. If it is null, they share this process's TMPDIR.
+  const WorkerDirectories* directories = nullptr;
 };
 
 // A child that leads its own process group. The caller reaps it.
@@ -22,6 +25,7 @@ struct SpawnedProcess {
   FileDescriptor process_descriptor;  // Readable once the child has exited.
   // When this closes, as it does if the daemon is killed, the kernel kills the whole group.
   FileDescriptor kill_pipe;
+  std::filesystem::path temporary_directory;  // Empty if it has none of its own.
 };
 
 Result<SpawnedProcess> spawn_worker(const WorkerCommand& command);

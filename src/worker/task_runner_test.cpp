@@ -43,7 +43,7 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
   ~TaskRunnerTest() override { file_thread_.stop_thread(); }
 
   void configure_runner(WorkerPoolOptions options, double cost_scale = 1) {
-    options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE};
+    options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE, &worker_directories_};
     pool_.emplace(loop_.get_executor(), *store, options);
     runner_.emplace(
         loop_.get_executor(), file_thread_.loop.get_executor(), *store, *pool_, cost_scale,
@@ -122,6 +122,9 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
       add_blob({reinterpret_cast<const char*>(start_state_.data()), 2 * sizeof(double)})->digest;
   boost::asio::io_context loop_;
   LoopThread file_thread_;
+  const TemporaryDirectory temporary_root_;
+  const WorkerDirectories worker_directories_{temporary_root_.get_path(), "node",
+                                              file_thread_.loop.get_executor()};
   std::optional<WorkerPool> pool_;
   std::optional<TaskRunner> runner_;
   TaskId last_task_id_ = 0;
@@ -239,6 +242,17 @@ TEST_F(TaskRunnerTest, SuspensionAndCancellationReachGrandchildren) {
   EXPECT_TRUE(run_until([&] { return get_process_state(grandchild_id) == 'Z'; }));
   expect_result(start_task(make_job()));
   EXPECT_TRUE(failures_.empty());
+}
+
+TEST_F(TaskRunnerTest, CancelledTaskLeavesNoTemporaryFile) {
+  const std::filesystem::path& root = temporary_root_.get_path();
+  const TaskId task_id = start_task(make_job("leak"));
+  ASSERT_TRUE(run_until([&] {
+    return !std::filesystem::is_empty(root) &&
+           std::filesystem::exists(std::filesystem::directory_iterator(root)->path() / "leaked");
+  }));
+  runner_->cancel_task(task_id);
+  EXPECT_TRUE(run_until([&] { return std::filesystem::is_empty(root); }));
 }
 
 TEST_F(TaskRunnerTest, DamagedInputIsLostAndBlamedOnTheNode) {

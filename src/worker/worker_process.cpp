@@ -28,11 +28,15 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
                                                             const WorkerCommand& command) {
   auto process = spawn_worker(command);
   RETURN_IF_ERROR(process);
+  const std::filesystem::path temporary_directory = process->temporary_directory;
   auto worker = std::make_shared<WorkerProcess>(executor, *std::move(process));
   asio::co_spawn(executor, worker->read_responses(worker), propagate_exception);
   worker->process_descriptor_.async_wait(
       asio::posix::descriptor_base::wait_read,
-      [worker](boost::system::error_code) { worker->handle_exit(); });
+      [worker, directories = command.directories, temporary_directory](boost::system::error_code) {
+        worker->handle_exit();
+        if (directories != nullptr) directories->request_removal(temporary_directory);
+      });
   return worker;
 }
 

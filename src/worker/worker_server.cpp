@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <chrono>
+#include <cstdlib>
 #include <fstream>
 
 #include "common/cpu_time.h"
+#include "ocean_heat/ocean_heat.h"
 #include "protocol/node_config.h"
 #include "scheme/problem.h"
 #include "scheme/scheme_parameters.h"
@@ -83,10 +86,16 @@ Result<MappedInputs> map_inputs(const google::protobuf::RepeatedPtrField<pb::Wor
   return mapped_inputs;
 }
 
+// If `directory` cannot be created, the model keeps the node's TMPDIR and meets the cause itself.
+void use_temporary_directory(const std::filesystem::path& directory) {
+  if (mkdir(directory.c_str(), S_IRWXU) == 0) setenv("TMPDIR", directory.c_str(), /*replace=*/1);
+}
+
 class WorkerServer {
  public:
-  explicit WorkerServer(std::filesystem::path model_directory)
-      : model_directory_(std::move(model_directory)) {}
+  WorkerServer(std::filesystem::path model_directory, std::filesystem::path temporary_directory)
+      : model_directory_(std::move(model_directory)),
+        temporary_directory_(std::move(temporary_directory)) {}
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     switch (request.request_case()) {
@@ -115,6 +124,9 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
+    // The built-in model writes no files.
+    if (problem_.model().name() != ocean_heat::get_model().name)
+      use_temporary_directory(temporary_directory_);
     const auto model = load_model(problem_.model().name(), model_directory_);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs());
@@ -158,6 +170,7 @@ class WorkerServer {
   }
 
   const std::filesystem::path model_directory_;
+  const std::filesystem::path temporary_directory_;
   pb::Problem problem_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
@@ -185,9 +198,10 @@ void configure_process() {
 
 }  // namespace
 
-int serve_worker_requests(const std::filesystem::path& model_directory) {
+int serve_worker_requests(const std::filesystem::path& model_directory,
+                          const std::filesystem::path& temporary_directory) {
   configure_process();
-  WorkerServer server(model_directory);
+  WorkerServer server(model_directory, temporary_directory);
   for (pb::WorkerRequest request; read_request(request);) {
     pb::WorkerResponse response;
     if (const auto outcome = server.handle_request(request, response); !outcome) {

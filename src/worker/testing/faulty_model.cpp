@@ -2,7 +2,8 @@
 //
 //   fault = "none"    or what every fine solve does first: "crash", "exit", "hang", "print", or
 //                     "fork", which hangs together with a child process; "crash-on-create";
-//                     "wait", which creates pid_file and waits until it is removed
+//                     "wait", which creates pid_file and waits until it is removed;
+//                     "leak", which creates the file "leaked" in TMPDIR and hangs
 //   pid_file = ""     where "fork" writes the child's process ID
 #include <parareal/model.h>
 #include <unistd.h>
@@ -52,7 +53,8 @@ int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_ind
   if (fault == "print") dprintf(STDOUT_FILENO, "faulty model: a line on standard output\n");
   if (fault == "fork") start_child();
   if (fault == "wait") wait_for_pid_file_removal();
-  while (fault == "hang" || fault == "fork") pause();
+  if (fault == "leak") std::ofstream(std::filesystem::temp_directory_path() / "leaked") << "state";
+  while (fault == "hang" || fault == "fork" || fault == "leak") pause();
   state[0] += static_cast<double>(step_count);
   state[1] += static_cast<double>(step_count);
   return 0;

@@ -1,0 +1,56 @@
+#include "worker/worker_directories.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+
+#include "common/digest.h"
+#include "common/file.h"
+
+namespace parareal {
+namespace {
+
+constexpr size_t kNodeKeyDigitCount = 12;
+
+// Other users can create any name in a shared parent. What cannot be removed now is tried again
+// when the node stops or starts.
+void remove_own_directory(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (lstat(directory.c_str(), &status) != 0 || status.st_uid != geteuid()) return;
+  std::error_code ignored_error;
+  std::filesystem::remove_all(directory, ignored_error);
+}
+
+}  // namespace
+
+WorkerDirectories::WorkerDirectories(std::filesystem::path parent, std::string_view node_key,
+                                     boost::asio::any_io_executor file_executor)
+    : parent_(std::move(parent)),
+      name_prefix_("parareal-" +
+                   format_hex(compute_digest(node_key)).substr(0, kNodeKeyDigitCount)),
+      file_executor_(std::move(file_executor)) {
+  remove_directories();
+}
+
+WorkerDirectories::~WorkerDirectories() { remove_directories(); }
+
+std::filesystem::path WorkerDirectories::make_path() const {
+  return add_temporary_suffix(parent_ / name_prefix_);
+}
+
+void WorkerDirectories::request_removal(std::filesystem::path directory) const {
+  boost::asio::post(file_executor_, std::bind_front(remove_own_directory, std::move(directory)));
+}
+
+void WorkerDirectories::remove_directories() const {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(parent_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with(name_prefix_)) {
+      remove_own_directory(entry->path());
+    }
+  }
+}
+
+}  // namespace parareal
