@@ -316,9 +316,8 @@ components:
     RunState:
       enum: [queued, running, complete, failed, cancelled]
       description: >
-        A run is `queued` until the answering node has seen one of its tasks start. Later tasks may
-        also wait for a solve slot, which `activity` shows. A slice list reports both active states
-        as `running`.
+        A run starts when it is submitted, so `queued` is reserved. Its tasks may still wait for a
+        solve slot, which `activity` shows.
     Error:
       type: object
       required: [code, message]

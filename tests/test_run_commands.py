@@ -91,23 +91,6 @@ def test_active_run_shows_activity_and_can_be_cancelled(cluster, make_job):
     assert cluster.read_json_lines("watch", run_id, exit_code=1)[-1] == {"event": "cancelled"}
 
 
-def test_run_is_queued_while_every_solve_slot_is_occupied(start_cluster, make_job):
-    cluster = start_cluster(2)
-    hour_long_job = {"steps": 1, "slices": 1, "cost": {"step_cost_us": 3.6e9, "mode": "sleep"}}
-
-    def get_states():
-        return sorted(run["state"] for run in cluster.read_json("list")["runs"])
-
-    cluster.run("submit", make_job(**hour_long_job), make_job(**hour_long_job))
-    wait_until(lambda: get_states() == ["running"] * 2)
-    run_id = cluster.submit(make_job(**hour_long_job, priority="low"))
-    assert cluster.read_json("status", run_id)["state"] == "queued"
-    assert get_states() == ["queued", "running", "running"]
-
-    cluster.run("cancel", cluster.read_json("list")["runs"][0]["run_id"])
-    wait_until(lambda: cluster.read_json("status", run_id)["state"] == "running")
-
-
 def test_cancel_of_complete_run_returns_its_outcome(cluster, make_job):
     assert cluster.read_json("cancel", cluster.complete_run(make_job()))["state"] == "complete"
 

@@ -99,23 +99,10 @@ TEST_F(EndpointsTest, SubmissionPassesTheCompleteJobAndReturnsWarnings) {
   const json answer =
       call_endpoint("POST", "/v1/runs", {{"request_id", "r"}, {"job", make_job(0)}});
   EXPECT_EQ(answer["run_id"], kRunId);
-  EXPECT_EQ(answer["state"], "queued");
+  EXPECT_EQ(answer["state"], "running");
   EXPECT_THAT(answer["warnings"][0].get<std::string>(), HasSubstr("serial time"));
   EXPECT_EQ(backend.requests.at(0).submit().request_id(), "r");
   EXPECT_GT(backend.requests.at(0).submit().job().problem().state_size_bytes(), 0);
-  expire_timers();
-}
-
-TEST_F(EndpointsTest, RunIsQueuedUntilItsFirstTaskStarts) {
-  const auto expect_state = [&](pb::SliceActivity::Phase phase, const char* expected_state) {
-    run.clear_activity();
-    run.add_activity()->set_phase(phase);
-    EXPECT_EQ(call_endpoint("GET", "/v1/runs")["runs"][0]["state"], expected_state);
-    EXPECT_EQ(call_endpoint("GET", run_path)["state"], expected_state);
-  };
-  expect_state(pb::SliceActivity::PHASE_QUEUED, "queued");
-  expect_state(pb::SliceActivity::PHASE_CORRECTING, "running");
-  expect_state(pb::SliceActivity::PHASE_QUEUED, "running");
   expire_timers();
 }
 

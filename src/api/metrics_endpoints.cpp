@@ -84,8 +84,7 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
     degraded_slice_count += run.degraded_slice_count();
     if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
   }
-  writer.add_samples("cluster_runs", "Runs, by state. Queued runs count as running.", "state",
-                     run_counts);
+  writer.add_samples("cluster_runs", "Runs, by state.", "state", run_counts);
   writer.add_sample("cluster_remaining_slices", "Unsaved slices of active runs.",
                     remaining_slice_count);
   writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",

@@ -33,12 +33,8 @@ Result<std::string> get_run_id(const Request& request) {
   return run_id;
 }
 
-json format_run_with_forecast(const pb::RunStatus& run, const Workload& workload,
-                              const WorkloadForecast& forecast) {
+json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
   json document = format_run(run);
-  if (is_active(run) && run.accepted_count() == 0 && !workload.has_started(run.run_id())) {
-    document["state"] = "queued";
-  }
   const auto finish_time = forecast.finish_times_ms.find(run.run_id());
   if (is_active(run) && finish_time != forecast.finish_times_ms.end()) {
     document["expected_finish_at_ms"] = finish_time->second;
@@ -46,12 +42,11 @@ json format_run_with_forecast(const pb::RunStatus& run, const Workload& workload
   return document;
 }
 
-json format_run_list(const pb::ClientResponse& list, const Workload& workload,
+json format_run_list(const pb::ClientResponse& list, const WorkloadForecast& forecast,
                      bool includes_reference_counts) {
-  const WorkloadForecast forecast = workload.predict_finish_times();
   json documents = json::array();
   for (const pb::RunStatus& run : list.runs()) {
-    json& document = documents.emplace_back(format_run_with_forecast(run, workload, forecast));
+    json& document = documents.emplace_back(format_run_with_forecast(run, forecast));
     if (includes_reference_counts && !run.is_unavailable()) {
       document["node_reference_count"] = run.node_reference_count();
     }
@@ -127,8 +122,7 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
   const auto send_response = [&service, run, extra_fields = std::move(extra_fields), respond] {
     service.workload.record_run(run);
     json document = format_run_with_forecast(
-        run, service.workload,
-        is_active(run) ? service.workload.predict_finish_times() : WorkloadForecast{});
+        run, is_active(run) ? service.workload.predict_finish_times() : WorkloadForecast{});
     document.update(extra_fields);
     respond(make_json_response(document));
   };
@@ -143,7 +137,8 @@ Result<void> list_runs(Service& service, const Request& request, const Responder
   RETURN_IF_ERROR(query.get_result());
 
   const auto handle_list = [&service, node_name, respond](const pb::ClientResponse& list) {
-    respond(make_json_response(format_run_list(list, service.workload, !node_name.empty())));
+    respond(make_json_response(
+        format_run_list(list, service.workload.predict_finish_times(), !node_name.empty())));
   };
   service.workload.list_runs(node_name, forward_errors<pb::ClientResponse>(respond, handle_list));
   return {};
@@ -162,8 +157,7 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
   pb::ClientRequest node_request;
   node_request.mutable_get_run()->set_run_id(*run_id);
   node_request.mutable_get_run()->set_include_job(true);  // The forecast needs it.
-  node_request.mutable_get_run()->set_include_activity(includes_activity ||
-                                                       !service.workload.has_started(*run_id));
+  node_request.mutable_get_run()->set_include_activity(includes_activity);
   const auto handle_answer = [&service, includes_job, includes_activity,
                               respond](const pb::ClientResponse& answer) {
     json extra_fields = includes_job ? format_job_details(answer.run().job()) : json::object();

@@ -13,12 +13,6 @@ namespace {
 constexpr std::chrono::seconds kMaxCacheAge{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
 
-// A slice after the first exists only once a task has produced its input.
-bool shows_started_task(const pb::SliceActivity& slice) {
-  return slice.slice_index() > 0 || slice.fine_solve_count() > 0 ||
-         slice.phase() > pb::SliceActivity::PHASE_QUEUED;
-}
-
 }  // namespace
 
 Workload::Workload(Backend& backend, Scheduler schedule)
@@ -56,13 +50,6 @@ void Workload::record_run(const pb::RunStatus& run) {
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
   active_run.submitted_at_ms = run.submitted_at_ms();
-  active_run.has_started |=
-      run.accepted_count() > 0 || std::ranges::any_of(run.activity(), shows_started_task);
-}
-
-bool Workload::has_started(const std::string& run_id) const {
-  const auto run = active_runs_.find(run_id);
-  return run != active_runs_.end() && run->second.has_started;
 }
 
 WorkloadForecast Workload::predict_finish_times(std::span<const pb::Job> additional_jobs) const {
@@ -91,23 +78,24 @@ WorkloadForecast Workload::predict_finish_times(std::span<const pb::Job> additio
 void Workload::record_run_list(const pb::ClientResponse& list,
                                const std::function<void()>& callback) {
   std::set<std::string_view> listed_ids;
-  std::vector<pb::ClientRequest> requests;
+  std::vector<std::string> ids_without_job;
   for (const pb::RunStatus& run : list.runs()) {
     listed_ids.insert(run.run_id());
     record_run(run);
-    if (!is_active(run) || has_started(run.run_id())) continue;
-    pb::ClientRequest::GetRun& request = *requests.emplace_back().mutable_get_run();
-    request.set_run_id(run.run_id());
-    request.set_include_job(!active_runs_.contains(run.run_id()));
-    request.set_include_activity(run.accepted_count() == 0);
+    if (is_active(run) && !active_runs_.contains(run.run_id())) {
+      ids_without_job.push_back(run.run_id());
+    }
   }
   std::erase_if(active_runs_, [&](const auto& entry) { return !listed_ids.contains(entry.first); });
 
-  const auto pending_count = std::make_shared<size_t>(requests.size() + 1);
+  const auto pending_count = std::make_shared<size_t>(ids_without_job.size() + 1);
   const auto count_answer = [pending_count, callback] {
     if (--*pending_count == 0) callback();
   };
-  for (const pb::ClientRequest& request : requests) {
+  for (const std::string& run_id : ids_without_job) {
+    pb::ClientRequest request;
+    request.mutable_get_run()->set_run_id(run_id);
+    request.mutable_get_run()->set_include_job(true);
     send_node_request(backend_, request, [this, count_answer](Result<pb::ClientResponse> answer) {
       if (answer) record_run(answer->run());
       count_answer();

@@ -33,9 +33,6 @@ class Workload {
   void refresh_cache(const std::function<void()>& callback);
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);
-  // Whether a recorded status showed a saved slice, or activity past the queue. Until then the
-  // run's state is "queued", and requests for its status should include the activity.
-  bool has_started(const std::string& run_id) const;
 
   WorkloadForecast predict_finish_times(std::span<const pb::Job> additional_jobs = {}) const;
 
@@ -43,7 +40,6 @@ class Workload {
   struct ActiveRun {
     ForecastInput input;
     int64_t submitted_at_ms = 0;
-    bool has_started = false;
   };
 
   void record_run_list(const pb::ClientResponse& list, const std::function<void()>& callback);
