@@ -42,6 +42,30 @@ not available. A 16 KiB blob takes 0.22 to 0.40 ms from offer to reply.
 - **The sender does not verify.** The receiver's digest covers the sender's disk too, and its reply
   tells the sender when to check its own copy.
 
+## Compression
+
+Between virtual machines the link limits a transfer, not the core: plain TCP needs 72 to 239 ms for
+16 MB. The table gives the encoded size over the original, for full-size states after 4,000 and 24,000
+steps. Differences are taken of the bit patterns, and each is stored without its leading zero bytes.
+
+| Encoding | AN | DNW |
+|---|---|---|
+| zlib, level 1 | 0.78, 0.73 | 0.67, 0.72 |
+| First differences | 0.73, 0.67 | 0.62, 0.67 |
+| Second differences | 0.72, 0.65 | 0.59, 0.62 |
+| Fourth differences, chosen | 0.68, 0.61 | 0.54, 0.54 |
+| Sixth differences | 0.66, 0.64 | 0.56, 0.56 |
+| Second differences in both horizontal directions | 0.66, 0.59 | 0.52, 0.52 |
+
+The last row needs the array's shape, which the transport does not know. Encoding a state takes 4.3 ms
+and decoding it 3.5 ms; at `-O2` both take twice as long. By itself, compression shortened the mean
+transfer from 208 to 168 ms on idle machines and from 309 to 224 ms on busy ones, and did not raise the
+daemon's CPU time ([real-night.md](real-night.md#the-fixed-cost-of-a-hop)). We did not measure a 10 Gbit/s
+link, where it should gain nothing.
+
+A new framing version would have made every node restart at once. ALPN selects the encoding per
+connection instead, and unencoded content is needed for small blobs anyway.
+
 ## Keeping the event loop free
 
 Writes to the page cache block when the disk is slow, and so do renames and unlinks. Transfers

@@ -41,7 +41,62 @@ It predicted 1,427 s, which is 12% under the measured 1,620 s. It had no faults,
 32x32x8 recordings with W = 1.40 instead of 1.45. The forecast in `status`, 25 s into the night, said
 1,269 s: 22% too little, since it knows nothing of the scaled night's overheads.
 
-## What would shorten it
+## The fixed cost of a hop
 
-The chain's fixed cost per hop is about 0.75 s on top of 1.74 s of solving. At the real step cost it is
-4% of a hop, not 30%, so nothing more was done about it.
+At the real step cost it is 4% of a hop, but in the scaled night 30%. We profiled 0.1.0 on 12 one-core
+machines, with `perf` and with timers in the worker (medians, four concurrent runs):
+
+| Part of a hop | Measured | Floor |
+|---|---|---|
+| Sending 16 MB | 280 ms (mean) | 72 to 239 ms for plain TCP, depending on the pair of machines |
+| Writing the coarse output, and again the correction | 61 and 55 ms | 5 ms each, into memory that the host has backed |
+| Correction: arithmetic and SHA-256; freeing its array | 20 and 4 ms | 11 ms of SHA-256 |
+| Mapping the inputs and checking them twice, both tasks | 13 ms | |
+| Creating the model | 88 ms of CPU time, mostly while the input is in transit | |
+| The machine's own background work | 6% of a fine solve, with the node's transfers | 2.4% of a bare loop |
+
+We had blamed the worker's start and the checksums. The first overlaps the transfer and the second is
+small. The cost was in the link and in page faults: these machines return free memory to their host, so
+the first write to 16 MB takes about 60 ms instead of 5.
+
+Three changes followed, each added to the previous one:
+[compression](blob-transfer.md#compression), [spare files](workers.md#spare-files) and
+[an idle worker for each input](workers.md#the-pool). The four builds alternated, three trials each, with
+`benchmarks/night --config FILE --grid 200x200x50 --cost-mode spin --steps 4688 --slices 12 --trace FILE`.
+A hop's overhead is the time from the start of one slice's coarse solve to the start of the next one's,
+minus the charged cost. It includes queueing behind other runs. Hops whose correction waited for a solve
+are left out. Times are in ms.
+
+| `--runs 1 --case AN --step-cost-us 50000`, means | 0.1.0 | Compression | Spare files | Idle worker |
+|---|---|---|---|---|
+| Hop with a correction, each trial | 383, 420, 428 | 361, 366, 358 | 265, 283, 288 | 298, 264, 292 |
+| Hop of the first sweep, each trial | 441, 374, 385 | 334, 328, 401 | 328, 363, 341 | 337, 352, 394 |
+| From an output to the next coarse solve | 213 | 173 | 170 | 166 |
+| Coarse solve, above its charge | 166 | 151 | 130 | 147 |
+| Correction | 95 | 95 | 39 | 44 |
+| Distance beside a running fine solve | 130 | 137 | 136 | 105 |
+| Solve off the chain, above its charge | 1,020 | 958 | 1,129 | 1,137 |
+| First to last task in s, each trial | 81.7, 81.5, 81.6 | 81.1, 81.4, 81.0 | 80.4, 80.6, 79.4 | 81.5, 80.9, 79.8 |
+
+| `--runs 3 --step-cost-us 25000`, medians | 0.1.0 | Compression | Spare files | Idle worker |
+|---|---|---|---|---|
+| Hop with a correction, each trial | 783, 514, 772 | 567, 619, 633 | 593, 459, 455 | 403, 475, 456 |
+| Hop of the first sweep, each trial | 618, 456, 543 | 536, 503, 512 | 542, 410, 503 | 451, 438, 518 |
+| From an output to the next coarse solve | 331 | 239 | 223 | 227 |
+| Coarse solve, above its charge | 207 | 202 | 183 | 151 |
+| Correction | 98 | 95 | 46 | 54 |
+| First to last task in s, each trial | 76.3, 74.7, 72.9 | 72.9, 74.9, 74.0 | 74.1, 73.2, 75.4 | 72.3, 76.3, 74.6 |
+| Workers' peak memory in MiB, largest node | 579 | 561 | 578 | 544 |
+
+- On idle machines a hop with a correction went from 410 to 285 ms, and one of the first sweep from 400
+  to 361 ms. The floor is about 190 ms: 105 for the compressed state on the mean link, 35 for digests,
+  checksums and writes, and 50 of background work. The links were measured on other machines than the
+  trials, and processors differ between machines too.
+- These short runs spend half their critical path in solves, and three of them are limited by capacity.
+  They therefore ended 1% sooner, and no sooner. Only a long chain turns the gain into makespan.
+- The trials were not checked against the serial solve. Two further ones were, without a miss: one with
+  0.1.0 on every second node, and one with power losses on two nodes.
+- Plain TCP gained nothing from `SCHED_IDLE` or a longer time slice for the busy worker, or from CUBIC
+  instead of BBR. Four connections were faster on three pairs of six and slower on two.
+- Not built: computing the correction in chunks straight into its file, worth at most 13 ms; and a
+  distance without a model, worth about 90 ms for each acceptance, which is not on the coarse chain.

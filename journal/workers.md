@@ -53,6 +53,38 @@ per limit:
 | 600 MiB | 789 MiB | 50 | 51.5 s |
 | 512 MiB, chosen | 677 MiB | 65 | 51.6 s |
 
+A worker is prepared when a slice learns of a new input. At first any worker of the job counted, even a
+busy one, so a chain task that preempted its own run's solve waited for a second model. Now only an idle
+one counts, and it is marked as just used. By itself this shortened a distance beside a fine solve from
+136 to 105 ms, and a coarse solve's overhead on busy machines from 183 to 151 ms. The latter is near the
+noise, and a hop on idle machines gained nothing
+([real-night.md](real-night.md#the-fixed-cost-of-a-hop)).
+
+## Spare files
+
+On a virtual machine with free page reporting, a write to a new file faults in the host: 16 MB take 60
+ms, against 5 ms for memory that was used recently. A hop writes three such files. The node now keeps
+four sparse files whose page cache it has allocated by reading them, and replaces those that were used
+once no chain task or incoming transfer has needed the core for a second.
+
+By itself this shortened a correction from 95 to 39 ms and a hop with a correction from 362 to 278 ms.
+It moves the faults and does not remove them: the solves off the chain took 60 to 170 ms longer, and
+each daemon used 0.25 to 0.4 s more CPU time in an 80 s trial.
+
+- `POSIX_FADV_WILLNEED` returned in 1 ms, and the write still took up to 70 ms. After `read` it took 3
+  to 7 ms.
+- Not tried: overwriting the files of removed blobs, which would remove the faults. A night's first sweeps
+  have no such files, and it would damage a backup made of hard links.
+- Not tried: freeing the model's scratch memory before each write, so that the page cache gets it. The
+  next solve would fault it in again, inside the artificial cost, which only hides the overhead.
+
+## Temporary files
+
+A model that is killed cannot remove its scratch files: the `aquifer` example left 300 directories
+during our tests. Each worker of a loaded model now has its own `TMPDIR`, named after its node, which the
+daemon removes. The data directory would have been a simpler parent. But if that disk failed during a
+solve, the model would report an error, and that counts as a value and can fail the run.
+
 ## Dying with the daemon
 
 `PR_SET_PDEATHSIG` kills only the worker, and leaves the programs that a model has started. A signal
@@ -64,4 +96,5 @@ When the daemon's end closes, for whatever reason, the kernel kills the whole gr
 
 We could have started the cost's clock when the task starts. Model creation, input verification and
 output writes would then hide inside it, and a scaled-down night would look better than a real one. Only
-the computation, which includes the outputs' digests, counts toward the cost.
+the computation, which includes the outputs' digests, counts toward the cost. In 0.1.0 the second check
+of the inputs, about 2 ms, counted too by mistake.

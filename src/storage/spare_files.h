@@ -1,6 +1,6 @@
 // Empty temporary files whose page cache is allocated before anyone waits for it.
 //
-// In a virtual machine that returns free memory to its host, writing 16 MB takes 55 ms to a new
+// In a virtual machine that returns free memory to its host, writing 16 MB takes 60 ms to a new
 // file and 5 ms to a spare one; see journal/workers.md.
 #pragma once
 

@@ -1,6 +1,6 @@
 // Lossless compression of a chunk of a blob in transit; see docs/formats.md.
 //
-// A smooth field of float64 values shrinks to about 60%; see journal/blob-transfer.md.
+// A smooth field of float64 values shrinks to 55 to 70%; see journal/blob-transfer.md.
 #pragma once
 
 #include <cstddef>
