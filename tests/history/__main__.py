@@ -15,7 +15,7 @@ from .inventory import merge_disk_scans, scan_disk
 from .local_run import record_local_history
 from .operations import HistoryWriter, Operation, read_history
 from .recorder import RecorderOptions, record_history
-from .workload import Workload
+from .workload import DEFAULT_LARGEST_GRID, Workload
 
 _PRINTED_VIOLATIONS_PER_CHECK = 3
 
@@ -27,11 +27,14 @@ def parse_arguments() -> argparse.Namespace:
     recording = argparse.ArgumentParser(add_help=False, parents=[checking])
     recording.add_argument("--duration-s", type=float, default=60, help="of the load phase")
     recording.add_argument("--recovery-timeout-s", type=float, default=180)
-    recording.add_argument("--analysts", type=int, default=8, help="concurrent runs")
+    recording.add_argument("--analysts", type=int, default=10, help="concurrent runs")
     recording.add_argument("--readers", type=int, default=6, help="clients that only read")
     recording.add_argument("--slices", type=int, default=24, help="of the largest job")
     recording.add_argument("--solve-s", type=float, default=0.1, help="cost of one fine solve")
     recording.add_argument("--cost-mode", choices=("sleep", "spin"), default="sleep")
+    recording.add_argument(
+        "--largest-grid", type=int, nargs=3, default=DEFAULT_LARGEST_GRID, metavar=("X", "Y", "Z")
+    )
     recording.add_argument("--seed", type=int, default=1)
 
     parser = argparse.ArgumentParser(prog="python3 -m tests.history", description=__doc__)
@@ -62,7 +65,9 @@ def parse_arguments() -> argparse.Namespace:
 def make_recorder_options(arguments: argparse.Namespace) -> RecorderOptions:
     return RecorderOptions(
         arguments.executable.resolve(),
-        Workload(arguments.slices, arguments.solve_s, arguments.cost_mode),
+        Workload(
+            arguments.slices, arguments.solve_s, arguments.cost_mode, tuple(arguments.largest_grid)
+        ),
         arguments.analysts,
         arguments.readers,
         arguments.seed,

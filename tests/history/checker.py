@@ -18,6 +18,7 @@ _ORDER_CHECKS = {
     order_checks.check_never_forgotten: "guarantee 6",
     order_checks.check_always_listed: "complete lists",
     order_checks.check_monotonic_reads: "monotonic reads",
+    order_checks.check_queued_state: "monotonic reads",
     order_checks.check_permanent_deletion: "permanent deletion",
 }
 _RESULT_CHECKS = {
@@ -34,6 +35,7 @@ _CLUSTER_CHECKS = {
     cluster_checks.check_runs_end: "guarantee 6",
     cluster_checks.check_every_node_serves: "guarantee 7",
     cluster_checks.check_request_ids: "idempotent submission",
+    cluster_checks.check_deleted_blobs: "permanent deletion",
 }
 
 
@@ -94,6 +96,11 @@ def summarize_history(operations: list[Operation]) -> JsonObject:
         "runs": collections.Counter(run_states),
         "schedules": collections.Counter(run.job["schedule"] for run in runs),
         "models": collections.Counter(run.job["model"]["name"] for run in runs),
+        "grids": collections.Counter(
+            "x".join(map(str, run.job["model"]["grid"]))
+            for run in runs
+            if "grid" in run.job["model"]
+        ),
         "tolerances": collections.Counter(run.job["tolerance"] for run in runs),
         "slice_count": sum(
             len({certificate["slice_index"] for _, certificate in run.iterate_certificates()})

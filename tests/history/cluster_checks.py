@@ -99,6 +99,26 @@ def check_disk_copies(operations: list[Operation], runs: Timelines) -> Iterator[
                     )
 
 
+def check_deleted_blobs(operations: list[Operation], runs: Timelines) -> Iterator[str]:
+    """In an inventory after the final audit, no disk has a slice of a deleted run."""
+    audit_start_s = _get_audit_start_time(operations)
+    stored_digests = {
+        digest
+        for operation in operations
+        if operation.kind == "inventory" and operation.start_s >= audit_start_s
+        for digests in operation.request["digests_by_disk"]
+        for digest in digests
+    }
+    # Runs with equal model parameters can share blobs.
+    kept_models = [run.job["model"] for run in runs.values() if not run.is_deleted()]
+    for run in runs.values():
+        if run.job["model"] in kept_models:
+            continue
+        digests = {certificate["sha256"] for _, certificate in run.iterate_certificates()}
+        if remaining_digests := sorted(digests & stored_digests):
+            yield f"run_id={run.run_id} is deleted, but the disks have {remaining_digests}"
+
+
 def check_runs_end(operations: list[Operation], runs: Timelines) -> Iterator[str]:
     """After the faults, every run is deleted, or has ended and is replicated and readable."""
     audit_start_s = _get_audit_start_time(operations)

@@ -4,7 +4,7 @@ import contextlib
 import time
 from pathlib import Path
 
-from .cluster_checks import check_disk_copies
+from .cluster_checks import check_deleted_blobs, check_disk_copies
 from .inventory import merge_disk_scans, scan_disk
 from .local_cluster import LocalNode, open_local_cluster
 from .local_faults import FaultInjector
@@ -34,16 +34,20 @@ def record_local_history(
     ):
         injector = FaultInjector(nodes, history, options.seed, heartbeat_interval_ms / 1000)
         record_history(config, options, history, lambda: injector.inject_faults(duration_s))
-        history.append(_wait_for_copies(history_path, nodes, options.recovery_timeout_s))
+        history.append(_wait_for_disks(history_path, nodes, options.recovery_timeout_s))
 
 
-def _wait_for_copies(history_path: Path, nodes: list[LocalNode], timeout_s: float) -> Operation:
-    """Returns the first inventory with two copies of every slice, or the last before timeout_s."""
+def _wait_for_disks(history_path: Path, nodes: list[LocalNode], timeout_s: float) -> Operation:
+    """Returns the first inventory that has no violation, or the last before timeout_s."""
     operations = read_history(history_path)
     runs = build_timelines(operations)
     deadline_s = read_clock() + timeout_s
     while True:
         inventory = merge_disk_scans([scan_disk(node.data_directory) for node in nodes])
-        if not any(check_disk_copies([inventory], runs)) or read_clock() > deadline_s:
+        violations = [
+            *check_disk_copies([inventory], runs),
+            *check_deleted_blobs([*operations, inventory], runs),
+        ]
+        if not violations or read_clock() > deadline_s:
             return inventory
         time.sleep(_INVENTORY_INTERVAL_S)

@@ -63,6 +63,24 @@ def _select_more_advanced(left: Observation, right: Observation) -> Observation:
     return right if right.min_saved_count > left.min_saved_count else left
 
 
+def check_queued_state(run: RunTimeline) -> Iterator[str]:
+    """A run is not queued once a client has seen it running or has seen a saved slice."""
+    # A slice list reports both active states as running.
+    started_s = min(
+        (
+            each.end_s
+            for each in run.observations
+            if each.min_saved_count > 0
+            or (each.state == "running" and each.operation.kind != "slices")
+        ),
+        default=math.inf,
+    )
+    for observation in run.observations:
+        has_started = observation.min_saved_count > 0 or observation.start_s > started_s
+        if observation.state == "queued" and has_started:
+            yield f"{observation.operation.describe()} is queued, but started by {started_s:.3f}"
+
+
 def check_single_outcome(run: RunTimeline) -> Iterator[str]:
     """There is one outcome, and it has a cause. No model of the workload can fail."""
     outcomes = {each.state: each for each in run.observations if each.state in OUTCOMES}

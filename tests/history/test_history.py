@@ -30,7 +30,7 @@ def operations(tmp_path_factory):
     options = RecorderOptions(
         EXECUTABLE,
         Workload(slice_count=16, solve_duration_s=0.1, cost_mode="sleep"),
-        analyst_count=8,
+        analyst_count=10,
         reader_count=3,
         seed=1,
         recovery_timeout_s=180,
@@ -50,10 +50,11 @@ def test_history_under_faults_has_no_violation(operations, references):
     assert find_violations(operations, references) == []
 
 
-def test_history_covers_both_schedules_external_models_and_deletion(operations):
+def test_history_covers_both_schedules_external_models_large_states_and_deletion(operations):
     summary = summarize_history(operations)
     assert summary["schedules"].keys() == {"throughput", "latency"}
     assert summary["models"].keys() > {"ocean-heat"}
+    assert summary["grids"].keys() == {"16x16x6", "48x48x16", "96x96x16", "97x95x15"}
     assert summary["tolerances"][0.0] > 0
     assert summary["operations"].keys() >= {"watch", "cancel", "delete", "fetch", "verify", "list"}
     assert summary["results"][Result.INDETERMINATE] > 0
@@ -68,7 +69,9 @@ class Falsifier:
         self.run = next(
             run
             for run in build_timelines(self.operations).values()
-            if not run.select_operations("cancel", "delete") and run.job["tolerance"] > 0
+            if not run.select_operations("cancel", "delete")
+            and run.job["tolerance"] > 0
+            and "seed" in run.job["model"]
         )
 
     def repeat_last(self, kind, result=Result.OK, **response_fields):
@@ -187,6 +190,15 @@ def return_old_slice_count(history):
     history.repeat_last("slices", accepted_count=0, slices=[])
 
 
+def return_to_queue(history):
+    history.repeat_last("status", state="queued", accepted_count=0)
+
+
+def keep_deleted_blobs(history):
+    history.repeat_last("delete")
+    history.repeat_last("inventory")
+
+
 def leave_slice_degraded(history):
     history.repeat_last("status", degraded_slice_count=1)
 
@@ -231,6 +243,8 @@ FALSIFICATIONS = {
     change_outcome: "check_single_outcome",
     return_old_state: "check_monotonic_reads",
     return_old_slice_count: "check_monotonic_reads",
+    return_to_queue: "check_queued_state",
+    keep_deleted_blobs: "check_deleted_blobs",
     leave_slice_degraded: "check_runs_end",
     resurrect_run: "check_permanent_deletion",
     accept_conflicting_job: "check_request_ids",

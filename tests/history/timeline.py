@@ -46,6 +46,9 @@ class RunTimeline:
         """Returns when a request of one of `kinds` was first sent, or infinity."""
         return min((each.start_s for each in self.select_operations(*kinds)), default=math.inf)
 
+    def is_deleted(self) -> bool:
+        return any(observation.state == ABSENT for observation in self.observations)
+
     def iterate_certificates(self) -> Iterator[tuple[Operation, JsonObject]]:
         for operation in self.select_operations("slices", "watch"):
             for certificate in get_certificates(operation):

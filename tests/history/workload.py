@@ -1,4 +1,4 @@
-"""Jobs: the standard night's cases on a small grid, in both schedules, and external models."""
+"""Jobs: the standard night's cases on several grids, in both schedules, and external models."""
 
 import dataclasses
 import itertools
@@ -21,11 +21,26 @@ _NIGHT_CASE_WEIGHTS = (12, 14, 6, 8)
 _EXTERNAL_MODELS = ("aquifer", "cooling")
 _STEPS_PER_SLICE = 390
 _SMALL_GRID = [16, 16, 6]
-# States above 256 KiB take another path through the blob channel (docs/formats.md).
+# States above 256 KiB are compressed in transit, and those of 1 MiB or more are written to prepared
+# files (docs/formats.md). An odd cell count leaves the last chunk uncompressed.
 _LARGE_GRID = [48, 48, 16]
-# Runs at zero tolerance or on the large grid take longer per slice, so they get fewer slices.
+_ODD_MEGABYTE_GRID = [97, 95, 15]
+DEFAULT_LARGEST_GRID = (96, 96, 16)
+# Runs at zero tolerance or on a large grid take longer per slice, so they get fewer slices.
 _SHORT_RUN_SLICE_FRACTION = 0.2
-_VARIANTS = ("night", "latency", "night", "exact", "night", "external", "night", "large")
+# The count is coprime to that of the clients' interruptions, so every combination occurs.
+_VARIANTS = (
+    "night",
+    "latency",
+    "night",
+    "exact",
+    "night",
+    "external",
+    "night",
+    "large",
+    "largest",
+    "large_latency",
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -33,6 +48,7 @@ class Workload:
     slice_count: int
     solve_duration_s: float
     cost_mode: str
+    largest_grid: tuple[int, ...] = DEFAULT_LARGEST_GRID
 
     def generate_jobs(self, name_prefix: str, seed: int, first_index: int) -> Iterator[JsonObject]:
         """Yields jobs with distinct names, cycling through the variants from `first_index`."""
@@ -42,7 +58,12 @@ class Workload:
             yield self._make_job(f"{name_prefix}-{index}", variant, generator)
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
-        is_short = variant in ("exact", "large")
+        large_grids = {
+            "large": _LARGE_GRID,
+            "largest": list(self.largest_grid),
+            "large_latency": _ODD_MEGABYTE_GRID,
+        }
+        is_short = variant == "exact" or variant in large_grids
         fraction = _SHORT_RUN_SLICE_FRACTION if is_short else generator.uniform(0.5, 1)
         slice_count = max(3, round(self.slice_count * fraction))
         if variant == "external":
@@ -50,7 +71,7 @@ class Workload:
             model: JsonObject = {"name": label}
         else:
             [label] = generator.choices(list(_NIGHT_CASES), _NIGHT_CASE_WEIGHTS)
-            grid = _LARGE_GRID if variant == "large" else _SMALL_GRID
+            grid = large_grids.get(variant, _SMALL_GRID)
             model = {"name": "ocean-heat", "grid": grid, **_NIGHT_CASES[label]}
             model["seed"] = generator.randrange(1, 2**31)
         return {
@@ -58,7 +79,7 @@ class Workload:
             "steps": slice_count * _STEPS_PER_SLICE + generator.randrange(slice_count),
             "slices": slice_count,
             "tolerance": 0.0 if variant == "exact" else generator.choice((1e-3, 1e-3, 1e-3, 1e-5)),
-            "schedule": "latency" if variant == "latency" else "throughput",
+            "schedule": "latency" if variant.endswith("latency") else "throughput",
             "priority": generator.choice(("low", "normal", "normal", "normal", "urgent")),
             "owner": generator.choice(("analyst-0", "analyst-0", "analyst-0", "analyst-1")),
             "model": model,
