@@ -71,6 +71,15 @@ which the run fails explicitly. Publishing the flag in the roster and choosing a
 members would close more of the gap, at the price of one more rumor per join; it was not built. A handover
 without timeouts later replaced this rule (`run-record.md`).
 
+### Longer faults and larger joins
+
+With the handover, the generator gained periods of up to 288 s and joins of up to six nodes on one side
+of a partition. Of 55,000 seeds, two failed, both because the generator broke its own assumptions and
+neither with a wrong answer. In one, every seed of a joining node was destroyed or removed. In the other,
+a cluster of two failure domains grew during a partition, and one of a run's two holders was destroyed
+2 s after it healed, before the record had a third. The generator now spares one seed from destruction
+and removal, and waits after such growth as it does after a data loss.
+
 ## Planted bugs
 
 Seeds, or the comparison with the serial solve, detect 16 of the mutations, most within 100 seeds. "Read without write-back" needed

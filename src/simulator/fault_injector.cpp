@@ -129,6 +129,11 @@ bool FaultInjector::needs_operator() const {
          min_domain_count_ <= kMinRedundantDomainCount;
 }
 
+bool FaultInjector::needs_record_repair() const {
+  return data_loss_node_ != nullptr || (min_domain_count_ <= kMinRedundantDomainCount &&
+                                        count_active_domains(nullptr) > min_domain_count_);
+}
+
 void FaultInjector::schedule(Duration delay, Action action) {
   loop_.schedule(delay, [this, stop_count = stop_count_, action = std::move(action)] {
     if (stop_count == stop_count_) action();

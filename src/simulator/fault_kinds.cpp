@@ -106,7 +106,7 @@ void FaultInjector::roll_back_disk() {
 
 void FaultInjector::destroy_node() {
   SimulatedNode& node = draw_node();
-  if (!reserve_data_loss(node) || !reserve_exclusion(node)) return;
+  if (&node == intact_node_ || !reserve_data_loss(node) || !reserve_exclusion(node)) return;
   loop_.log("FAULT destroys {}", node.get_name());
   destroyed_names_.insert(node.get_name());
   node.crash(CrashKind::kPowerLoss);
@@ -186,7 +186,7 @@ void FaultInjector::drain_node() {
 
 void FaultInjector::remove_node() {
   SimulatedNode& node = draw_node();
-  if (!reserve_data_loss(node) || !reserve_exclusion(node)) return;
+  if (&node == intact_node_ || !reserve_data_loss(node) || !reserve_exclusion(node)) return;
   set_node_mode(node, pb::NODE_MODE_REMOVED);
 }
 

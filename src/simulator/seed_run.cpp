@@ -75,7 +75,7 @@ SeedResult run_seed(uint64_t seed, std::FILE* log_file) {
   form_cluster(cluster);
   run_fault_period(cluster, workload, injector);
   while (!loop.get_violation() && loop.get_random().draw_boolean(0.2)) {
-    if (injector.has_lost_data()) loop.run_for(kRecordRepairTime);
+    if (injector.needs_record_repair()) loop.run_for(kRecordRepairTime);
     run_fault_period(cluster, workload, injector);
   }
   wait_for_cleanup(cluster);
