@@ -9,6 +9,14 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
 
+# Debian has no static fmt. Its header-only form compiles the formatting code again in each source,
+# which is slowest with instrumentation; a sanitized build is not shipped, so it links the library.
+if(PARAREAL_SANITIZERS)
+  set(FMT_TARGET fmt::fmt)
+else()
+  set(FMT_TARGET fmt::fmt-header-only)
+endif()
+
 if(PARAREAL_BUILD_TESTS)
   find_package(GTest REQUIRED)
   find_library(RAPIDCHECK_LIBRARY rapidcheck REQUIRED)

@@ -1,1 +1,1 @@
-parareal_add_component(common DEPENDS fmt::fmt-header-only OpenSSL::Crypto protobuf::libprotobuf-lite)
+parareal_add_component(common DEPENDS ${FMT_TARGET} OpenSSL::Crypto protobuf::libprotobuf-lite)
