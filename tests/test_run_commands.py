@@ -121,6 +121,13 @@ def test_trace_merges_nodes_and_has_critical_path_through_whole_run(cluster, mak
     solves = [e["args"] for e in events if e["name"] == "solves"]
     assert {solve["slice_index"] for solve in solves} == set(range(16))
 
+    # Perfetto mishandles spans that overlap on one track, and reserves process 0.
+    spans = sorted((e["pid"], e["tid"], e["ts"], e["dur"]) for e in events if e["ph"] == "X")
+    track_end_times = {}
+    for pid, tid, start_time, duration in spans:
+        assert pid > 0 and start_time >= track_end_times.get((pid, tid), 0)
+        track_end_times[pid, tid] = start_time + duration
+
 
 def test_plan_predicts_without_submitting(cluster, make_job):
     job = make_job(name="planned", cost={"step_cost_us": 1_000_000})
