@@ -260,7 +260,7 @@ paths:
   /v1/trace:
     get:
       operationId: getTrace
-      summary: This node's recent tasks in the Chrome trace event format, which Perfetto opens.
+      summary: This node's recent tasks in the Chrome trace event format.
       responses:
         "200":
           description: The trace.
