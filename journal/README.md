@@ -44,4 +44,6 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [simulator](simulator.md) | What does deterministic simulation find? |
 | [fault-tests](fault-tests.md) | Do the guarantees hold on real processes under faults? |
 | [certificate-audit](certificate-audit.md) | Do the proof and the cost accounting match the code? |
+| [upgrade](upgrade.md) | Does a new release open what an earlier one stored? |
+| [test-time](test-time.md) | Where does the time of `scripts/test` go? |
 | [library-audit](library-audit.md) | Does the code agree with its libraries' documentation? |

@@ -72,3 +72,38 @@ global state. For the same reason `fetch --every` and `verify --recompute` solve
 - A host that `cluster init` put on a loopback address advertised HTTPS and served HTTP.
 - The error for a UTF-16 job file echoed its bytes, so the message itself was not valid UTF-8.
 - `plan` counted three stored states per slice, 24.6 GB at full size. The run stored 31.9 GB.
+
+## Inputs at the design limits
+
+One pass over every command, against 4 local nodes at a load average of up to 15.
+
+| Input | Slowest commands |
+|---|---|
+| 4,096 slices of 11 x 7 x 3 | `fetch --raw` 1.7 s, `verify --serial` 1.2 s, `trace` 0.9 s, `watch` 0.3 s; `status` of an active latency run 1.6 s |
+| Three states of 128 MiB | `verify --serial` 4.5 s and 1.2 GB, `fetch --output` 2.8 s, `submit` 2.2 s; `model check` 35 s and 2.7 GB |
+| 200 active runs | `submit` of all 1.1 s, `plan` of all 0.7 s, `list` 0.09 s |
+| 3,000 ended runs | `wait` for all 3.7 s, the status page 1.8 s, `list` 0.4 s |
+| 40 full-size jobs | `plan` 5.1 s; the node validates a plan's jobs one at a time |
+| A 214 MB NetCDF file: three compressed fields of 985 x 661 x 50, regridded to 1/3 degree | `plan` of one job 5.8 s; `submit` of ten 48 s |
+
+Only the last grew with something that the job does not need: each job of a batch read and regridded the
+same fields. They are now read once per selection, and `submit` of the ten takes 7.5 s. The remaining read is
+a third page faults, and much of the rest is zlib.
+
+Each job still uploads its inputs. Skipping repeated uploads was written and dropped: a node that restarts in
+between refuses the job with a 400, which the client does not retry.
+
+## The state `queued`
+
+The API has this state, and never reports it. A trial derived it from the slice activity: a run was queued
+until the answering node had seen one of its tasks start (4a58ffb). The history checker found seven
+violations in its first 30 s. Nodes learned of the start at different times, and a takeover resets slice 0's
+activity, so a status went from `running` back to `queued`. The trial is reverted. A correct version must
+store the start in the run's record, with the majority read and write-back of the certificates. Calling a run
+queued until its first slice is saved would be monotonic, but false for minutes at full size.
+
+## The trace in Perfetto
+
+It has not been opened there: neither Debian 12 nor conda-forge packages the trace processor. Perfetto's
+issue tracker names two things that its JSON importer mishandles, overlapping complete events on one track
+(issue 4280) and process 0 (issue 394). A trace of 48,000 spans had neither, and a test now checks both.
