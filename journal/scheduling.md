@@ -80,6 +80,8 @@ not the fastest. It must save more than a fixed estimate of two transfers. On th
 transfers, the three changes then neither gain nor lose (0.410 h). With 160 nodes the chain is the limit:
 3.44 h became 3.35 h, and with unequal speeds 3.54 h became 3.01 h, since the chains move to fast nodes.
 
+With all changes in this file, the 512-node night takes 3.49 h, and 3.50 h with speeds spread 2x.
+
 On 128 real node processes (`benchmarks/night --nodes 128 --runs 10 --no-check`, one sample each on a busy
 host), the night went from 116.2 to 115.5 s, and with `--speed-spread 2` from 120.3 to 116.3 s.
 

@@ -69,23 +69,30 @@ bool can_preempt(const ScheduledTask& task, const ScheduledTask& running) {
 double compute_urgency(const ScheduledTask& scheduled) {
   const pb::Job& job = *scheduled.job;
   const pb::Task& task = scheduled.task;
-  const int slice_count = job.problem().slice_count();
+  const double slice_count = job.problem().slice_count();
   double remaining_slice_count = slice_count - task.slice_index();
   if (task.kind() != pb::TASK_KIND_FINE) remaining_slice_count += kChainGateLead * slice_count;
   const double work = get_chain_cost_ratio(scheduled) * get_steps_per_slice(job.problem());
   return remaining_slice_count * work * std::max(job.step_cost_us(), 1.0);
 }
 
+// The estimates come from jobs and peers, so they may be NaN or exceed the range of Duration.
+Duration limit_estimate(double duration_us) {
+  constexpr double kMaxEstimateUs = 1e13;
+  return Duration(duration_us > 0 ? static_cast<int64_t>(std::min(duration_us, kMaxEstimateUs))
+                                  : 0);
+}
+
 }  // namespace
 
 Duration ScheduledTask::estimate_fine_solve_time() const {
-  return Duration(std::max<int64_t>(run->get_progress().fastest_solve_us(),
-                                    job->step_cost_us() * get_steps_per_slice(job->problem())));
+  return limit_estimate(
+      std::max<double>(run->get_progress().fastest_solve_us(),
+                       job->step_cost_us() * get_steps_per_slice(job->problem())));
 }
 
 Duration ScheduledTask::estimate_chain_solve_time() const {
-  return std::chrono::duration_cast<Duration>(get_chain_cost_ratio(*this) *
-                                              estimate_fine_solve_time());
+  return limit_estimate(get_chain_cost_ratio(*this) * estimate_fine_solve_time().count());
 }
 
 Scheduler::Scheduler(Cluster& cluster, BlobTable& blobs)
@@ -228,8 +235,8 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
                                  : other.state != State::kDelegated && has_precedence(other, task);
     if (!other.is_chain_solve() || !is_blocking) continue;
     ++blocking_count;
-    const auto duration =
-        std::chrono::duration_cast<Duration>(get_slowness() * other.estimate_chain_solve_time());
+    const Duration duration =
+        limit_estimate(get_slowness() * other.estimate_chain_solve_time().count());
     total_time +=
         std::max(duration - other.get_active_time(cluster_.runtime.get_time()), Duration(0));
   }
