@@ -1,13 +1,13 @@
 // No message from a peer crashes a Node.
 //
-// An input is a 16-bit index and a message. A small simulated cluster runs one job, and the message
-// is delivered just before the genuine message with that index, to the same node. The mutator
-// starts from genuine messages and changes one field at a time, so that inputs reach past the
-// protobuf parser. Peers are trusted not to lie, so the result of the run is not checked.
+// A small simulated cluster runs one job. An input is a protobuf message whose field number N holds
+// a message to inject: it takes the route of the undisturbed run's Nth message, at that message's
+// time. A simulation costs far more than a delivery, so each input has several injections. The
+// mutator starts from genuine messages and changes one field at a time, so that inputs reach past
+// the protobuf parser. Peers are trusted not to lie, so the result of the run is not checked.
 #include <google/protobuf/unknown_field_set.h>
 
 #include <array>
-#include <cstring>
 #include <map>
 #include <random>
 
@@ -22,7 +22,13 @@ namespace {
 
 using google::protobuf::UnknownField;
 using google::protobuf::UnknownFieldSet;
-using MessageIndex = uint16_t;
+
+constexpr int kMaxInjectionCount = 16;
+
+struct GenuineMessage {
+  Instant time;
+  NetworkMessage message;
+};
 
 // Calls `observe_message` before each delivery.
 void run_scenario(const std::function<void(Scenario&, const NetworkMessage&)>& observe_message) {
@@ -40,23 +46,32 @@ void run_scenario(const std::function<void(Scenario&, const NetworkMessage&)>& o
   scenario.get_loop().run_for(std::chrono::seconds(6));
 }
 
-// Returns an input that duplicates a genuine message. Each kind of message is equally likely.
-std::string draw_genuine_input(std::mt19937& generator) {
-  static const auto inputs_by_kind = [] {
-    std::map<pb::Envelope::BodyCase, std::vector<std::string>> inputs;
-    MessageIndex index = 0;
-    run_scenario([&](Scenario&, const NetworkMessage& message) {
-      pb::Envelope envelope;
-      envelope.ParseFromString(message.bytes);
-      const std::string prefix(reinterpret_cast<const char*>(&index), sizeof(index));
-      inputs[envelope.body_case()].push_back(prefix + message.bytes);
-      ++index;
+// The messages of the undisturbed run, in order of delivery.
+const std::vector<GenuineMessage>& get_genuine_messages() {
+  static const auto messages = [] {
+    std::vector<GenuineMessage> recorded_messages;
+    run_scenario([&](Scenario& scenario, const NetworkMessage& message) {
+      recorded_messages.push_back({scenario.get_loop().get_time(), message});
     });
-    return inputs;
+    return recorded_messages;
   }();
-  const auto& inputs =
-      std::next(inputs_by_kind.begin(), generator() % inputs_by_kind.size())->second;
-  return inputs[generator() % inputs.size()];
+  return messages;
+}
+
+// Returns an index of get_genuine_messages(). Each kind of message is equally likely.
+int draw_message_index(std::mt19937& generator) {
+  static const auto indexes_by_kind = [] {
+    std::map<pb::Envelope::BodyCase, std::vector<int>> indexes;
+    for (int index = 0; index < std::ssize(get_genuine_messages()); ++index) {
+      pb::Envelope envelope;
+      envelope.ParseFromString(get_genuine_messages()[index].message.bytes);
+      indexes[envelope.body_case()].push_back(index);
+    }
+    return indexes;
+  }();
+  const auto& indexes =
+      std::next(indexes_by_kind.begin(), generator() % indexes_by_kind.size())->second;
+  return indexes[generator() % indexes.size()];
 }
 
 uint64_t draw_integer(std::mt19937& generator) {
@@ -95,26 +110,50 @@ void mutate_message(std::string& bytes, std::mt19937& generator) {
   fields.SerializeToString(&bytes);
 }
 
-std::string mutate_input(std::string input, unsigned seed) {
-  std::mt19937 generator(seed);
-  if (input.size() < sizeof(MessageIndex) || generator() % 4 == 0) {
-    input = draw_genuine_input(generator);
+// The messages to inject, by index of get_genuine_messages(). Omits what is not an injection.
+std::map<int, std::string> parse_injections(std::string_view input) {
+  std::map<int, std::string> injections;
+  UnknownFieldSet fields;
+  fields.ParseFromArray(input.data(), static_cast<int>(input.size()));
+  for (int position = 0; position < fields.field_count(); ++position) {
+    const UnknownField& field = fields.field(position);
+    if (field.type() == UnknownField::TYPE_LENGTH_DELIMITED &&
+        field.number() <= std::ssize(get_genuine_messages())) {
+      injections[field.number() - 1] = field.length_delimited();
+    }
   }
-  std::string message = input.substr(sizeof(MessageIndex));
-  mutate_message(message, generator);
-  return input.substr(0, sizeof(MessageIndex)) + message;
+  return injections;
+}
+
+// Replaces about half of the injections by genuine messages, and mutates all.
+std::string mutate_input(std::string_view input, unsigned seed) {
+  std::mt19937 generator(seed);
+  std::map<int, std::string> injections = parse_injections(input);
+  std::erase_if(injections, [&](const auto&) { return generator() % 2 == 0; });
+  while (std::ssize(injections) < kMaxInjectionCount) {
+    const int index = draw_message_index(generator);
+    injections.emplace(index, get_genuine_messages()[index].message.bytes);
+  }
+  UnknownFieldSet fields;
+  for (auto& [index, bytes] : injections) {
+    mutate_message(bytes, generator);
+    fields.AddLengthDelimited(index + 1, bytes);
+  }
+  std::string mutated_input;
+  fields.SerializeToString(&mutated_input);
+  return mutated_input;
 }
 
 void deliver_input(std::string_view input) {
-  if (input.size() < sizeof(MessageIndex)) return;
-  MessageIndex target_index = 0;
-  std::memcpy(&target_index, input.data(), sizeof(target_index));
-  int message_index = 0;
-  run_scenario([&](Scenario& scenario, const NetworkMessage& message) {
-    if (message_index++ != target_index) return;
-    scenario.get_cluster().get_network().deliver_message(
-        {message.source_index, message.destination_index,
-         std::string(input.substr(sizeof(MessageIndex)))});
+  std::map<int, std::string> injections = parse_injections(input);
+  run_scenario([&](Scenario& scenario, const NetworkMessage&) {
+    while (!injections.empty()) {
+      const auto& [time, route] = get_genuine_messages()[injections.begin()->first];
+      if (time > scenario.get_loop().get_time()) break;
+      std::string bytes = std::move(injections.extract(injections.begin()).mapped());
+      scenario.get_cluster().get_network().deliver_message(
+          {route.source_index, route.destination_index, std::move(bytes)});
+    }
   });
 }
 
