@@ -87,7 +87,8 @@ One pass over every command, against 4 local nodes at a load average of up to 15
 | A 214 MB NetCDF file: three compressed fields of 985 x 661 x 50, regridded to 1/3 degree | `plan` of one job 5.8 s; `submit` of ten 48 s |
 
 Only the last grew with something that the job does not need: each job of a batch read and regridded the
-same fields. They are now read once per selection, and `submit` of the ten takes 7.5 s. The remaining read is
+same fields. They are now read once per selection, and `submit` of the ten takes 7.5 s. Alternating
+with 0.1.0, `plan` of the ten took 46.7, 40.9 and 47.3 s against 6.7, 5.9 and 7.1 s. The remaining read is
 a third page faults, and much of the rest is zlib.
 
 Each job still uploads its inputs. Skipping repeated uploads was written and dropped: a node that restarts in
