@@ -71,6 +71,35 @@ the latency schedule, was stopped after 100 s (see below).
 | Narrow land between wet cells, latency schedule | The merged grid joins those cells and is arbitrarily stiff, so one `coarsened` solve cost 4,700 fine solves. | No IMEX step is shorter than a fine step. | Worst W 5,203, and 2,601 times the serial time | 124, and 11 times |
 | A single column | Every deep level averaged the forcing over every fine step. | The levels share the mean; the bits are unchanged. | `multirate` took 7.3 times the fine solver's real time | 1.2 times |
 
+## Second audit, at 165ba45
+
+The proof, the budget's inversion, S, ρ and the range were derived again from the code, and agree with
+the documents. `src/scheme` is unchanged since 0.1.0 (2bae420). No fault was found.
+
+**The kernel without masks (568bae4).** Let m be the smallest level count among a group's columns and
+their four neighbours. The masks are omitted for 1 <= level < m - 1. There, the masks of the faces and
+of the cell test m > level at worst, and that of the flux m > level + 1, so each selects its value. A
+padding lane, a halo or a land neighbour gives m = 0. The lane count changes which levels take this
+path, but no operation on a value, so the count of 6 roundings stands.
+
+| Comparison with 0.1.0 | Cases | Different bits |
+|---|---|---|
+| A driver linked to each library: 1 to 27 fine and IMEX steps with SSE2, AVX2 and AVX-512 | 11,985 basins, of which 4,746 have interior levels at 8 lanes | None, between the versions or the instruction sets |
+| `parareal run --in-process --raw` | Both real-data examples, the small basin, and 200 x 200 x 50 with weather; 42 states | None |
+
+The basins were generated, flat, pitted, sloping or noisy, up to 150 x 12 x 60, and one of full size.
+The states were noise, subnormal, mostly signed zeros, or had infinities; all NaNs counted as equal.
+With the limit m instead of m - 1, 4,657 basins differ and 21 of the model's tests fail.
+
+| Search | Seeds | Jobs | Above the bound |
+|---|---|---|---|
+| `RandomJobTest`, with `RC_PARAMS="seed=S max_success=N"` | 610071 to 610073 | 78,000 | 0 |
+| The same with 18 to 41 columns, a deep floor, twice as much noisy input and states up to 1e12, so that the new path runs | 610074, 610075 | 24,000 | 0 |
+| Both real-data examples against `parareal serial`: 4,001 steps, 23 slices, both schedules, tolerances from 1 to 3e-10 | | 20 | 0 |
+
+The first two rows ran at 352641f, which has the same model and scheme. In the second, 9,599 jobs had
+the latency schedule, 10,011 had a positive bound, and in 2,913 the error exceeded 99% of it.
+
 ## Left as it is
 
 Times are simulated from the charged work, on an idle cluster with no overhead. The first two items

@@ -41,8 +41,35 @@ Old and new alternately, on a host with a load average of about 100, so only lar
 | Signals | A worker's group is signalled only before its leader is reaped. SIGPIPE is restored for workers. The child of `fork` makes only async-signal-safe calls. SIGBUS in a worker triggers a check of the inputs. |
 | CF | Results use `int64` and therefore declare CF-1.9. Missing values are masked before unpacking. Truncated classic files are refused. |
 
+## Second audit: from 0.1.0 (2bae420) to 165ba45
+
+Every change to the daemon, the protocol and the client was read. None gives a wrong answer, loses data
+or uses unbounded memory.
+
+**One finding.** In a rolling upgrade of three nodes, `parareal submit --retry-timeout 12` exited with 3
+while the second node was down, and again while the third was. A 0.1.0 node does not answer
+`HandoverQuery`, so an upgraded node cannot catch up, and a creation needs all three votes. The refusal
+is safe and ends when the node returns, so the changelog states it and the code is unchanged.
+
+| Subject | What was checked |
+|---|---|
+| Mixed versions | Clusters of 3, 5 and 20 nodes were upgraded node by node under runs with 1.2 MB states. All 22 runs had the bits of 0.1.0's in-process run. The versions' table hashes differ, so idle nodes keep pulling tables until the upgrade ends: at most 6 kB/s each. |
+| Chunk codec | It uses no library. Under ASan and UBSan, 293,444 chunks made the round trip, and as many damaged encodings caused no invalid access. The digest covers the decoded bytes. |
+| OpenSSL ALPN | `SSL_CTX_set_alpn_protos` returns 0 on success. The result of `SSL_select_next_proto` is used only after `OPENSSL_NPN_NEGOTIATED`, and points to static storage. A 0.1.0 peer selects nothing and gets plain content. |
+| ftruncate(2), spare files | A file has its final size before its content, so a power loss can leave zeros instead of a short file. Both fail the digest. Writes use write(2), so a hole on a full disk gives ENOSPC, not SIGBUS. Without `O_EXCL`, a path needs one writer: names come from a counter, and workers die with their node. |
+| Member file | The order is write, fsync, rename, fsync of the directory, on one thread. Clusters of 4 and 40 nodes started and completed a run after the first seed's disk was wiped, and after all were. |
+| Worker directories | mkdir(2) with mode 0700 and a random name. Removal checks the owner with lstat(2), and `remove_all` follows no link. Asio destroys pending handlers without calling them, so none posts to the destroyed transfer loop. |
+| Pushed chain solves | Only coarse solves are pushed, and the proof assumes nothing about them. A refusal or a timeout returns the task to its node. |
+| Input cache | A batch of 10 jobs that differ in one region limit, file, variable or time index gave the bits of 0.1.0. A NaN would break the order of the keys; the TOML reader refuses it first. |
+
+SQLite and the NetCDF reader and writer are unchanged.
+
 ## Left as it is
 
+- The systemd unit makes `/etc/parareal` writable on every node, for the first seed's member file. A
+  model could already read the credentials there, and can now change them and the configuration.
+- The member file's fsyncs and the removal of a worker's directory run on the thread of the blob
+  transfers, and delay them.
 - statvfs(3) does not see a user quota, so under one the node learns of the limit only from failed
   writes.
 - A model without a step duration gets a time axis with `axis = "T"` and `units = "1"`, although CF
