@@ -71,7 +71,7 @@ the latency schedule, was stopped after 100 s (see below).
 | Narrow land between wet cells, latency schedule | The merged grid joins those cells and is arbitrarily stiff, so one `coarsened` solve cost 4,700 fine solves. | No IMEX step is shorter than a fine step. | Worst W 5,203, and 2,601 times the serial time | 124, and 11 times |
 | A single column | Every deep level averaged the forcing over every fine step. | The levels share the mean; the bits are unchanged. | `multirate` took 7.3 times the fine solver's real time | 1.2 times |
 
-## Second audit, at 165ba45
+## Second audit, at f2c1d9c
 
 The proof, the budget's inversion, S, ρ and the range were derived again from the code, and agree with
 the documents. `src/scheme` is unchanged since 0.1.0 (2bae420). No fault was found.

@@ -41,7 +41,7 @@ Old and new alternately, on a host with a load average of about 100, so only lar
 | Signals | A worker's group is signalled only before its leader is reaped. SIGPIPE is restored for workers. The child of `fork` makes only async-signal-safe calls. SIGBUS in a worker triggers a check of the inputs. |
 | CF | Results use `int64` and therefore declare CF-1.9. Missing values are masked before unpacking. Truncated classic files are refused. |
 
-## Second audit: from 0.1.0 (2bae420) to 165ba45
+## Second audit: from 0.1.0 (2bae420) to f2c1d9c
 
 Every change to the daemon, the protocol and the client was read. None gives a wrong answer, loses data
 or uses unbounded memory.

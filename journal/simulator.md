@@ -80,6 +80,19 @@ a cluster of two failure domains grew during a partition, and one of a run's two
 2 s after it healed, before the record had a third. The generator now spares one seed from destruction
 and removal, and waits after such growth as it does after a data loss.
 
+An independent review replayed both at 352641f, and agrees that the generator was wrong.
+
+- **Seed 22665.** The joining node sent requests to its five seeds for 300 s. Three were removed and two
+  destroyed, against the assumption of one surviving seed that 0.1.0 already stated. Only one random node
+  per period is now spared.
+- **Seed 14479.** One of two holders is not a majority, so the run was `unavailable` and named the holder.
+  The seed passes if the operator removes the destroyed machine.
+
+The 30 s wait is slightly less strict than necessary: it omits that fault instead of requiring recovery
+after `cluster remove`. An uncommitted variant of f2c1d9c without the wait, in which the operator removes
+destroyed machines in the period after such growth, passed `seeds --first 700000 --count 10000`. It had
+388 such periods.
+
 ## Planted bugs
 
 Seeds, or the comparison with the serial solve, detect 16 of the mutations, most within 100 seeds. "Read without write-back" needed
