@@ -139,7 +139,7 @@ def test_wiped_seeds_found_a_cluster_only_if_every_member_is_empty(start_cluster
     run_id = cluster.read_json("submit", make_job(), "--request-id", "a")["run_id"]
     directories = [Path(node["data_directory"]).parent for node in cluster.nodes]
     member_file = directories[0] / "node.toml.members"
-    wait_until(lambda: member_file.exists() and len(member_file.read_text().split()) == 5)
+    wait_until(lambda: member_file.exists() and len(member_file.read_text().split()[1:]) == 5)
     cluster.stop_nodes()
     with contextlib.ExitStack() as stack:
         for directory in directories[:5]:
