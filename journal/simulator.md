@@ -115,3 +115,15 @@ took 6.42 h on 128 nodes and 6.56 h on 512. The error is largest where the two b
 the start and the tail leave slots idle. A norm of the two bounds covers that with one constant: by
 calculation from three nights, order 3 overestimates the multilevel night by 4%, and order 4
 underestimates the windowed one by 5%, so it is 3.5.
+
+## The fsync of a replaced file
+
+Seed 36965 was the one failure of 100,000 at f2c1d9c. A blob was corrupted during its fsync, dropped and
+received again, and the end of the first fsync was taken for that of the second, so a slice counted as
+saved with one durable copy. The daemon was not exposed, because it dropped the event for a replaced
+file. But the protocol relied on that same event to leave its state for a rewritten file, so there the
+blob could have stayed unsynced for good. Each side had half of the logic.
+
+Making the simulator drop the event too would have hidden both. Instead each sync has an ID, which the
+protocol compares, and the daemon's filter and the extra state are gone. `ReplacedBlobTest` covers both
+cases, and the simulator's behaviour is unchanged.

@@ -56,11 +56,8 @@ Result<void> NodeHost::handle_blob_uploaded(const BlobHandle& blob) {
   return {};
 }
 
-void NodeHost::handle_blob_synced(const BlobHandle& blob) {
-  // The file that was fsynced may since have been removed, or replaced after a loss.
-  if (!is_stopped_ && services_.store.find(blob->digest) == blob) {
-    node_->handle_blob_synced(blob->digest);
-  }
+void NodeHost::handle_blob_synced(const SyncRequest& request) {
+  if (!is_stopped_) node_->handle_blob_synced(request.blob->digest, request.id);
 }
 
 void NodeHost::handle_blob_lost(const Digest& digest, const Error& cause) {
@@ -117,9 +114,9 @@ void NodeHost::store_member_addresses(std::vector<std::string> addresses) {
   services_.store_member_addresses(std::move(addresses));
 }
 
-void NodeHost::sync_blob(const Digest& digest) {
+void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id) {
   if (const auto blob = services_.store.find_expected(digest)) {
-    services_.blob_maintainer.request_sync(*blob);
+    services_.blob_maintainer.request_sync({*blob, sync_id});
   }
 }
 

@@ -44,7 +44,7 @@ class NodeHost final : private Environment {
   void handle_metadata_written(const std::vector<uint64_t>& batch_ids);
   void handle_blob_received(const BlobHandle& blob);
   Result<void> handle_blob_uploaded(const BlobHandle& blob);
-  void handle_blob_synced(const BlobHandle& blob);
+  void handle_blob_synced(const SyncRequest& request);
   void handle_blob_lost(const Digest& digest, const Error& cause);
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
@@ -62,7 +62,7 @@ class NodeHost final : private Environment {
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
   void store_member_addresses(std::vector<std::string> addresses) override;
-  void sync_blob(const Digest& digest) override;
+  void sync_blob(const Digest& digest, uint64_t sync_id) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
   void start_task(TaskId task_id, const std::string& run_id,

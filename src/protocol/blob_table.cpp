@@ -50,7 +50,8 @@ bool BlobTable::make_durable(const Digest& digest) {
   if (blob == blobs_.end()) return false;
   if (blob->second.durability == Durability::kVolatile) {
     blob->second.durability = Durability::kSyncing;
-    cluster_.runtime.get_environment().sync_blob(digest);
+    blob->second.sync_id = ++last_sync_id_;
+    cluster_.runtime.get_environment().sync_blob(digest, last_sync_id_);
   }
   return blob->second.durability == Durability::kDurable;
 }
@@ -84,18 +85,21 @@ void BlobTable::handle_added(const Digest& digest) {
   if (is_new) expiry_times_[digest] = kDistantPast;
   // The new file may have replaced a corrupt one, whose fsync does not cover it.
   Entry& entry = blob->second;
-  entry.durability = entry.is_syncing() ? Durability::kRewritten : Durability::kVolatile;
-  if (!entry.pinning_run_ids.empty()) make_durable(digest);
+  const bool was_syncing = entry.durability == Durability::kSyncing;
+  entry.durability = Durability::kVolatile;
+  if (was_syncing || !entry.pinning_run_ids.empty()) make_durable(digest);
   touch(digest);
   notify(digest);
 }
 
-void BlobTable::handle_synced(const Digest& digest) {
+void BlobTable::handle_synced(const Digest& digest, uint64_t sync_id) {
   const auto blob = blobs_.find(digest);
-  if (blob == blobs_.end() || !blob->second.is_syncing()) return;
-  Durability& durability = blob->second.durability;
-  durability = durability == Durability::kSyncing ? Durability::kDurable : Durability::kVolatile;
-  if (make_durable(digest)) notify(digest);
+  if (blob == blobs_.end() || blob->second.durability != Durability::kSyncing ||
+      blob->second.sync_id != sync_id) {
+    return;
+  }
+  blob->second.durability = Durability::kDurable;
+  notify(digest);
 }
 
 void BlobTable::handle_lost(const Digest& digest) {
@@ -115,8 +119,8 @@ void BlobTable::remove_expired_blobs() {
   const Runtime& runtime = cluster_.runtime;
   std::erase_if(expiry_times_, [&](const auto& entry) {
     const auto& [digest, expiry_time] = entry;
-    // The end of a sync must not be mistaken for that of a later copy of the blob.
-    if (runtime.get_time() < expiry_time || blobs_.at(digest).is_syncing()) {
+    // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
+    if (runtime.get_time() < expiry_time || blobs_.at(digest).durability == Durability::kSyncing) {
       return false;
     }
     runtime.get_environment().remove_blob(digest);

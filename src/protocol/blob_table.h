@@ -34,20 +34,17 @@ class BlobTable {
   bool take_pin_loss() { return std::exchange(has_lost_pin_, false); }
 
   void handle_added(const Digest& digest);
-  void handle_synced(const Digest& digest);
+  void handle_synced(const Digest& digest, uint64_t sync_id);
   void handle_lost(const Digest& digest);
   void remove_expired_blobs();
 
  private:
-  // kRewritten: the file was replaced while its predecessor was being synced.
-  enum class Durability { kVolatile, kSyncing, kRewritten, kDurable };
+  enum class Durability { kVolatile, kSyncing, kDurable };
   struct Entry {
     Durability durability = Durability::kVolatile;
+    // Of the sync in progress. An earlier one may have covered a file that has been replaced.
+    uint64_t sync_id = 0;
     std::set<std::string> pinning_run_ids;
-
-    bool is_syncing() const {
-      return durability == Durability::kSyncing || durability == Durability::kRewritten;
-    }
   };
   struct Watchers {
     Instant renewed_at;
@@ -64,6 +61,7 @@ class BlobTable {
   std::map<Digest, Instant> expiry_times_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
   std::unordered_map<Digest, Watchers> watchers_;
+  uint64_t last_sync_id_ = 0;
   bool has_lost_pin_ = false;
 };
 

@@ -53,9 +53,9 @@ class Environment {
   virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
   // Replaces StoredState::member_addresses, which outlives the disk. May fail silently.
   virtual void store_member_addresses(std::vector<std::string> addresses) = 0;
-  // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced. If either
-  // fails, removes the blob; then Node::handle_blob_lost.
-  virtual void sync_blob(const Digest& digest) = 0;
+  // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
+  // `sync_id`. If either fails, removes the blob; then Node::handle_blob_lost.
+  virtual void sync_blob(const Digest& digest, uint64_t sync_id) = 0;
   // Takes effect before any later operation on the same digest.
   virtual void remove_blob(const Digest& digest) = 0;
 

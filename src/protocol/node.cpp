@@ -147,8 +147,9 @@ void Node::handle_blob_uploaded(const Digest& digest) {
   });
 }
 
-void Node::handle_blob_synced(const Digest& digest) {
-  components_->cluster.runtime.process_event([&] { components_->blobs.handle_synced(digest); });
+void Node::handle_blob_synced(const Digest& digest, uint64_t sync_id) {
+  components_->cluster.runtime.process_event(
+      [&] { components_->blobs.handle_synced(digest, sync_id); });
 }
 
 void Node::handle_blob_lost(const Digest& digest) {

@@ -7,7 +7,7 @@
 
 namespace parareal {
 
-// Discards every effect except the reason for stopping.
+// Discards every effect except the latest sync's ID and the reason for stopping.
 class NullEnvironment : public Environment {
  public:
   Instant get_time() const override { return time; }
@@ -18,7 +18,7 @@ class NullEnvironment : public Environment {
   void send_blob(const std::string&, const Digest&) override {}
   void write_metadata(uint64_t, std::vector<MetadataWrite>) override {}
   void store_member_addresses(std::vector<std::string>) override {}
-  void sync_blob(const Digest&) override {}
+  void sync_blob(const Digest&, uint64_t sync_id) override { last_sync_id = sync_id; }
   void remove_blob(const Digest&) override {}
   void prepare_model(const std::shared_ptr<const pb::Job>&) override {}
   void start_task(TaskId, const std::string&, const std::shared_ptr<const pb::Job>&,
@@ -30,6 +30,7 @@ class NullEnvironment : public Environment {
   void stop_node(const std::string& reason) override { stop_reason = reason; }
 
   Instant time{};
+  uint64_t last_sync_id = 0;
   std::string stop_reason;
 };
 

@@ -41,10 +41,10 @@ void SimulatedNode::schedule_metadata_commit() {
   });
 }
 
-void SimulatedNode::sync_blob(const Digest& digest) {
+void SimulatedNode::sync_blob(const Digest& digest, uint64_t sync_id) {
   const StoredBlob* blob = read_blob(digest);
   if (blob == nullptr) return;
-  post(draw_sync_duration(), [this, digest, file_id = blob->file_id] {
+  post(draw_sync_duration(), [this, digest, sync_id, file_id = blob->file_id] {
     // If the Node has removed the file meanwhile, the fsync preceded that removal and succeeded.
     const StoredBlob* current = disk_.find_blob(digest);
     if (current != nullptr && current->file_id == file_id) {
@@ -56,7 +56,7 @@ void SimulatedNode::sync_blob(const Digest& digest) {
       disk_.mark_blob_synced(digest);
     }
     loop_.log("{} has fsynced blob {}", get_name(), ShortDigest{digest});
-    node_->handle_blob_synced(digest);
+    node_->handle_blob_synced(digest, sync_id);
   });
 }
 

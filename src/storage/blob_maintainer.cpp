@@ -22,9 +22,9 @@ BlobMaintainer::BlobMaintainer(BlobStore& store, MaintenanceOptions options,
       handle_synced_(std::move(handle_synced)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
-void BlobMaintainer::request_sync(BlobHandle blob) {
+void BlobMaintainer::request_sync(SyncRequest request) {
   const std::lock_guard lock(mutex_);
-  queued_blobs_.push_back(std::move(blob));
+  queued_requests_.push_back(std::move(request));
   condition_.notify_one();
 }
 
@@ -32,12 +32,12 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
   auto deadline = Clock::now() + options_.interval;
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex_);
-    condition_.wait_until(lock, stop_token, deadline, [this] { return !queued_blobs_.empty(); });
-    const std::vector<BlobHandle> blobs = std::exchange(queued_blobs_, {});
+    condition_.wait_until(lock, stop_token, deadline, [this] { return !queued_requests_.empty(); });
+    const std::vector<SyncRequest> requests = std::exchange(queued_requests_, {});
     lock.unlock();
-    sync_blobs(blobs);
+    sync_blobs(requests);
     if (Clock::now() >= deadline) {
-      sync_blobs(std::exchange(deferred_blobs_, {}));
+      sync_blobs(std::exchange(deferred_requests_, {}));
       store_.collect_garbage();
       store_.get_spare_files().maintain();
       scrub_blobs();
@@ -46,37 +46,37 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
   }
 }
 
-bool BlobMaintainer::sync_file(const BlobHandle& blob) {
-  const std::filesystem::path path = store_.get_file(blob).path;
+bool BlobMaintainer::sync_file(const SyncRequest& request) {
+  const std::filesystem::path path = store_.get_file(request.blob).path;
   const auto file = open_file(path, O_RDONLY);
   if (!file && file.error().code == ErrorCode::kResourceExhausted) {
-    deferred_blobs_.push_back(blob);
+    deferred_requests_.push_back(request);
     return false;
   }
   if (file && fsync(file->get()) == 0) return true;
   // Linux marks the pages clean after a failed write-back, so a second fsync would succeed.
-  store_.discard(blob, file ? make_errno_error("fsync", path) : file.error());
+  store_.discard(request.blob, file ? make_errno_error("fsync", path) : file.error());
   return false;
 }
 
-void BlobMaintainer::sync_blobs(const std::vector<BlobHandle>& blobs) {
-  if (blobs.empty()) return;
+void BlobMaintainer::sync_blobs(const std::vector<SyncRequest>& requests) {
+  if (requests.empty()) return;
   const auto start_time = Clock::now();
-  std::vector<BlobHandle> synced_blobs;
-  std::ranges::copy_if(blobs, std::back_inserter(synced_blobs),
-                       [this](const BlobHandle& blob) { return sync_file(blob); });
+  std::vector<SyncRequest> synced_requests;
+  std::ranges::copy_if(requests, std::back_inserter(synced_requests),
+                       [this](const SyncRequest& request) { return sync_file(request); });
   const auto directory_outcome = store_.sync_directory();
   statistics_.record_batch(start_time);
 
   // Verification comes last: the kernel forgets a write-back error when it evicts the inode, and
   // the read then returns what is on the disk.
-  for (const BlobHandle& blob : synced_blobs) {
+  for (const SyncRequest& request : synced_requests) {
     if (!directory_outcome) {
-      store_.discard(blob, directory_outcome.error());
-    } else if (const auto outcome = store_.verify(blob)) {
-      handle_synced_(blob);
+      store_.discard(request.blob, directory_outcome.error());
+    } else if (const auto outcome = store_.verify(request.blob)) {
+      handle_synced_(request);
     } else if (outcome.error().code == ErrorCode::kResourceExhausted) {
-      deferred_blobs_.push_back(blob);
+      deferred_requests_.push_back(request);
     }
   }
 }

@@ -21,23 +21,28 @@ struct MaintenanceOptions {
   int scrub_pause_interval_count = 60;
 };
 
+struct SyncRequest {
+  BlobHandle blob;
+  uint64_t id = 0;  // For the caller.
+};
+
 class BlobMaintainer {
  public:
   // Called on the maintainer's thread.
-  using SyncHandler = std::function<void(BlobHandle blob)>;
+  using SyncHandler = std::function<void(SyncRequest request)>;
 
   BlobMaintainer(BlobStore& store, MaintenanceOptions options, SyncHandler handle_synced);
 
   // Fsyncs the file and its directory entry, verifies it and calls `handle_synced`. If any of the
   // three fails, discards the blob instead.
-  void request_sync(BlobHandle blob);
+  void request_sync(SyncRequest request);
 
   const SyncStatistics& get_statistics() const { return statistics_; }
 
  private:
   void run(const std::stop_token& stop_token);
-  void sync_blobs(const std::vector<BlobHandle>& blobs);
-  bool sync_file(const BlobHandle& blob);
+  void sync_blobs(const std::vector<SyncRequest>& requests);
+  bool sync_file(const SyncRequest& request);
   void scrub_blobs();
 
   BlobStore& store_;
@@ -46,13 +51,13 @@ class BlobMaintainer {
   SyncStatistics statistics_;
 
   // Those that could not be read for lack of memory or descriptors, until the next interval.
-  std::vector<BlobHandle> deferred_blobs_;
+  std::vector<SyncRequest> deferred_requests_;
   Digest last_scrubbed_digest_;
   int64_t scrub_budget_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  std::vector<BlobHandle> queued_blobs_;  // Guarded by `mutex_`.
+  std::vector<SyncRequest> queued_requests_;  // Guarded by `mutex_`.
   std::jthread thread_;
 };
 

@@ -17,12 +17,12 @@ class BlobMaintainerTest : public testing::Test, protected TestStore {
   void start_maintainer(int64_t scrub_bytes_per_interval = 0) {
     maintainer_.emplace(
         *store, MaintenanceOptions{std::chrono::milliseconds(2), scrub_bytes_per_interval, 1},
-        [this](const BlobHandle& blob) { synced_digests_.add_value(blob->digest); });
+        [this](const SyncRequest& request) { synced_digests_.add_value(request.blob->digest); });
   }
 
   void expect_sync_to_lose_blob() {
     start_maintainer();
-    maintainer_->request_sync(store->find(digest_));
+    maintainer_->request_sync({store->find(digest_)});
     ASSERT_TRUE(wait_until([&] { return losses.get_count() > 0; }));
     maintainer_.reset();
     EXPECT_THAT(losses.get_values(), ElementsAre(digest_));
@@ -43,7 +43,7 @@ TEST_F(BlobMaintainerTest, BlobCountsAsSyncedAfterItsFileAndItsDirectory) {
     return false;
   }});
   start_maintainer();
-  maintainer_->request_sync(store->find(digest_));
+  maintainer_->request_sync({store->find(digest_)});
   ASSERT_TRUE(wait_until([&] { return synced_digests_.get_count() == 1; }));
   EXPECT_THAT(is_file_by_sync.get_values(), ElementsAre(true, false));
 }
