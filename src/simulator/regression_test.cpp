@@ -202,6 +202,23 @@ TEST(RegressionTest, NewClusterAcceptsRunsWithoutItsFirstNodes) {
   }
 }
 
+TEST(RegressionTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
+  Scenario scenario({.node_count = 20});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  constexpr int kLostNodeCount = 6;
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
+  for (int index = kLostNodeCount; index < 20; ++index) scenario.get_node(index).start();
+  scenario.get_loop().run_for(1min);
+  EXPECT_LT(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
+  for (int index = 0; index < kLostNodeCount; ++index) {
+    cluster.execute_request(
+        make_mode_request(scenario.get_node(index).get_name(), pb::NODE_MODE_REMOVED));
+  }
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RegressionTest, RunThatWasCreatedTwiceStillEnds) {
   Scenario scenario({.node_count = 3, .solve_duration = 20s});
   scenario.get_cluster().get_checker().allow_record_loss();
