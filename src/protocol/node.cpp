@@ -97,10 +97,6 @@ struct Node::Components {
   int64_t reserved_bytes = 0;
 };
 
-std::string compute_run_id(std::string_view request_id) {
-  return format_hex(compute_digest(request_id).substr(0, 8));
-}
-
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)
     : components_(std::make_unique<Components>(std::move(config), stored_state, environment)) {
   components_->cluster.runtime.process_event([] {});

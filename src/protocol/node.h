@@ -31,9 +31,6 @@ struct NodeStatistics {
   int64_t repaired_copy_total = 0;
 };
 
-// 16 lowercase hexadecimal digits.
-std::string compute_run_id(std::string_view request_id);
-
 class Node {
  public:
   // `environment` outlives the Node, and may be called from the constructor.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
 #include "protocol/test_cluster.h"
 
 namespace parareal {

@@ -160,7 +160,7 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
   return make_error_response(make_error(
       ErrorCode::kUnavailable,
       "run_id={} is unavailable: too few of its record holders {} answered; restart those that are "
-      "down, or remove those that are lost for good",
+      "down, or remove those that are lost for good with `parareal cluster remove`",
       summary.run_id(), fmt::join(names, ", ")));
 }
 

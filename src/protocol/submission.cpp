@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "common/limits.h"
+#include "common/run_id.h"
 #include "protocol/failure.h"
 #include "protocol/placement.h"
 #include "protocol/proposal.h"

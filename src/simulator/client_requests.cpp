@@ -1,5 +1,6 @@
 #include "simulator/client_requests.h"
 
+#include "common/run_id.h"
 #include "protocol/node.h"
 
 namespace parareal::simulator {

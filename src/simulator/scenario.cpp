@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "common/run_id.h"
+
 namespace parareal::simulator {
 namespace {
 

@@ -1,6 +1,7 @@
 // Timing properties of a healthy cluster, in simulated time.
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
 #include "protocol/hashing.h"
 #include "simulator/scenario.h"
 

@@ -1,5 +1,6 @@
 #include "simulator/workload.h"
 
+#include "common/run_id.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
