@@ -13,6 +13,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [coarse-solvers](coarse-solvers.md) | Which coarse solver gives the lowest work ratio? |
 | [imex-step-limit](imex-step-limit.md) | Why is the IMEX step limited on real grids? |
 | [throughput-schedule](throughput-schedule.md) | How does the default schedule use its solvers? |
+| [middle-level-skipping](middle-level-skipping.md) | Can less work make the night twice as soon as XBraid's? |
 | [latency-schedule](latency-schedule.md) | How does one run finish soonest? |
 | [serial-fallback](serial-fallback.md) | When does a job run serially instead? |
 | [fine-kernel](fine-kernel.md) | How close is the fine step to its roofline? |

@@ -39,6 +39,21 @@ only grids with larger rows are split. The FMA trick gained nothing, so the add 
 only limit at 0.8 ns; the seven streams from L2 are the likely rest. We stopped at 1.6 times the
 arithmetic bound, because the artificial step cost dominates every benchmark night.
 
+## Masks
+
+Four faces, the flux and the output each had a comparison and a mask, and their five operands did not
+fit in AVX2's registers. Above the shallowest column of a group and its neighbours they change nothing,
+so that part of the column now runs without them (568bae4). On an idle EPYC without AVX-512, with five
+alternating invocations of each version:
+
+| ns per wet cell-step, median (range) | Before | After |
+|---|---|---|
+| AVX2 | 1.82 (1.80 to 1.94) | 1.62 (1.60 to 1.67) |
+| SSE2 | 4.08 (4.02 to 4.36) | 3.30 (3.15 to 3.36) |
+
+AVX2 still misses 1.5 ns on that machine. AVX-512 has mask registers, and its gain was within the noise
+of a loaded host.
+
 ## IMEX
 
 The Thomas recurrence is bound by the latency of its division. Evaluating the horizontal terms inside
