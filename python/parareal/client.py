@@ -60,7 +60,6 @@ class Client:
         """
         if request_id == "":
             raise RefusedError("request_id is empty; expected None or a non-empty string")
-        request_id = request_id or str(uuid.uuid4())
         if isinstance(job, Mapping):
             answer = self._submit_mapping(normalize_job(job), request_id)
         else:
@@ -78,18 +77,19 @@ class Client:
         runs = self._transport.request_json("GET", "/v1/runs")["runs"]
         return [RunStatus.parse_json(run) for run in runs]
 
-    def _submit_file(self, path: str | os.PathLike[str], request_id: str) -> dict[str, Any]:
+    def _submit_file(self, path: str | os.PathLike[str], request_id: str | None) -> dict[str, Any]:
+        # Without an ID, the executable draws one whose record holders are up.
         return self._executable.run_command(
             "submit", str(Path(path).absolute()), {"request-id": request_id}
         )
 
-    def _submit_mapping(self, job: dict[str, Any], request_id: str) -> dict[str, Any]:
+    def _submit_mapping(self, job: dict[str, Any], request_id: str | None) -> dict[str, Any]:
         if needs_executable(job):
             with tempfile.TemporaryDirectory() as directory:
                 path = Path(directory, "job.toml")
                 path.write_text(format_job_file(job), encoding="utf-8")
                 return self._submit_file(path, request_id)
-        body = json.dumps({"request_id": request_id, "job": job}).encode()
+        body = json.dumps({"request_id": request_id or str(uuid.uuid4()), "job": job}).encode()
         return self._transport.request_json(
             "POST", "/v1/runs", body, extra_timeout_s=_VALIDATION_TIMEOUT_S
         )

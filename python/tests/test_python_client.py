@@ -36,6 +36,14 @@ def test_slices_arrive_in_order_and_within_their_bounds(python_client, client, m
     assert [accepted.sha256 for accepted in run.iterate_slices(15)] == [slices[15].sha256]
 
 
+def test_executable_chooses_the_request_id_of_a_job_file(cluster, make_job, tmp_path):
+    wrapper = tmp_path / "parareal"
+    wrapper.write_text(f'#!/bin/sh\necho "$@" > "$0.arguments"\nexec "{EXECUTABLE}" "$@"\n')
+    wrapper.chmod(0o755)
+    parareal.Client(cluster.config_path, executable=wrapper).submit_job(make_job())
+    assert "--request-id" not in wrapper.with_suffix(".arguments").read_text()
+
+
 def test_dataset_holds_the_accepted_states(python_client, make_job, tmp_path):
     run = python_client.submit_job(make_job())
     (last_slice,) = run.iterate_slices(15)
