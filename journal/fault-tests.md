@@ -91,3 +91,53 @@ Holders were killed for good or wiped in the middle of a run, on local clusters 
 The third and last rows fall short of "completes once faults stop unless a majority of disks is lost".
 They are the price of tolerating rolled-back disks: a restarted holder cannot prove that its disk is
 current. docs/guarantees.md states the condition.
+
+## Checking the changes after 0.1.0
+
+A comparison of the documents with the checks found three gaps. No state reached 1 MiB, where blobs go
+to prepared files; nothing ordered `queued` before `running`; and nothing looked for a deleted run's files.
+
+**`queued`.** The first 30 s history with the new check had 7 violations, and two with slower solves
+had 88 and 6. Each node derived the state from its own view of the slices' activity, which is not
+monotonic. 5caf502 withdrew the state.
+
+After that, local histories passed with 4 MB states, with 80 nodes (above the connection limit), at a
+50 ms heartbeat, and with 0.1.0 daemons that the injected restarts upgraded one by one.
+
+### Fourth trial on real machines
+
+At f2c1d9c; docs/guarantees.md has the faults and figures. In its first 25 s, before any fault, 812
+tasks were stolen or pushed and 43 hedged, and 40 of the 881 chain solves of slices with a correction
+ran away from their owner. Compression left 70% of the bytes. The three wiped and isolated seeds gave no
+definite answer to any of 276 requests. After the power loss every reported slice had two intact files,
+and at the end no deleted run had one.
+
+The recorded faults were those of the earlier trials plus the wiped disks, and one check failed: four
+submissions were still `unavailable` when the recovery timeout of 180 s ended. The rule behind it is
+new (`run-record.md`). A restarted voter may have an old disk, so with two of five first holders silent,
+the other three cannot exclude that those two and the forgetful one created the run. An existing run
+replaces dead holders within 14 s, but first holders come from the roster, so this state has no end.
+
+Request IDs refused on 32 local nodes with a 200 ms heartbeat, three of them killed for good:
+
+| After | 0.1.0 | f2c1d9c |
+|---|---|---|
+| The three kills | 0 of 200 | 0 of 200 |
+| A restart of all others | 0 of 200 | 3 of 200, and 12 of 400 |
+| Also one wiped disk | Not run | 50 of 400 |
+| `cluster remove` of the three | 0 of 200 | 0 of 200, and 0 of 400 |
+
+| Option | Decision |
+|---|---|
+| Count long-dead members as having answered | Rejected: it is the timeout that let one request ID create two runs. |
+| Settle a roster that suspends dead members, so that they stop being first holders | The complete fix. Not built: it changes the safety argument of creation. |
+| Redraw a random request ID after a failed submission | Unsafe: the failed attempt may still create the run. |
+| Redraw it before the first attempt, if its status is 503 | Built, in the CLI. The probe needs four of five answers, so it would fail for every ID of a small cluster with a node down; it runs only above five nodes, with two or more down. |
+
+With the redraw, three batches of 40 jobs were accepted whole in the "wiped" state, with 1, 8 and 4 IDs
+replaced; with `--request-id`, 35 of 40 were. The Python client leaves the ID of a job file to the CLI.
+Explicit request IDs, such as this checker's, and mappings that Python posts itself remain affected.
+The check was left as it is, so the same fault sequence can fail it until the roster is fixed.
+
+One more observation: after the repair, `holders` named the destroyed machines beside the two new
+copies for the remaining 5 minutes. `check_holders` cannot tell those apart; the disk scans can.
