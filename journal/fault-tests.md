@@ -135,8 +135,8 @@ Request IDs refused on 32 local nodes with a 200 ms heartbeat, three of them kil
 | Redraw it before the first attempt, if its status is 503 | Built, in the CLI. The probe needs four of five answers, so it would fail for every ID of a small cluster with a node down; it runs only above five nodes, with two or more down. |
 
 With the redraw, three batches of 40 jobs were accepted whole in the "wiped" state, with 1, 8 and 4 IDs
-replaced; with `--request-id`, 35 of 40 were. The Python client leaves the ID of a job file to the CLI.
-Explicit request IDs, such as this checker's, and mappings that Python posts itself remain affected.
+replaced; with `--request-id`, 35 of 40 were. The Python client leaves the ID to the CLI for a job file,
+and for a mapping while a node is dead. Explicit request IDs, such as this checker's, remain affected.
 The check was left as it is, so the same fault sequence can fail it until the roster is fixed.
 
 One more observation: after the repair, `holders` named the destroyed machines beside the two new
