@@ -150,5 +150,20 @@ the chosen splits, which were extrapolated from the rows with 13 ranks and then 
 | 200x200x50 | AN | three levels, FMG | 13 | 1.00 | 1.57 | 5.90 |  |
 | 200x200x50 | ANW | three levels, FMG | 13 | 1.03 | 2.09 | 7.92 |  |
 
+The full grid, with three levels and FMG unless noted, and the solvers of 2bae420:
+
+| Case | Seed | Ranks | Fine sweeps | W | Computed, h | True error, K |
+|---|---|---|---|---|---|---|
+| AN | 5001 | 10; 11 | 1.00 | 1.57 | 6.97; 6.55 | 2.8e-5 |
+| DN | 5001; 5002 | 10; 12 | 1.00 | 1.63 | 7.21; 6.42 | 1.4e-6 |
+| DN, two levels | 5001 | 10 | 1.43 | 1.55 | 7.66 | |
+| ANW | 5001; 5003 | 18; 15 | 1.07; 1.03 | 2.00; 2.10 | 6.08; 7.33 | 2.7e-5 |
+| DNW | 5001; 5005 | 17; 15 | 1.00 | 1.91 | 6.36; 6.78 | 7.8e-7 |
+
+The first and the second values are two splits of 512 ranks, with nights of 7.21 and 7.33 h. Neither is
+balanced, and interpolating in 1 / ranks gives about 6.8 h. Our simulated night on that grid took 3.496,
+3.503 and 3.495 h with cluster seeds 0 to 2, at W = 1.444 (f2c1d9c).
+[middle-level-skipping.md](middle-level-skipping.md) explains why the ratio stays just under 2.
+
 A wrong guess: with `imex1` XBraid needs several sweeps, and we expected it to need them with any coarse
 solver. The multirate solvers remove most of its work as they remove ours.

@@ -50,5 +50,5 @@ same solvers and the same W, the ratio is therefore at most twice the utilizatio
 The default solvers are at that point: C is 2.4 to 3.2 h and P is 3.4 h.
 
 A cheaper G would shorten the night for users and lower the ratio. Only less work than XBraid needs can
-raise it. We have that on the large grid, 1.44 against 1.73, but XBraid gives its costly runs more ranks,
+raise it. We have that on the large grid, 1.44 against 1.75, but XBraid gives its costly runs more ranks,
 and its limit is then the mean chain where ours is the longest.
