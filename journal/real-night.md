@@ -21,9 +21,8 @@ all 64 machines.
 
 ## 512 machines
 
-At commit b33c065, with seeds 7001 to 7040. [The figures](../docs/performance.md#512-real-machines) are
-in the docs. Later commits add a second checksum pass over each task's inputs, and change no result bit
-of these jobs.
+At commit b33c065, with seeds 7001 to 7040. It took 1,620 s, which scales to 4.86 h, at W = 1.45 and 70%
+utilization, with six machines lost. Transfers were 13% of the critical path.
 
 - The cluster formed in about 30 s, with 26 connections per node and no false death.
 - The runs ended between 1,372 s and 1,616 s. Those with the costliest chain ended last. The machines
@@ -100,3 +99,30 @@ are left out. Times are in ms.
   instead of BBR. Four connections were faster on three pairs of six and slower on two.
 - Not built: computing the correction in chunks straight into its file, worth at most 13 ms; and a
   distance without a model, worth about 90 ms for each acceptance, which is not on the coarse chain.
+
+## 512 machines again
+
+At 1ad9e1a, with those three changes, pushed chain solves, and the new seeds 8001 to 8040.
+[The figures](../docs/performance.md#512-real-machines) are in the docs. We expected a shorter night and
+got a longer one: 1,707 s against 1,620 s. The seeds and the machines differ, so the two are no
+comparison of the versions.
+
+| | b33c065 | 1ad9e1a |
+|---|---|---|
+| First run ends after | 1,372 s | 1,253 s |
+| Last three runs | up to 1,616 s | 1,456, 1,617 and 1,701 s |
+| Coarse solve on the chain, above its charge | 0.37 s | 0.30 s |
+| Transfers on the critical path | 13% | 6% |
+| Daemon's CPU time per node | 31 s | 40 s |
+
+- Compression left 57% of the bytes, and a state took 0.21 s to send. All 20,480 slices were within their
+  bounds, checked as before.
+- The last run, ANW with seed 8013, is charged 2.35 s per coarse solve, where the mean is 1.74 s and the
+  next runs to end have at most 2.10 s. Its hops took 3.1 s. Unscaled, that chain alone is 3.6 h. A
+  night ends with its costliest chain, which varies by seed, so that is what to shorten next.
+- The run before it, DN with seed 8039, is charged only 1.57 s. From about slice 110 on, before any fault,
+  its first sweep lost about 1 s per hop between two solves, and sometimes 6 s, even on an idle cluster.
+  Another DN run's median hop was 2.0 s. We did not find the cause. These machines delay the first packet
+  to a peer after half a minute of silence, so its links may not have been those of neighbours.
+- `status` expected the end after 1,190 s at the start, 30% too early, and knows nothing of the scaled
+  night's overheads. The simulator's 1,490 s lies between the 38th run and the 39th.
