@@ -5,7 +5,70 @@ hosts have 32 AMD EPYC cores and 125 GiB. Unless noted: 512 node processes, 32x3
 `sleep` mode, files on `/dev/shm`. Every run passed `verify --serial`. No seed from 5001 up was used
 for tuning.
 
-## Against `baseline`, alternately, on an idle host
+## After release 0.1.0: f2c1d9c and 1ad9e1a
+
+These are the figures of the manual. Between the two commits, only fsync IDs, the choice of a random
+request ID and the header of the member file changed. A, B and C are fresh, idle machines (CPU family 25).
+D (family 26, Zen 5) gave the nights 30 cores, and ran up to four simulations at idle priority and 64
+sleeping nodes beside most of them. Every night has `--first-seed 5001`, W 1.430, a true
+error of 1.21e-5 K and a bound of 4.80e-4 K, except `baseline`: 2.401, 1.28e-4 K and 9.86e-4 K. On A, B
+and D, the rows of a machine were interleaved. Faults came after 42 to 43 s.
+
+| Machine | Commit | Options | Makespans in order, s | Utilization, % |
+|---|---|---|---|---|
+| A | 268a2fb (`baseline`) | none | 212.7, 214.4, 214.5 | 88.2, 87.5, 87.4 |
+| A | f2c1d9c | none | 117.9, 117.9, 117.8 | 94.7, 94.8, 94.8 |
+| A | f2c1d9c | `--kill-fraction 0.01` | 122.3, 118.6, 119.0 | 91.3, 94.2, 93.9 |
+| B | 2bae420 (0.1.0) | `--speed-spread 2` | 124.0, 123.2, 122.7 | 90.1, 90.7, 91.0 |
+| B | 1ad9e1a | `--speed-spread 2` | 118.7, 121.1, 118.4 | 94.1, 92.2, 94.3 |
+| B | 1ad9e1a | none | 118.1, 117.9, 117.8 | 94.5, 94.7, 94.8 |
+| C | 1ad9e1a | `--urgent latency` | 122.7, 125.4, 122.4 | 91.1, 89.1, 91.3 |
+| D | 1ad9e1a | none | 117.9, 117.6, 118.2 | 94.7, 95.0, 94.5 |
+| D | 1ad9e1a | `--pause-fraction 0.01` | 121.2, 120.7, 123.2 | 92.2, 92.5, 90.7 |
+| D | 1ad9e1a | `--kill-fraction 0.01` | 124.8 | 89.5 |
+| D | 1ad9e1a | `--speed-spread 2` | 118.3 | 94.4 |
+| D | 1ad9e1a | `--owners 5` | 118.7; the first run ends at 113.8 | 94.1 |
+| D | 1ad9e1a | `--urgent` | 121.1 | 92.2 |
+| D | 1ad9e1a | `--urgent latency` | 122.6 | 91.1 |
+
+- **Uneven speeds** cost under 1% in three nights of four. The median night is 3.7% shorter than 0.1.0's.
+- **Faults vary more than one sample showed.** The earlier +0.6% for killed nodes equals the best of these
+  four, and the worst is 5.9%, above the required 5%. The failure timeout is 5% of this night, so one
+  timeout on the longest chain would explain it, but no trace was taken. An undisturbed night just
+  after the worst one took 118.2 s, so the host was not slow. A small job overlapped part of that worst night.
+- **The urgent latency run** took 10.9, 10.3 and 10.3 s on C, against 9.2, 9.1 and 9.0 s when idle, and
+  9.8 against 8.4 s on D. All four miss the goal of 1.1x, which the one sample at 83eb031 met. Whether
+  that is a regression or a fortunate sample was not measured. The urgent throughput run took 88.2
+  against 87.8 s.
+- The hypervisor took 83 CPU-seconds from B's first night and 57 from C's first, and at most 23 from any other.
+- `scripts/demo` passed on A before anything else had run there, in 138 s with its packages and build.
+
+The other runs, all on D and at 1ad9e1a unless noted:
+
+| Job | Nodes | Seconds | Serial, s | W | Notes |
+|---|---|---|---|---|---|
+| AN alone | 512 | 90.6 | 1000 | 1.34 | Chain 90.9%, solves 2.5%, transfers 6.3% |
+| The same, latency schedule, at the same time | 512 | 92.4 | 12000 | 2.42 | Chain 73.9%, solves 25.4%, transfers 0.7% |
+| AN, zero tolerance | 16 | 1001.5 | 1000 | 1.00 | 1001.9 s at f2c1d9c |
+| `lorenz96`, 40 variables | 16 | 801.5 | 800 | 1.00 | 801.8 s at f2c1d9c |
+| ANW, 1e-7 K, `coarsened` | 32 | 802.3 | 800 | 1.50 | 0.1.0 also has W 1.50; the 9.78 below predates it |
+| 13 runs of 50,000 steps | 64 | 156.8 | 500 | 1.49 | At f2c1d9c, on a busy host |
+| 102 such runs | 512 | 159.1, 158.6 | 500 | 1.49 | The hypervisor took 713 and 407 CPU-seconds; the manual has the second |
+| 200 such runs | 1,000 | 164.8, of which 15.5 submit | 500 | 1.49 | |
+
+- Every simulated night and forecast printed the same bytes at both commits. With 512 nodes they took
+  3.480 h, and 3.503, 3.499 and 3.513 h with killed, paused and uneven nodes; with 128, 3.450, 3.467,
+  3.472 and 3.461 h.
+- The client's full-size `trace` and `verify --serial` (true error 2.07e-5 K, bound 8.04e-4 K) are from
+  f2c1d9c on a busy host.
+- **The kernel's figures are slower than those of 0.1.0's manual** (AVX-512 0.87 to 1.49 ns, layout
+  conversion 4 to 5 ms, `coarsened` 20 ms), and D itself varies as much. One more invocation, beside
+  0.1.0's executable, gave 1.72 against 1.73 ns, 8.5 against 4.4 ms and 34 against 34 ms. The multirate
+  solvers took 24 to 39% longer than 0.1.0's in that pair. One pair on two cores cannot attribute this.
+
+## Before release 0.1.0
+
+### Against `baseline`, alternately, on an idle host
 
 | Commit | First seed | Makespan, s | Scaled, h | W | Utilization | True error, K | Bound, K |
 |---|---|---|---|---|---|---|---|
@@ -16,11 +79,10 @@ for tuning.
 | 268a2fb | 5201 | 212.7 | 6.38 | 2.403 | 88.3% | 1.28e-4 | 9.81e-4 |
 | a448666 | 5201 | 117.3 | 3.52 | 1.409 | 93.8% | 1.21e-5 | 4.61e-4 |
 
-Both commits predate 7785d86, which charges the coarse solvers' own algebra and raises W to 1.430. The
-manual therefore quotes the later runs below, which did not alternate with `baseline`. A night keeps
-about 45% of the host's CPU busy.
+Both commits predate 7785d86, which charges the coarse solvers' own algebra and raises W to 1.430. A
+night keeps about 45% of the host's CPU busy.
 
-## Disturbed nights and single runs, on an idle host
+### Disturbed nights and single runs, on an idle host
 
 All with `--first-seed 5001`. In every night W is 1.430 (DN 1.36, AN 1.34, DNW 1.58, ANW 1.57), the
 true error 1.21e-5 K and the bound 4.80e-4 K. Faults came after 42 to 43 s.
@@ -45,9 +107,9 @@ One AN run alone on 512 nodes, at 83eb031, with both clusters on the host at onc
 | throughput | 5 ms | 92.1 | 89.4% | 2.5% | 7.9% | 0.2% |
 | latency | 60 ms | 92.6 | 73.8% | 25.4% | 0.8% | 0.0% |
 
-## On a busy host, at b33c065
+### On a busy host, at b33c065
 
-Other work kept the load average above 60. The simulated nights are from this commit too.
+Other work kept the load average above 60. The simulated night took 3.59 h at this commit.
 
 | Job | Nodes | Seconds | Serial, s | W |
 |---|---|---|---|---|
