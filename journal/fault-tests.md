@@ -106,7 +106,8 @@ After that, local histories passed with 4 MB states, with 80 nodes (above the co
 
 ### Fourth trial on real machines
 
-At f2c1d9c; docs/guarantees.md has the faults and figures. In its first 25 s, before any fault, 812
+At f2c1d9c, with the faults of docs/guarantees.md; the fifth trial's table has its figures.
+In its first 25 s, before any fault, 812
 tasks were stolen or pushed and 43 hedged, and 40 of the 881 chain solves of slices with a correction
 ran away from their owner. Compression left 70% of the bytes. The three wiped and isolated seeds gave no
 definite answer to any of 276 requests. After the power loss every reported slice had two intact files,
@@ -141,3 +142,36 @@ The check was left as it is, so the same fault sequence can fail it until the ro
 
 One more observation: after the repair, `holders` named the destroyed machines beside the two new
 copies for the remaining 5 minutes. `check_holders` cannot tell those apart; the disk scans can.
+
+### Fifth trial on real machines
+
+At fc9d6f6, whose executables are those of 1ad9e1a, by a checker who wrote none of the code. The command,
+seed, workload and six fault steps are those of docs/guarantees.md. The fourth trial's fault schedule
+had not been saved, so its nodes and times were reconstructed from the node logs. Those do not show the
+packet loss, which was now 5% on every server for 16 s, or the direction of the one-way partition.
+
+| Measure | Fourth, f2c1d9c | Fifth, fc9d6f6 |
+|---|---|---|
+| Runs, slices, requests | 167, 5,244, 31,226 | 164, 5,196, 31,034 |
+| Failed checks, of 20 | `check_request_ids` | `check_request_ids` |
+| Request IDs refused after the power loss | 4 of 42 | 4 of 38 |
+| Repair after one destroyed machine | 14.3 s | 14.0 s |
+| Repair after both holders are destroyed | 28.1 s | 31.5 s |
+| Slice 101 resumes; the paused solve restarts | 8.7 s; 5.6 s | 8.8 s; 5.8 s |
+| Takeovers in 45 s of spinning solves | 0 | 0 |
+
+The destroyed pair were the only holders of slice 5 of the run with 16 MB states, whose 96 slices had the
+fault-free bytes. Degraded slices fell from 318 to 5 within 14.2 s, and the last took until 31.5 s. The
+three wiped and isolated seeds gave no definite answer to any of 324 requests. Both scans of the 29 disks
+passed; the second was taken within about 3 minutes of the audit, and before any removal.
+
+All four refused IDs were first submitted after the last wipe. One had two destroyed machines among its
+first holders. The other three had one destroyed machine and the wiped node, which was running again, so
+these IDs needed only one dead machine among their holders. The 503 message lists such a node twice, as
+`node21 (down), node21`, for its old and its new disk, and advises restarting what is down.
+
+After the audit the four were still refused. `parareal cluster remove` of the three destroyed machines
+took 0.1, 0.0 and 4.2 s. Each ID was then submitted through all 29 nodes concurrently, half with its job
+and half with a conflicting one. Within 2.3 s each had exactly one run, and every request with the other
+job got 409. All four were complete 12.6 s after the removal and were listed once. That separate history
+passed `check`, without disk scans.
