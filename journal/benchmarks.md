@@ -64,7 +64,9 @@ The other runs, all on D and at 1ad9e1a unless noted:
 - **The kernel's figures are slower than those of 0.1.0's manual** (AVX-512 0.87 to 1.49 ns, layout
   conversion 4 to 5 ms, `coarsened` 20 ms), and D itself varies as much. One more invocation, beside
   0.1.0's executable, gave 1.72 against 1.73 ns, 8.5 against 4.4 ms and 34 against 34 ms. The multirate
-  solvers took 24 to 39% longer than 0.1.0's in that pair. One pair on two cores cannot attribute this.
+  solvers took 24 to 39% longer than 0.1.0's in that pair. Three more of each at once gave 216 to 453
+  against 176 to 315 ms for `multirate`, 421 to 465 against 339 to 461 ms for `multirate-middle`, and 1.78
+  to 1.87 against 1.23 to 1.89 ns for AVX-512. The ranges overlap, but a slowdown is not ruled out.
 
 ## Before release 0.1.0
 
