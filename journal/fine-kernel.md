@@ -81,3 +81,9 @@ Against the prototype on 64x64x16 (ANW for 40,000 steps, DL for 4,000) and on 20
 steps), the fine states differ by at most 1.1e-14 K and the IMEX states by 6.4e-14 K, with equal
 work. The coarsened solver differs by up to 1.2e-3 K. The likely cause is that it averages the air
 temperature over wet columns only.
+
+## Did the masks slow the coarse solvers?
+
+Two comparisons suggested so, by up to a third. But their kernels have the same instruction counts to
+within 2%, and four concurrent runs of each version gave 133 to 358 ms (before) and 155 to 342 ms (after)
+for `multirate`. That is the host's bimodal timing.

@@ -37,3 +37,9 @@ was flat, and mostly the sanitizers' and libFuzzer's own hooks. Each input now i
 
 Its first minutes found two undefined conversions in the scheduler: a peer's job with a NaN step cost, and a
 granted task with a slice index of -2^31.
+
+## On two cores
+
+`taskset -c 0,1 scripts/test` at 1ad9e1a, without a compiler cache and on a busy host, took 57 minutes and
+90 CPU-minutes. Everything passed except one end-to-end test, which found
+[a real hang](workers.md#a-child-that-stayed-stopped).

@@ -98,3 +98,13 @@ We could have started the cost's clock when the task starts. Model creation, inp
 output writes would then hide inside it, and a scaled-down night would look better than a real one. Only
 the computation, which includes the outputs' digests, counts toward the cost. In 0.1.0 the second check
 of the inputs, about 2 ms, counted too by mistake.
+
+## A child that stayed stopped
+
+`scripts/test` on two cores timed out once in the `aquifer` example, at 48 of 60 slices. Twelve
+concurrent loops of that test, each on two cores, hung in 6 of about 70 runs. Each time we looked, a
+worker's child was stopped between `fork` and `exec`: it had got the SIGSTOP of a preemption but not the
+SIGCONT, although both go to the process group. We did not trace the race in the kernel.
+
+A resumed worker now gets SIGCONT every 250 ms until its task ends or is suspended again. The same loops
+then passed 96 of 96. A cgroup freezer would have no such race, but needs privileges that a node may lack.

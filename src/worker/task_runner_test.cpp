@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/io_context.hpp>
+#include <csignal>
 
 #include "common/cpu_time.h"
 #include "scheme/parameter_reader.h"
@@ -242,6 +243,17 @@ TEST_F(TaskRunnerTest, SuspensionAndCancellationReachGrandchildren) {
   EXPECT_TRUE(run_until([&] { return get_process_state(grandchild_id) == 'Z'; }));
   expect_result(start_task(make_job()));
   EXPECT_TRUE(failures_.empty());
+}
+
+TEST_F(TaskRunnerTest, GrandchildThatMissesTheResumptionContinues) {
+  const TaskId task_id = start_task(make_job("fork"));
+  const pid_t grandchild_id = wait_for_grandchild();
+  runner_->suspend_task(task_id);
+  runner_->resume_task(task_id);
+  ASSERT_EQ(kill(grandchild_id, SIGSTOP), 0);
+  // The event loop does not run, so the runner sends no signal meanwhile.
+  ASSERT_TRUE(wait_until([&] { return get_process_state(grandchild_id) == 'T'; }));
+  EXPECT_TRUE(run_until([&] { return get_process_state(grandchild_id) == 'S'; }));
 }
 
 TEST_F(TaskRunnerTest, CancelledTaskLeavesNoTemporaryFile) {

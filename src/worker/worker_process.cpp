@@ -17,6 +17,8 @@
 namespace parareal {
 namespace {
 
+constexpr std::chrono::milliseconds kContinueInterval{250};
+
 std::string describe_wait_status(int status) {
   if (WIFEXITED(status)) return fmt::format("exited with code {}", WEXITSTATUS(status));
   return fmt::format("died of signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
@@ -44,7 +46,8 @@ WorkerProcess::WorkerProcess(const asio::any_io_executor& executor, SpawnedProce
     : process_id_(process.process_id),
       channel_(executor, process.channel.release()),
       process_descriptor_(executor, process.process_descriptor.release()),
-      kill_pipe_(std::move(process.kill_pipe)) {}
+      kill_pipe_(std::move(process.kill_pipe)),
+      continue_timer_(executor) {}
 
 WorkerProcess::~WorkerProcess() {
   if (!is_reaped_) reap_process();
@@ -131,7 +134,18 @@ void WorkerProcess::suspend() {
 }
 
 void WorkerProcess::resume() {
-  if (std::exchange(is_suspended_, false)) send_signal(SIGCONT);
+  if (std::exchange(is_suspended_, false)) continue_until_idle();
+}
+
+// A child that the model forks around a suspension can get the SIGSTOP and miss the SIGCONT.
+void WorkerProcess::continue_until_idle() {
+  send_signal(SIGCONT);
+  if (response_handlers_.empty()) return;
+  continue_timer_.expires_after(kContinueInterval);
+  continue_timer_.async_wait([weak_self = weak_from_this()](boost::system::error_code error) {
+    const auto self = weak_self.lock();
+    if (!error && self && !self->is_suspended_) self->continue_until_idle();
+  });
 }
 
 void WorkerProcess::terminate(std::string reason) {

@@ -3,6 +3,7 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -45,12 +46,14 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void handle_exit();
   // Returns the wait status.
   int reap_process();
+  void continue_until_idle();
   void send_signal(int signal_number) const;
 
   const pid_t process_id_;
   boost::asio::posix::stream_descriptor channel_;
   boost::asio::posix::stream_descriptor process_descriptor_;
   const FileDescriptor kill_pipe_;
+  boost::asio::steady_timer continue_timer_;
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
   std::string termination_reason_;
