@@ -5,6 +5,7 @@
 
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
+#include "common/limits.h"
 #include "common/run_id.h"
 #include "job/job_json.h"
 
@@ -15,8 +16,6 @@ using nlohmann::json;
 
 constexpr int kSubmissionThreadCount = 8;
 constexpr int kMaxRequestIdDrawCount = 8;
-// In a cluster of up to this many nodes, every run has the same record holders.
-constexpr int kRecordHolderCount = 5;
 
 std::string generate_request_id() {
   std::random_device device;
@@ -38,7 +37,8 @@ Result<bool> may_block_request_ids(ClusterClient& client) {
     ++member_count;
     dead_count += !node.value("alive", true);
   }
-  return member_count > kRecordHolderCount && dead_count >= 2;
+  // In a smaller cluster, every run has the same record holders.
+  return member_count > kMaxRecordHolderCount && dead_count >= 2;
 }
 
 // Returns `unused_id`, or a random ID if too few of its record holders answer and those of the
