@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/catalog.h"
+#include "protocol/late_nodes.h"
 #include "protocol/membership.h"
 #include "protocol/messenger.h"
 #include "protocol/metadata_writer.h"
@@ -18,14 +19,21 @@ struct Cluster {
         metadata(runtime),
         membership(runtime, metadata, stored_state),
         messenger(runtime, membership),
+        late_nodes(runtime, messenger),
         catalog(metadata, stored_state),
         settled_roster(membership, metadata, stored_state),
         is_caught_up(stored_state.metadata.empty()) {}
+
+  // Changes whenever the owner of any slice may have changed.
+  uint64_t get_routing_version() const {
+    return membership.get_view_version() + late_nodes.get_version();
+  }
 
   Runtime runtime;
   MetadataWriter metadata;
   Membership membership;
   Messenger messenger;
+  LateNodes late_nodes;
   Catalog catalog;
   SettledRoster settled_roster;
   NodeStatistics statistics;

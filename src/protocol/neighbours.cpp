@@ -12,6 +12,13 @@ namespace {
 constexpr Intervals kSettlingTime{1};
 constexpr Intervals kMaxChoiceAge{10};
 constexpr size_t kSmallNeighbourCount = 8;
+// A neighbour is late once its heartbeat is overdue by all of the following. The delays of the
+// operating system and of TCP do not scale with the heartbeat interval.
+constexpr Intervals kMinLateIntervals{0.5};
+constexpr Duration kMinLateDuration = std::chrono::milliseconds(500);
+constexpr int kHeartbeatDelayFactor = 2;
+// Each tick reduces heartbeat_delay_ by this fraction of it, which halves it in 9 intervals.
+constexpr int kHeartbeatDelayDecayDivisor = 50;
 
 }  // namespace
 
@@ -30,7 +37,11 @@ std::vector<std::string> Neighbours::get_live_names() const {
 
 void Neighbours::record_contact(const std::string& name) {
   const auto entry = last_contact_times_.find(name);
-  if (entry != last_contact_times_.end()) entry->second = cluster_.runtime.get_time();
+  if (entry == last_contact_times_.end()) return;
+  const Runtime& runtime = cluster_.runtime;
+  const Duration gap = runtime.get_time() - std::exchange(entry->second, runtime.get_time());
+  heartbeat_delay_ = std::max(heartbeat_delay_, gap - runtime.get_duration(kRetryPeriod));
+  cluster_.late_nodes.remove(name);
 }
 
 void Neighbours::handle_tick(Duration pause) {
@@ -47,8 +58,10 @@ void Neighbours::handle_tick(Duration pause) {
     choose_neighbours();
   }
 
+  heartbeat_delay_ -= heartbeat_delay_ / kHeartbeatDelayDecayDivisor;
   for (auto& [name, last_contact_time] : last_contact_times_) {
     last_contact_time = std::min(last_contact_time + pause, runtime.get_time());
+    if (runtime.get_time() - last_contact_time >= get_late_timeout()) cluster_.late_nodes.add(name);
     if (membership.find(name)->process().is_suspected()) {
       // A refutation gets a whole timeout before the next suspicion.
       last_contact_time = runtime.get_time();
@@ -60,6 +73,13 @@ void Neighbours::handle_tick(Duration pause) {
       cluster_.messenger.send(name, std::move(message));
     }
   }
+}
+
+Duration Neighbours::get_late_timeout() const {
+  const Runtime& runtime = cluster_.runtime;
+  return runtime.get_duration(kRetryPeriod) +
+         std::max({runtime.get_duration(kMinLateIntervals), kMinLateDuration,
+                   kHeartbeatDelayFactor * heartbeat_delay_});
 }
 
 void Neighbours::choose_neighbours() {

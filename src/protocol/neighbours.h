@@ -22,15 +22,18 @@ class Neighbours {
   bool is_current() const { return chosen_view_version_ == cluster_.membership.get_view_version(); }
 
   void record_contact(const std::string& name);
-  // Follows the roster and suspects silent neighbours. `pause` is time for which this node did not
-  // run, and therefore could not hear anybody.
+  // Follows the roster, and marks silent neighbours as late and then as suspected. `pause` is time
+  // for which this node did not run, and therefore could not hear anybody.
   void handle_tick(Duration pause);
 
  private:
   void choose_neighbours();
+  Duration get_late_timeout() const;
 
   Cluster& cluster_;
   std::map<std::string, Instant> last_contact_times_;
+  // A decaying maximum of the time by which any neighbour's heartbeat was overdue.
+  Duration heartbeat_delay_{};
   uint64_t chosen_view_version_ = 0;
   Instant chosen_at_ = kDistantPast;
   uint64_t observed_view_version_ = 0;

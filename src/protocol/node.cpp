@@ -48,6 +48,7 @@ struct Node::Components {
     const Duration pause = std::max(gap - 2 * runtime.get_duration(kTickPeriod), Duration(0));
     cluster.membership.handle_tick(pause);
     cluster.messenger.handle_tick();
+    cluster.late_nodes.handle_tick();
     neighbours.handle_tick(pause);
     loads.record_own_load(
         static_cast<double>(scheduler.get_running_count()) / runtime.get_config().solve_slot_count,

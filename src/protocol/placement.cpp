@@ -103,25 +103,34 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
   return best;
 }
 
-std::string find_slice_owner(const Membership& membership, const std::string& run_id,
-                             const pb::RunDefinition& definition, int slice_index) {
-  const auto get_placed_name = [&](int offset) -> const std::string& {
-    const int size = definition.placement_size();
-    return definition.placement((slice_index + offset + 2 * size) % size);
-  };
-  const std::string model_id = get_model_id(definition.job().problem());
-  if (membership.can_compute(get_placed_name(0), model_id)) return get_placed_name(0);
+const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index) {
+  const int size = definition.placement_size();
+  return definition.placement((slice_index + 2 * size) % size);
+}
 
+std::string find_substitute(const Membership& membership, const std::string& run_id,
+                            const pb::RunDefinition& definition, int slice_index) {
+  const std::string model_id = get_model_id(definition.job().problem());
   const std::string key = fmt::format("{}/{}", run_id, slice_index);
   const std::set<std::string> adjacent_domains = {
-      membership.get_failure_domain(get_placed_name(-1)),
-      membership.get_failure_domain(get_placed_name(1))};
+      membership.get_failure_domain(get_placed_name(definition, slice_index - 1)),
+      membership.get_failure_domain(get_placed_name(definition, slice_index + 1))};
   for (const auto& excluded_domains : {adjacent_domains, std::set<std::string>()}) {
     for (std::string& name : rank_eligible_nodes(membership, key, excluded_domains)) {
-      if (membership.can_compute(name, model_id)) return std::move(name);
+      if (name != get_placed_name(definition, slice_index) &&
+          membership.can_compute(name, model_id))
+        return std::move(name);
     }
   }
   return {};
+}
+
+std::string find_slice_owner(const Membership& membership, const std::string& run_id,
+                             const pb::RunDefinition& definition, int slice_index) {
+  const std::string& name = get_placed_name(definition, slice_index);
+  return membership.can_compute(name, get_model_id(definition.job().problem()))
+             ? name
+             : find_substitute(membership, run_id, definition, slice_index);
 }
 
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,

@@ -27,8 +27,15 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem);
 
-// The placed node if it can compute, else a substitute that depends on the slice, so that a failed
-// node's slices scatter. Empty if no node can compute.
+// The node that the run's placement names for the slice. `slice_index` is at least -1.
+const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index);
+
+// Another node than the placed one. It depends on the slice, so that a failed node's slices
+// scatter. Empty if no other node can compute.
+std::string find_substitute(const Membership& membership, const std::string& run_id,
+                            const pb::RunDefinition& definition, int slice_index);
+
+// The placed node if it can compute, else its substitute.
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index);
 

@@ -12,6 +12,8 @@ namespace {
 // predecessor fail together, the slice before them can then still supply its messages.
 constexpr int kRetirementDistance = 3;
 constexpr Intervals kRunCacheTime{600};
+// The time that a bypass saves. If the late node is alive, each of its slices wastes up to a solve.
+constexpr Intervals kMaxBypassSolveTime{kFailureTimeout.count - 1.5};
 
 }  // namespace
 
@@ -44,13 +46,34 @@ Run::Run(Cluster& cluster, BlobExchange& exchange, std::string run_id)
     : cluster_(cluster), exchange_(exchange), run_id_(std::move(run_id)) {}
 
 const std::string& Run::get_owner_name(int slice_index) {
-  const uint64_t view_version = cluster_.membership.get_view_version();
-  if (std::exchange(owner_view_version_, view_version) != view_version) owner_names_.clear();
+  const uint64_t version = cluster_.get_routing_version();
+  if (std::exchange(owner_routing_version_, version) != version) owner_names_.clear();
   const auto [entry, is_new] = owner_names_.try_emplace(slice_index);
-  if (is_new) {
-    entry->second = find_slice_owner(cluster_.membership, run_id_, *definition_, slice_index);
+  std::string& name = entry->second;
+  if (!is_new) return name;
+  if (should_bypass(get_placed_name(slice_index))) {
+    name = find_substitute(cluster_.membership, run_id_, *definition_, slice_index);
   }
-  return entry->second;
+  if (name.empty())
+    name = find_slice_owner(cluster_.membership, run_id_, *definition_, slice_index);
+  return name;
+}
+
+const std::string& Run::get_placed_name(int slice_index) const {
+  return parareal::get_placed_name(*definition_, slice_index);
+}
+
+double Run::estimate_fine_solve_us() const {
+  const pb::Problem& problem = get_problem();
+  return std::max<double>(
+      progress_.fastest_solve_us(),
+      definition_->job().step_cost_us() * problem.step_count() / problem.slice_count());
+}
+
+bool Run::should_bypass(const std::string& name) const {
+  const double solve_us = estimate_fine_solve_us();
+  return cluster_.late_nodes.contains(name) && solve_us > 0 &&
+         solve_us < cluster_.runtime.get_duration(kMaxBypassSolveTime).count();
 }
 
 bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {

@@ -29,16 +29,20 @@ class Run {
   Run(Cluster& cluster, BlobExchange& exchange, std::string run_id);
 
   const std::string& get_id() const { return run_id_; }
-  // The next four need has_definition.
+  // The next functions, up to should_bypass, need has_definition.
   bool has_definition() const { return definition_ != nullptr; }
   std::shared_ptr<const pb::Job> get_job() const { return {definition_, &definition_->job()}; }
   const pb::Problem& get_problem() const { return definition_->job().problem(); }
   const std::string& get_owner_name(int slice_index);
+  const std::string& get_placed_name(int slice_index) const;
   // Whether the slice's owner stands in for the node that the run's placement names.
   bool is_substitute(int slice_index) {
-    return get_owner_name(slice_index) !=
-           definition_->placement(slice_index % definition_->placement_size());
+    return get_owner_name(slice_index) != get_placed_name(slice_index);
   }
+  // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
+  double estimate_fine_solve_us() const;
+  // Whether the node is late, and repeating its solves costs less than waiting for its death.
+  bool should_bypass(const std::string& name) const;
 
   // Level-triggered, like BlobExchange::fetch. Returns whether the definition and the job's inputs
   // are here. `source_name`, if not empty, is a node that probably has them.
@@ -76,7 +80,7 @@ class Run {
   std::vector<Callback> definition_waiters_;
   std::string source_name_;
   std::map<int, std::string> owner_names_;
-  uint64_t owner_view_version_ = 0;
+  uint64_t owner_routing_version_ = 0;
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;
   bool is_duplicate_ = false;

@@ -86,9 +86,7 @@ Duration limit_estimate(double duration_us) {
 }  // namespace
 
 Duration ScheduledTask::estimate_fine_solve_time() const {
-  return limit_estimate(
-      std::max<double>(run->get_progress().fastest_solve_us(),
-                       job->step_cost_us() * get_steps_per_slice(job->problem())));
+  return limit_estimate(run->estimate_fine_solve_us());
 }
 
 Duration ScheduledTask::estimate_chain_solve_time() const {

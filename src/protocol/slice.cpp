@@ -194,7 +194,7 @@ void Slice::retain_blobs() {
 
 void Slice::hand_over() {
   const TaskRecords& results = log_.get_stored().results();
-  const bool is_new_owner = next_owner_.follow_owner(cluster_.membership, *run_, slice_index_);
+  const bool is_new_owner = next_owner_.follow_owner(cluster_, *run_, slice_index_);
   if (std::exchange(handed_over_result_count_, results.size()) != results.size() || is_new_owner) {
     send_backup(cluster_, *run_, slice_index_, results);
   }

@@ -34,9 +34,10 @@ void SliceHost::handle_tick() {
     cluster_.metadata.erase(get_storage_key(entry.first));
     return true;
   });
-  const uint64_t view_version = cluster_.membership.get_view_version();
-  const bool has_view_changed = std::exchange(view_version_, view_version) != view_version;
-  if (!cluster_.runtime.restart_if_elapsed(last_retry_time_, kRetryPeriod) && !has_view_changed) {
+  const uint64_t version = cluster_.get_routing_version();
+  const bool has_routing_changed = std::exchange(routing_version_, version) != version;
+  if (!cluster_.runtime.restart_if_elapsed(last_retry_time_, kRetryPeriod) &&
+      !has_routing_changed) {
     return;
   }
   for (const auto& [key, slice] : slices_) {

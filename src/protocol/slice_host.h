@@ -26,7 +26,7 @@ class SliceHost {
   Cluster& cluster_;
   RunDirectory& runs_;
   std::map<SliceKey, std::unique_ptr<Slice>> slices_;
-  uint64_t view_version_ = 0;
+  uint64_t routing_version_ = 0;
   Instant last_retry_time_ = kDistantPast;
 };
 

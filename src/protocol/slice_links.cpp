@@ -4,12 +4,14 @@
 
 namespace parareal {
 
-bool LinkPeer::follow_owner(const Membership& membership, Run& run, int slice_index) {
+bool LinkPeer::follow_owner(Cluster& cluster, Run& run, int slice_index) {
   const std::string& name = run.get_owner_name(slice_index);
-  const uint64_t boot_id = membership.get_boot_id(name);
+  const uint64_t boot_id = cluster.membership.get_boot_id(name);
   if (name == name_ && boot_id == boot_id_) return false;
   name_ = name;
   boot_id_ = boot_id;
+  const std::string& placed_name = run.get_placed_name(slice_index);
+  if (run.should_bypass(placed_name)) cluster.late_nodes.send_notice(name, placed_name);
   return true;
 }
 
@@ -24,7 +26,7 @@ void PredecessorLink::advance(size_t consumed_count) {
   const int slice_index = log_.get_stored().slice_index();
   if (slice_index == 0) return;
   const bool had_peer = !peer_.get_name().empty();
-  if (peer_.follow_owner(cluster_.membership, run_, slice_index - 1) && had_peer) {
+  if (peer_.follow_owner(cluster_, run_, slice_index - 1) && had_peer) {
     send_backup(cluster_, run_, slice_index - 1, log_.get_stored().predecessor_results());
     pulled_at_ = kDistantPast;
   }
@@ -54,7 +56,7 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   if (successor_index > 1 && log_.get_stored().inputs().empty()) return;
 
   // A new peer gets every message, even acknowledged ones, so that it detects any difference.
-  const bool is_new_peer = peer_.follow_owner(cluster_.membership, run_, successor_index);
+  const bool is_new_peer = peer_.follow_owner(cluster_, run_, successor_index);
   if (is_new_peer) sent_count_ = acknowledged_count_ = consumed_count_ = sent_result_count_ = 0;
   if (acknowledged_count_ < sent_count_ && cluster_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
     sent_count_ = acknowledged_count_;

@@ -12,8 +12,9 @@ namespace parareal {
 // The process at the other end of a link. A new one is assumed to know nothing.
 class LinkPeer {
  public:
-  // Returns whether the owner of `slice_index` is another process than at the last call.
-  bool follow_owner(const Membership& membership, Run& run, int slice_index);
+  // Returns whether the owner of `slice_index` is another process than at the last call. A new
+  // substitute is told if it replaces a node that is only late.
+  bool follow_owner(Cluster& cluster, Run& run, int slice_index);
   const std::string& get_name() const { return name_; }
 
  private:

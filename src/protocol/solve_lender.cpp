@@ -76,12 +76,13 @@ bool SolveLender::push_chain_solve(TaskId task_id, Duration queue_delay) {
     const auto remote_time = get_neighbour_slowness(name) * solve_time;
     return local_time <=
                std::max(kHedgeMargin * remote_time, remote_time + estimate_delegation_cost(task)) ||
-           !cluster_.membership.can_compute(name, offer.model_id());
+           !cluster_.membership.can_compute(name, offer.model_id()) ||
+           cluster_.late_nodes.contains(name);
   });
   if (names.empty()) return false;
   // The fastest neighbour would be the choice of many nodes at once.
   const std::string& name = names[cluster_.runtime.pick_index(names.size())];
-  pb::Envelope message = grant_solve(task_id, offer, get_neighbour_slowness(name));
+  pb::Envelope message = grant_solve(task_id, offer, name, get_neighbour_slowness(name));
   const auto handler =
       std::bind_front(&SolveLender::handle_push_reply, this, message.solve_grant().grant_id());
   cluster_.messenger.call(name, std::move(message), handler, kTickPeriod);
@@ -91,7 +92,8 @@ bool SolveLender::push_chain_solve(TaskId task_id, Duration queue_delay) {
 void SolveLender::handle_tick() {
   for (auto grant = grants_.begin(); grant != grants_.end();) {
     const auto [grant_id, value] = *grant++;
-    if (!scheduler_.find_task(value.task_id) ||
+    const ScheduledTask* task = scheduler_.find_task(value.task_id);
+    if (!task || task->run->should_bypass(value.thief_name) ||
         cluster_.runtime.has_elapsed(value.renewed_at, kSuspicionTimeout)) {
       revoke_grant(grant_id);
     }
@@ -172,7 +174,7 @@ double SolveLender::get_neighbour_slowness(const std::string& name) const {
 }
 
 pb::Envelope SolveLender::grant_solve(TaskId task_id, const pb::Offer& offer,
-                                      double thief_slowness) {
+                                      const std::string& thief_name, double thief_slowness) {
   const ScheduledTask& task = *scheduler_.find_task(task_id);
   pb::Envelope message = task.run->make_envelope(task.task.slice_index());
   pb::SolveGrant& grant = *message.mutable_solve_grant();
@@ -182,7 +184,7 @@ pb::Envelope SolveLender::grant_solve(TaskId task_id, const pb::Offer& offer,
   grant.set_task_class(offer.task_class());
   if (task.is_chain) grant.set_sequential_work(task.sequential_work);
   const Instant now = cluster_.runtime.get_time();
-  grants_[grant.grant_id()] = {task_id, thief_slowness, now, now};
+  grants_[grant.grant_id()] = {task_id, thief_name, thief_slowness, now, now};
   scheduler_.set_delegated(task_id, true);
   return message;
 }
@@ -212,7 +214,8 @@ void SolveLender::handle_steal_request(const pb::Envelope& message) {
   if (candidate.task_id && candidate.offer.task_class() <= request.worst_task_class() &&
       cluster_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
       (!is_hedge || kHedgeMargin * request.slowness() < candidate.offer.remaining_ratio())) {
-    reply = grant_solve(candidate.task_id, candidate.offer, request.slowness());
+    reply = grant_solve(candidate.task_id, candidate.offer, message.sender().name(),
+                        request.slowness());
   }
   cluster_.messenger.reply(Caller(message), std::move(reply));
 }

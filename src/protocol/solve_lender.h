@@ -31,6 +31,7 @@ class SolveLender {
  private:
   struct Grant {
     TaskId task_id;
+    std::string thief_name;
     double slowness;
     Instant granted_at;
     Instant renewed_at;
@@ -45,7 +46,8 @@ class SolveLender {
   Candidate find_candidate() const;
   double estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const;
   double get_neighbour_slowness(const std::string& name) const;
-  pb::Envelope grant_solve(TaskId task_id, const pb::Offer& offer, double thief_slowness);
+  pb::Envelope grant_solve(TaskId task_id, const pb::Offer& offer, const std::string& thief_name,
+                           double thief_slowness);
   void handle_push_reply(uint64_t grant_id, const pb::Envelope* reply);
   void revoke_grant(uint64_t grant_id);
   void handle_steal_request(const pb::Envelope& message);

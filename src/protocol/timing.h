@@ -17,6 +17,7 @@ inline constexpr Intervals kCallTimeout{3};
 // A silent neighbour is suspected, and counts as dead unless it refutes the suspicion in time.
 inline constexpr Intervals kSuspicionTimeout{3.5};
 inline constexpr Intervals kRefutationTimeout{2.5};
+inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutationTimeout.count};
 // Copies and record holders on a dead node are replaced after this, so that a restart moves
 // nothing.
 inline constexpr Intervals kRepairDelay{10};

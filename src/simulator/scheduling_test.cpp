@@ -1,4 +1,4 @@
-// Timing properties of a healthy cluster, in simulated time.
+// Timing properties of the scheduler, in simulated time.
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
@@ -86,6 +86,56 @@ TEST_F(FirstSliceTest, ChainsThatStartOnOneNodeDoNotWaitForEachOther) {
   ASSERT_EQ(scenario_.get_violation(), "");
   const std::vector<double>& start_times_s = start_times_s_[pb::TASK_KIND_COARSE];
   EXPECT_LT(start_times_s.at(1), start_times_s.at(0) + coarse_solve_s_ / 2);
+}
+
+// Pauses the node on which a chosen task first starts, and measures when the task starts again.
+class PausedTaskTest : public testing::Test {
+ protected:
+  // Beyond a full mesh, so that a substitute need not be the paused node's neighbour.
+  static constexpr int kNodeCount = 40;
+
+  static Duration measure_restart_delay(Scenario& scenario, pb::TaskKind kind, int slice_index) {
+    EventLoop& loop = scenario.get_loop();
+    std::optional<pb::Task> paused_task;
+    std::vector<Instant> start_times;
+    scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+      if (start.task.kind() != kind || start.task.slice_index() != slice_index) return;
+      if (!paused_task) {
+        paused_task = start.task;
+        loop.schedule(0s, [&node = scenario.get_node(start.node_index)] { node.pause(); });
+      }
+      if (start.task.SerializeAsString() == paused_task->SerializeAsString()) {
+        start_times.push_back(loop.get_time());
+      }
+    });
+    // Until the delays of the heartbeats during the cluster's start are forgotten.
+    loop.run_for(30s);
+    scenario.submit_job();
+    scenario.wait_until_complete();
+    scenario.get_cluster().set_task_observer({});
+    EXPECT_EQ(scenario.get_violation(), "");
+    return start_times.at(1) - start_times.at(0);
+  }
+};
+
+TEST_F(PausedTaskTest, ChainOfShortSolvesBypassesALateNode) {
+  for (int slice_index = 1; slice_index < 6; ++slice_index) {
+    Scenario scenario({.node_count = kNodeCount, .solve_duration = 2s});
+    EXPECT_LT(measure_restart_delay(scenario, pb::TASK_KIND_COARSE, slice_index), 2200ms)
+        << "slice_index=" << slice_index;
+  }
+}
+
+TEST_F(PausedTaskTest, ChainOfLongSolvesWaitsForTheFailureTimeout) {
+  Scenario scenario({.node_count = kNodeCount, .solve_duration = 20s});
+  EXPECT_GT(measure_restart_delay(scenario, pb::TASK_KIND_COARSE, 3), 5s);
+}
+
+// The fine solve of slice 0 is stolen, since its owner runs a coarse solve.
+TEST_F(PausedTaskTest, LateThiefLosesAShortSolve) {
+  Scenario scenario({.node_count = kNodeCount, .solve_duration = 4s});
+  EXPECT_LT(measure_restart_delay(scenario, pb::TASK_KIND_FINE, 0), 2200ms);
+  EXPECT_GT(scenario.sum_statistic(&NodeStatistics::stolen_task_total), 0);
 }
 
 }  // namespace
