@@ -6,6 +6,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "protocol/placement_cycle.h"
+
 namespace parareal {
 namespace {
 
@@ -21,16 +23,6 @@ Members rank_members(const Members& members, std::string_view key) {
   Members ranked;
   for (const auto& [score, member] : scores) ranked.push_back(member);
   return ranked;
-}
-
-size_t count_same_domain_links(const Membership& membership,
-                               const std::vector<std::string>& names) {
-  size_t count = 0;
-  for (size_t index = 0; index < names.size(); ++index) {
-    count += membership.get_failure_domain(names[index]) ==
-             membership.get_failure_domain(names[(index + 1) % names.size()]);
-  }
-  return count;
 }
 
 }  // namespace
@@ -84,23 +76,18 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
   std::ranges::rotate(strides, strides.begin() + compute_hash(run_id, 1) % strides.size());
 
   const std::string model_id = get_model_id(problem);
-  const size_t start = compute_hash(run_id) % ring.size();
-  std::vector<std::string> best;
-  size_t best_link_count = SIZE_MAX;
-  for (const size_t stride : strides) {
-    std::vector<std::string> names;
-    for (size_t index = 0; index < ring.size(); ++index) {
-      const std::string& name = ring[(start + index * stride) % ring.size()]->name();
-      if (membership.can_compute(name, model_id)) names.push_back(name);
-    }
-    const size_t link_count = count_same_domain_links(membership, names);
-    if (link_count >= best_link_count) continue;
-    best = std::move(names);
-    best_link_count = link_count;
-    if (link_count == 0) break;
+  std::vector<bool> can_compute;
+  for (const pb::Member* member : ring) {
+    can_compute.push_back(membership.can_compute(member->name(), model_id));
   }
-  best.resize(std::min<size_t>(best.size(), problem.slice_count()));
-  return best;
+  const size_t start = compute_hash(run_id) % ring.size();
+  PlacementCycle best(ring, can_compute, start, strides.front());
+  for (const size_t stride : strides) {
+    PlacementCycle cycle(ring, can_compute, start, stride);
+    if (cycle.count_same_domain_links() < best.count_same_domain_links()) best = std::move(cycle);
+  }
+  best.shuffle_nodes(compute_hash(run_id, 2));
+  return best.get_names(problem.slice_count());
 }
 
 const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index) {

@@ -22,8 +22,8 @@ Members order_ring(Members roster);
 // The ring distances at which a node has neighbours, on both sides: at most 8.
 std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 
-// The nodes of a new run's slices, in slice order: a walk around the ring, from a start and with a
-// neighbour offset that depend on the run. Runs therefore spread, and chains use existing links.
+// The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends
+// on the run. Chains therefore use existing links, and none follows another from node to node.
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem);
 
