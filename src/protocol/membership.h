@@ -23,7 +23,7 @@ class Membership {
   const pb::NodeReference& get_self_reference() const { return self_reference_; }
   // Every member that is not removed, dead ones included, in order of name.
   std::vector<const pb::Member*> get_roster() const;
-  // Of the roster's names, disks and failure domains, which determine a run's first holders.
+  // Of the roster's names, disks and failure domains, which determine a run's voters.
   uint64_t get_roster_hash() const { return roster_hash_; }
   // The number of joins, replaced disks and removals so far.
   uint64_t count_roster_changes() const;

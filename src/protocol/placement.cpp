@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <tuple>
@@ -11,18 +12,10 @@
 namespace parareal {
 namespace {
 
-// Rendezvous order: adding or removing a member does not reorder the others.
-Members rank_members(const Members& members, std::string_view key) {
-  const uint64_t seed = compute_hash(key);
-  std::vector<std::pair<uint64_t, const pb::Member*>> scores;
-  scores.reserve(members.size());
-  for (const pb::Member* member : members) {
-    scores.emplace_back(compute_hash(member->name(), seed), member);
-  }
-  std::ranges::stable_sort(scores, {}, &std::pair<uint64_t, const pb::Member*>::first);
-  Members ranked;
-  for (const auto& [score, member] : scores) ranked.push_back(member);
-  return ranked;
+Members rank_members(Members members, std::string_view key) {
+  sort_by_rendezvous_hash(members, key,
+                          [](const pb::Member* member) -> const auto& { return member->name(); });
+  return members;
 }
 
 }  // namespace
@@ -135,8 +128,12 @@ std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::
 pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id) {
   pb::RunSummary summary;
   summary.set_run_id(run_id);
+  Members candidates = rank_members(membership.get_roster(), run_id);
+  std::ranges::stable_sort(candidates, std::greater(), [&](const pb::Member* member) {
+    return std::pair(membership.is_eligible(member->name()), membership.is_alive(member->name()));
+  });
   std::set<std::string> domains;
-  for (const pb::Member* member : rank_members(membership.get_roster(), run_id)) {
+  for (const pb::Member* member : candidates) {
     if (summary.holders_size() == kMaxRecordHolderCount) break;
     if (domains.insert(member->process().failure_domain()).second) {
       *summary.add_holders() = make_reference(*member);

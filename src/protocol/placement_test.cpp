@@ -122,17 +122,23 @@ TEST(PlacementTest, OnlyTheSlicesOfADeadNodeMoveAndTheyScatter) {
   EXPECT_FALSE(substitute_names.contains("node7"));
 }
 
-TEST(PlacementTest, FirstHoldersSpanFailureDomainsAndIgnoreDeaths) {
-  TestCluster test(24, 6);
-  const pb::RunSummary summary = choose_first_holders(test.cluster.membership, kRunId);
-  std::set<std::string> domains;
-  for (const pb::NodeReference& holder : summary.holders()) {
-    domains.insert(test.cluster.membership.get_failure_domain(holder.name()));
-    if (holder.name() != "node0") test.kill_node(holder.name());
+TEST(PlacementTest, FirstHoldersSpanFailureDomainsAndAreAliveWherePossible) {
+  for (const int dead_count : {0, 18, 21}) {
+    TestCluster test(24, 6);
+    for (int index = 24 - dead_count; index < 24; ++index) {
+      test.kill_node(fmt::format("node{}", index));
+    }
+    const Membership& membership = test.cluster.membership;
+    const pb::RunSummary summary = choose_first_holders(membership, kRunId);
+    std::set<std::string> domains;
+    int live_count = 0;
+    for (const pb::NodeReference& holder : summary.holders()) {
+      domains.insert(membership.get_failure_domain(holder.name()));
+      live_count += membership.is_alive(holder);
+    }
+    EXPECT_EQ(domains.size(), kMaxRecordHolderCount);
+    EXPECT_EQ(live_count, std::min(24 - dead_count, kMaxRecordHolderCount));
   }
-  EXPECT_EQ(domains.size(), kMaxRecordHolderCount);
-  EXPECT_EQ(choose_first_holders(test.cluster.membership, kRunId).SerializeAsString(),
-            summary.SerializeAsString());
 }
 
 }  // namespace

@@ -8,16 +8,14 @@ namespace {
 
 class Proposal : public std::enable_shared_from_this<Proposal> {
  public:
-  Proposal(Cluster& cluster, const pb::Register& base, pb::Register value, uint64_t round,
-           std::function<void(const ProposalOutcome&)> handler)
-      : cluster_(cluster), value_(std::move(value)), handler_(std::move(handler)) {
+  Proposal(Cluster& cluster, const pb::Register& base, std::vector<Quorum> creation_quorums,
+           pb::Register value, uint64_t round, ProposalHandler handler)
+      : cluster_(cluster),
+        value_(std::move(value)),
+        handler_(std::move(handler)),
+        empty_quorums_(std::move(creation_quorums)) {
     *request_.mutable_base() = base;
-    if (base.summary().version() == 0) {
-      const std::string& run_id = base.summary().run_id();
-      empty_quorums_ = cluster.settled_roster.make_creation_quorums(run_id);
-      *request_.mutable_base()->mutable_summary() = make_creation_summary(run_id, empty_quorums_);
-      request_.set_roster_hash(cluster.membership.get_roster_hash());
-    }
+    if (is_creation()) request_.set_roster_hash(cluster.membership.get_roster_hash());
     request_.mutable_ballot()->set_round(round);
     request_.mutable_ballot()->set_proposal_id(cluster.runtime.generate_id());
     outcome_.highest_round = round;
@@ -26,6 +24,11 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   void start_phase() {
     granted_count_ = pending_count_ = 0;
     creation_quorums_ = empty_quorums_;
+    if (is_creation()) {
+      for (const pb::NodeReference& holder : value_.summary().holders()) {
+        add_holder(*request_.mutable_base()->mutable_summary(), holder);
+      }
+    }
     pb::Envelope message = make_envelope(get_base_summary().run_id());
     *message.mutable_vote_request() = request_;
     for (const pb::NodeReference& holder : get_base_summary().holders()) {
@@ -40,6 +43,11 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
 
  private:
   const pb::RunSummary& get_base_summary() const { return request_.base().summary(); }
+  bool is_creation() const { return get_base_summary().version() == 0; }
+  // Its holders are those of which a majority must grant their votes.
+  const pb::RunSummary& get_deciding_summary() const {
+    return is_creation() ? value_.summary() : get_base_summary();
+  }
 
   void handle_reply(const pb::NodeReference& holder, bool is_second_phase,
                     const pb::Envelope* reply) {
@@ -53,9 +61,9 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
       return;
     }
     const bool has_quorum = has_enough_grants();
-    // Nodes with different rosters may choose different first holders, so a new run waits for
+    // Nodes with different rosters may choose different voters, so a new run waits for
     // every live one and yields to any higher ballot: any of them may know that the run exists.
-    const bool must_wait = get_base_summary().version() == 0 && !is_second_phase;
+    const bool must_wait = is_creation() && !is_second_phase;
     if (outcome_.decided || (must_wait && is_outbid_) || (!has_quorum && pending_count_ == 0)) {
       end();
     } else if (has_quorum && is_second_phase) {
@@ -68,9 +76,15 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   }
 
   bool has_enough_grants() const {
-    const pb::RunSummary& summary = get_base_summary();
-    return summary.version() > 0 ? granted_count_ >= get_quorum_size(cluster_.membership, summary)
-                                 : std::ranges::all_of(creation_quorums_, &Quorum::is_met);
+    if (!std::ranges::all_of(creation_quorums_, &Quorum::is_met)) return false;
+    const pb::RunSummary& summary = get_deciding_summary();
+    // The first phase of a creation may still replace the value, and so its holders. A value whose
+    // holders are all lost is decided too, so that its clients learn of the loss.
+    if (is_creation() &&
+        (!request_.has_value() || count_surviving_holders(cluster_.membership, summary) == 0)) {
+      return true;
+    }
+    return granted_count_ >= get_quorum_size(cluster_.membership, summary);
   }
 
   void count_vote(const pb::NodeReference& holder, const pb::Vote& vote) {
@@ -80,7 +94,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
     outcome_.highest_round = std::max(outcome_.highest_round, acceptor.promised().round());
     is_outbid_ |= is_lower_ballot(request_.ballot(), acceptor.promised());
     if (!vote.is_granted()) return;
-    ++granted_count_;
+    granted_count_ += is_holder(get_deciding_summary(), holder);
     for (Quorum& quorum : creation_quorums_) quorum.add_answer(holder, vote.is_sender_caught_up());
     if (!request_.has_value() && is_lower_ballot(highest_accepted_, acceptor.accepted()) &&
         is_valid_register(acceptor.accepted_value(), run_id)) {
@@ -89,11 +103,14 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
     }
   }
 
-  void end() { std::exchange(handler_, nullptr)(outcome_); }
+  void end() {
+    outcome_.base_summary = get_base_summary();
+    std::exchange(handler_, nullptr)(outcome_);
+  }
 
   Cluster& cluster_;
   pb::Register value_;
-  std::function<void(const ProposalOutcome&)> handler_;
+  ProposalHandler handler_;
   pb::VoteRequest request_;
   pb::Ballot highest_accepted_;
   ProposalOutcome outcome_;
@@ -108,13 +125,22 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
 }  // namespace
 
 void propose_register(Cluster& cluster, const pb::Register& base, pb::Register value,
-                      uint64_t round, std::function<void(const ProposalOutcome&)> handler) {
-  std::make_shared<Proposal>(cluster, base, std::move(value), round, std::move(handler))
+                      uint64_t round, ProposalHandler handler) {
+  std::make_shared<Proposal>(cluster, base, std::vector<Quorum>(), std::move(value), round,
+                             std::move(handler))
+      ->start_phase();
+}
+
+void propose_creation(Cluster& cluster, std::vector<Quorum> quorums, pb::Register value,
+                      uint64_t round, ProposalHandler handler) {
+  pb::Register base;
+  *base.mutable_summary() = make_creation_summary(value.summary().run_id(), quorums);
+  std::make_shared<Proposal>(cluster, base, std::move(quorums), std::move(value), round,
+                             std::move(handler))
       ->start_phase();
 }
 
 pb::Vote cast_vote(RecordState& state, const pb::VoteRequest& request, bool may_grant) {
-  state.adopt_register(request.base());
   pb::Vote vote;
   if (is_newer_summary(state.get_summary(), request.base().summary())) {
     *vote.mutable_newer() = state.get_register();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "protocol/record_state.h"
 
@@ -13,14 +14,25 @@ struct ProposalOutcome {
   std::optional<pb::Register> decided;
   // The next attempt needs a higher round than this.
   uint64_t highest_round = 0;
+  // Its holders are the nodes that could vote.
+  pb::RunSummary base_summary;
 };
 
-// Proposes `value`, whose version follows that of `base`, to the holders of `base`. Those of
-// version 0 follow from the roster. `handler` runs once, within two call timeouts.
-void propose_register(Cluster& cluster, const pb::Register& base, pb::Register value,
-                      uint64_t round, std::function<void(const ProposalOutcome&)> handler);
+// Runs once, within two call timeouts.
+using ProposalHandler = std::function<void(const ProposalOutcome&)>;
 
-// The acceptor's side. The vote may be sent once `state` is durable.
+// Proposes `value`, whose version follows that of `base`, to the holders of `base`.
+void propose_register(Cluster& cluster, const pb::Register& base, pb::Register value,
+                      uint64_t round, ProposalHandler handler);
+
+// Proposes `value` as version 1 to the voters of `quorums`, which are those of the current roster.
+// A majority of the value's holders must accept it as well, so that any later proposer that asks
+// those holders finds it.
+void propose_creation(Cluster& cluster, std::vector<Quorum> quorums, pb::Register value,
+                      uint64_t round, ProposalHandler handler);
+
+// The acceptor's side. `state` has adopted the request's base, and the vote may be sent once it is
+// durable.
 pb::Vote cast_vote(RecordState& state, const pb::VoteRequest& request, bool may_grant);
 
 }  // namespace parareal

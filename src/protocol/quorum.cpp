@@ -2,10 +2,31 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
-#include "protocol/placement.h"
+#include "protocol/hashing.h"
 
 namespace parareal {
+
+Quorum::Quorum(const Membership& membership, const pb::RunSummary& summary)
+    : Quorum(membership, {}, summary.holders_size()) {
+  for (const pb::NodeReference& holder : summary.holders()) {
+    voters_.push_back({holder, /*failure_domain=*/holder.name()});
+  }
+}
+
+void Quorum::select_voters(const std::string& run_id) {
+  std::vector<Voter> candidates = std::exchange(voters_, {});
+  sort_by_rendezvous_hash(candidates, run_id,
+                          [](const Voter& voter) -> const auto& { return voter.node.name(); });
+  std::set<std::string> stable_domains;
+  for (Voter& voter : candidates) {
+    if (std::ssize(stable_domains) == max_group_size_) break;
+    if (stable_domains.contains(voter.failure_domain)) continue;
+    if (voter.is_stable) stable_domains.insert(voter.failure_domain);
+    voters_.push_back(std::move(voter));
+  }
+}
 
 void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up) {
   for (Voter& voter : voters_) {
@@ -34,7 +55,7 @@ int Quorum::compute_margin(bool Voter::* is_counted) const {
     if (!(voter.*is_counted)) missing_domains.insert(voter.failure_domain);
     if (!(voter.*is_counted) || voter.is_stable) domains.insert(voter.failure_domain);
   }
-  return std::min(static_cast<int>(domains.size()), kMaxRecordHolderCount) -
+  return std::min(static_cast<int>(domains.size()), max_group_size_) -
          2 * static_cast<int>(missing_domains.size());
 }
 

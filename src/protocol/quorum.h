@@ -1,4 +1,4 @@
-// Counts answers until they intersect every majority of holders that any node may have used.
+// Counts answers until they intersect every majority of voters that any node may have used.
 #pragma once
 
 #include <string>
@@ -8,8 +8,13 @@
 
 namespace parareal {
 
-// A node may have chosen holders from any roster that contains the stable voters and any of the
-// others. Holders are in different failure domains, so missing answers are counted by domain.
+// The nodes that decide a run's creation. Unlike the holders of its record, they cannot be replaced
+// when they fail, so there are enough to tolerate seven lost failure domains and an old disk.
+inline constexpr int kMaxCreationVoterCount = 16;
+
+// A node may have chosen a group of up to `max_group_size` voters from any roster that contains the
+// stable voters and any of the others. A group has one voter per failure domain, so missing answers
+// are counted by domain.
 class Quorum {
  public:
   struct Voter {
@@ -21,10 +26,15 @@ class Quorum {
     bool is_caught_up = false;
   };
 
-  Quorum(const Membership& membership, std::vector<Voter> voters)
-      : membership_(&membership), voters_(std::move(voters)) {}
+  Quorum(const Membership& membership, std::vector<Voter> voters, int max_group_size)
+      : membership_(&membership), voters_(std::move(voters)), max_group_size_(max_group_size) {}
+  // The only group is that of `summary`'s holders.
+  Quorum(const Membership& membership, const pb::RunSummary& summary);
 
   const std::vector<Voter>& get_voters() const { return voters_; }
+  // Keeps the voters that are in the run's group under some roster. That group has the first node
+  // of each failure domain, in the run's rendezvous order.
+  void select_voters(const std::string& run_id);
   // Does nothing if `node` is no voter.
   void add_answer(const pb::NodeReference& node, bool is_caught_up);
 
@@ -34,11 +44,12 @@ class Quorum {
   bool tolerates_old_disk() const;
 
  private:
-  // The size of the worst holder set, minus twice the number of its holders that are missing.
+  // The size of the worst group, minus twice the number of its voters that are missing.
   int compute_margin(bool Voter::* is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;
+  int max_group_size_;
 };
 
 }  // namespace parareal

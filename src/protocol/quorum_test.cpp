@@ -12,8 +12,17 @@ namespace {
 
 bool has_bit(unsigned mask, int index) { return ((mask >> index) & 1U) != 0; }
 
+// Smaller than kMaxCreationVoterCount, so that the enumerated rosters exceed it.
+constexpr int kGroupSize = 5;
+
+Quorum make_quorum(const TestCluster& test, const std::string& run_id) {
+  Quorum quorum(test.cluster.membership, test.cluster.settled_roster.get_voters(), kGroupSize);
+  quorum.select_voters(run_id);
+  return quorum;
+}
+
 // Enumerates every roster between the settled and the current one, and every set of answers.
-TEST(QuorumTest, MetQuorumHasAMajorityOfTheFirstHoldersUnderEveryPossibleRoster) {
+TEST(QuorumTest, MetQuorumHasAMajorityOfTheVotersUnderEveryPossibleRoster) {
   constexpr int kNodeCount = 8;
   constexpr int kDomainCount = 6;
   int met_count = 0;
@@ -25,11 +34,12 @@ TEST(QuorumTest, MetQuorumHasAMajorityOfTheFirstHoldersUnderEveryPossibleRoster)
           test.add_node(index, fmt::format("domain{}", index % kDomainCount));
       }
     };
-    std::vector<pb::RunSummary> holder_sets;
+    std::vector<pb::RunSummary> groups;
     for (unsigned mask = 0; mask < 1U << kNodeCount; mask += 1U << settled_count) {
       TestCluster other(settled_count, kDomainCount);
       add_nodes(other, mask);
-      holder_sets.push_back(choose_first_holders(other.cluster.membership, run_id));
+      other.cluster.settled_roster.settle_current_roster({});
+      groups.push_back(make_creation_summary(run_id, {make_quorum(other, run_id)}));
     }
     TestCluster test(settled_count, kDomainCount);
     test.cluster.settled_roster.settle_current_roster({});
@@ -39,12 +49,12 @@ TEST(QuorumTest, MetQuorumHasAMajorityOfTheFirstHoldersUnderEveryPossibleRoster)
       const auto has_answered = [&](const pb::NodeReference& node) {
         return has_bit(mask, node.name().back() - '0');
       };
-      Quorum quorum = test.cluster.settled_roster.make_creation_quorums(run_id).at(0);
+      Quorum quorum = make_quorum(test, run_id);
       for (const pb::Member* member : test.cluster.membership.get_roster()) {
         const pb::NodeReference node = make_reference(*member);
         if (has_answered(node)) quorum.add_answer(node, /*is_caught_up=*/true);
       }
-      const bool has_every_majority = std::ranges::all_of(holder_sets, [&](const auto& summary) {
+      const bool has_every_majority = std::ranges::all_of(groups, [&](const auto& summary) {
         return 2 * std::ranges::count_if(summary.holders(), has_answered) > summary.holders_size();
       });
       met_count += quorum.is_met();

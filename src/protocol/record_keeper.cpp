@@ -95,10 +95,16 @@ RecordReplica* RecordKeeper::open_replica(const std::string& run_id, const pb::R
 
 bool RecordKeeper::read_record(const pb::Envelope& query, pb::Envelope& reply) {
   const RecordReplica* replica = find_replica(query.run_id());
-  if (!replica || replica->get_state().get_summary().version() == 0) return false;
+  if (!replica) return false;
   const RecordState& state = replica->get_state();
-  reply.mutable_progress()->set_saved_count(state.get_saved_count());
   pb::RunInformation& information = *reply.mutable_run_information();
+  if (state.get_summary().version() == 0) {
+    if (state.get_acceptor().has_accepted_value()) {
+      *information.mutable_accepted_creation() = state.get_acceptor().accepted_value().summary();
+    }
+    return false;
+  }
+  reply.mutable_progress()->set_saved_count(state.get_saved_count());
   *information.mutable_holders() = state.get_summary().holders();
   if (query.run_query().include_definition()) {
     *information.mutable_definition() = state.get_register().definition();

@@ -29,7 +29,7 @@ RecordReplica::RecordReplica(Cluster& cluster, BlobTable& blobs, CopyMaker& copi
       published_at_(cluster.runtime.get_time()) {}
 
 void RecordReplica::adopt_register(const pb::Register& decided) {
-  state_.adopt_register(decided);
+  sync_.adopt_register(decided);
   advance_call_.request();
 }
 
@@ -42,6 +42,7 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   const pb::VoteRequest& request = message.vote_request();
   const bool has_other_roster =
       request.has_roster_hash() && request.roster_hash() != cluster_.membership.get_roster_hash();
+  sync_.adopt_register(request.base());
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);
   reply.mutable_vote()->set_is_sender_caught_up(cluster_.is_caught_up);
@@ -157,7 +158,7 @@ void RecordReplica::advance_decision() {
     is_deciding_ = false;
     highest_round_ = std::max(highest_round_, outcome.highest_round);
     if (outcome.decided) {
-      state_.adopt_register(*outcome.decided);
+      sync_.adopt_register(*outcome.decided);
     } else {
       // A random delay separates competing proposers.
       decision_retry_time_ = runtime.get_time() +

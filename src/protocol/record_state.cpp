@@ -31,6 +31,10 @@ bool is_holder(const pb::RunSummary& summary, const pb::NodeReference& node) {
                              [&](const auto& holder) { return is_same_disk(holder, node); });
 }
 
+void add_holder(pb::RunSummary& summary, const pb::NodeReference& node) {
+  if (!is_holder(summary, node)) *summary.add_holders() = node;
+}
+
 RecordState::RecordState(MetadataWriter& metadata, pb::Register decided) : metadata_(metadata) {
   *stored_.mutable_decided() = std::move(decided);
   update_definition();

@@ -20,6 +20,8 @@ bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second);
 int get_quorum_size(const Membership& membership, const pb::RunSummary& summary);
 int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary);
 bool is_holder(const pb::RunSummary& summary, const pb::NodeReference& node);
+// Does nothing if `node` is a holder already.
+void add_holder(pb::RunSummary& summary, const pb::NodeReference& node);
 
 // Every change is written to the metadata. All changes are monotonic merges.
 class RecordState {

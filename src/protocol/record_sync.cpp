@@ -29,6 +29,16 @@ bool RecordSync::has_inputs() const {
   });
 }
 
+void RecordSync::adopt_register(const pb::Register& decided) {
+  const uint64_t old_version = state_.get_summary().version();
+  const bool was_holder = is_holder(state_.get_summary(), cluster_.membership.get_self_reference());
+  state_.adopt_register(decided);
+  // Under a version that it skips, this node may have been no holder.
+  if (state_.get_summary().version() <= old_version + (was_holder ? 1 : 0)) return;
+  is_caught_up_ = false;
+  first_catch_up_call_number_ = call_count_ + 1;
+}
+
 void RecordSync::confirm(ConfirmationHandler handler) {
   confirmations_.push_back({.handler = std::move(handler),
                             .requested_at = cluster_.runtime.get_time(),
@@ -62,9 +72,10 @@ void RecordSync::reply_when_durable(Caller caller, pb::Envelope reply) {
 void RecordSync::advance(bool should_update_peers) {
   check_catch_up();
   std::erase_if(confirmations_, std::bind_front(&RecordSync::advance_confirmation, this));
-  uint64_t required_call_number = is_caught_up_ ? 0 : 1;
+  uint64_t required_call_number = is_caught_up_ ? 0 : first_catch_up_call_number_;
   for (const Confirmation& confirmation : confirmations_) {
-    if (!confirmation.saved_count) required_call_number = confirmation.first_call_number;
+    if (confirmation.saved_count) continue;
+    required_call_number = std::max(required_call_number, confirmation.first_call_number);
   }
 
   is_idle_ = is_caught_up_ && confirmations_.empty();
@@ -107,7 +118,7 @@ pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
 }
 
 void RecordSync::merge(const pb::RecordSync& sync) {
-  state_.adopt_register(sync.decided());
+  adopt_register(sync.decided());
   if (are_different_definitions(sync.definition_hash(), state_.get_definition_hash())) return;
   for (const pb::SavedSlice& slice : sync.slices()) state_.merge_slice(slice);
 }
@@ -169,7 +180,8 @@ void RecordSync::check_catch_up() {
   for (const pb::NodeReference& holder : summary.holders()) {
     if (is_same_disk(holder, cluster_.membership.get_self_reference())) continue;
     const auto peer = peers_by_disk_id_.find(holder.disk_id());
-    if (peer != peers_by_disk_id_.end() && peer->second.call_number > 0) continue;
+    if (peer != peers_by_disk_id_.end() && peer->second.call_number >= first_catch_up_call_number_)
+      continue;
     ++missing_count;
     silent_count += !cluster_.membership.is_retired(holder);
   }

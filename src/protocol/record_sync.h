@@ -35,6 +35,9 @@ class RecordSync {
   // Whether a quorum has stored the job's inputs, as of their last replies.
   bool has_inputs_on_quorum() const;
 
+  // Does nothing unless `decided` is newer. A replica that may have missed certificates
+  // while it was no holder catches up again.
+  void adopt_register(const pb::Register& decided);
   // A linearizable read: merges a majority, and then writes the result back to a majority.
   void confirm(ConfirmationHandler handler);
   void handle_request(const pb::Envelope& message);
@@ -89,6 +92,8 @@ class RecordSync {
   RecordState& state_;
   DeferredCall& advance_call_;
   bool is_caught_up_;
+  // Replies to earlier calls do not count in the catch-up.
+  uint64_t first_catch_up_call_number_ = 1;
   bool is_idle_ = false;
   int confirmed_count_ = 0;
   uint64_t call_count_ = 0;

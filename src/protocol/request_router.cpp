@@ -16,8 +16,6 @@ namespace {
 // The next holder is asked as well if one has not answered by then, since it may be paused.
 constexpr Intervals kHedgeDelay{1.5};
 constexpr Intervals kRequestTimeout{kQuorumTimeout.count + 1};
-// Bounds the connections that one request opens.
-constexpr size_t kMaxVoterCount = 64;
 
 pb::ClientResponse answer_for_lost_record(Catalog& catalog, pb::RunSummary summary,
                                           const pb::ClientRequest& request) {
@@ -104,49 +102,83 @@ void forward_request(Cluster& cluster, const pb::RunSummary& summary,
       ->ask_next_holder();
 }
 
-// Asks the first holders about a run that the catalog lacks.
-void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,
-              ResponseHandler handler) {
-  if (const Result<void> checked = check_voter_count(cluster, run_id); !checked) {
-    return handler(make_error_response(checked.error()));
+// Asks about a run that the catalog lacks: first its voters, and then the holders that are named in
+// any creation that one of those has accepted. A voter need not have learned the decision.
+class Search : public std::enable_shared_from_this<Search> {
+ public:
+  Search(Cluster& cluster, const std::string& run_id, std::vector<Quorum> denials,
+         pb::ClientRequest request, ResponseHandler handler, bool is_asking_voters)
+      : cluster_(cluster),
+        summary_(make_creation_summary(run_id, denials)),
+        denials_(std::move(denials)),
+        request_(std::move(request)),
+        handler_(std::move(handler)),
+        is_asking_voters_(is_asking_voters),
+        pending_count_(summary_.holders_size()) {}
+
+  void send_queries() {
+    pb::Envelope query = make_envelope(summary_.run_id());
+    query.mutable_run_query()->set_roster_hash(cluster_.membership.get_roster_hash());
+    for (const pb::NodeReference& node : summary_.holders()) {
+      cluster_.messenger.call(node.name(), query,
+                              std::bind_front(&Search::handle_reply, shared_from_this()),
+                              cluster_.membership.is_alive(node) ? kCallTimeout : kTickPeriod);
+    }
   }
-  struct Search {
-    std::vector<Quorum> denials;
-    pb::ClientRequest request;
-    ResponseHandler handler;
-    pb::RunSummary summary{};
-    int pending_count = 0;
-  };
-  const auto search = std::make_shared<Search>(
-      Search{cluster.settled_roster.make_creation_quorums(run_id), request, std::move(handler)});
-  search->summary = make_creation_summary(run_id, search->denials);
-  const auto handle_reply = [&cluster, search](const pb::Envelope* reply) {
-    if (!search->handler) return;
-    pb::RunSummary& summary = search->summary;
+
+ private:
+  void handle_reply(const pb::Envelope* reply) {
+    if (!handler_) return;
     if (reply && !reply->run_information().holders().empty()) {
-      *summary.mutable_holders() = reply->run_information().holders();
-      forward_request(cluster, summary, search->request, std::exchange(search->handler, nullptr));
+      *summary_.mutable_holders() = reply->run_information().holders();
+      forward_request(cluster_, summary_, request_, std::exchange(handler_, nullptr));
       return;
     }
-    if (reply && !reply->run_information().has_other_roster()) {
-      for (Quorum& quorum : search->denials)
-        quorum.add_answer(reply->sender(), /*is_caught_up=*/false);
+    if (reply && !reply->run_information().has_other_roster()) add_denial(*reply);
+    // A majority has accepted each acknowledged run, and one of them may have an old disk now.
+    if (std::ranges::all_of(denials_, &Quorum::tolerates_old_disk)) {
+      handle_denial_quorum();
+    } else if (--pending_count_ == 0) {
+      handler_(make_unavailable_response(cluster_.membership, summary_));
     }
-    // A majority has stored each acknowledged run, and one of them may have an old disk now.
-    if (std::ranges::all_of(search->denials, &Quorum::tolerates_old_disk)) {
-      std::exchange(search->handler, nullptr)(make_error_response(
-          make_error(ErrorCode::kNotFound, "run_id={} is unknown", summary.run_id())));
-    } else if (--search->pending_count == 0) {
-      search->handler(make_unavailable_response(cluster.membership, summary));
-    }
-  };
-  pb::Envelope query = make_envelope(run_id);
-  query.mutable_run_query()->set_roster_hash(cluster.membership.get_roster_hash());
-  for (const pb::NodeReference& holder : search->summary.holders()) {
-    ++search->pending_count;
-    cluster.messenger.call(holder.name(), query, handle_reply,
-                           cluster.membership.is_alive(holder) ? kCallTimeout : kTickPeriod);
   }
+
+  void add_denial(const pb::Envelope& reply) {
+    for (Quorum& quorum : denials_) quorum.add_answer(reply.sender(), /*is_caught_up=*/false);
+    if (is_asking_voters_ && reply.run_information().has_accepted_creation()) {
+      holder_denials_.emplace_back(cluster_.membership,
+                                   reply.run_information().accepted_creation());
+    }
+  }
+
+  void handle_denial_quorum() {
+    const ResponseHandler handler = std::exchange(handler_, nullptr);
+    if (holder_denials_.empty()) {
+      return handler(make_error_response(
+          make_error(ErrorCode::kNotFound, "run_id={} is unknown", summary_.run_id())));
+    }
+    std::make_shared<Search>(cluster_, summary_.run_id(), std::move(holder_denials_), request_,
+                             handler, /*is_asking_voters=*/false)
+        ->send_queries();
+  }
+
+  Cluster& cluster_;
+  pb::RunSummary summary_;
+  std::vector<Quorum> denials_;
+  pb::ClientRequest request_;
+  ResponseHandler handler_;
+  bool is_asking_voters_;
+  int pending_count_;
+  std::vector<Quorum> holder_denials_;
+};
+
+void find_run(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,
+              ResponseHandler handler) {
+  Result<std::vector<Quorum>> quorums = cluster.settled_roster.make_creation_quorums(run_id);
+  if (!quorums) return handler(make_error_response(quorums.error()));
+  std::make_shared<Search>(cluster, run_id, std::move(*quorums), request, std::move(handler),
+                           /*is_asking_voters=*/true)
+      ->send_queries();
 }
 
 }  // namespace
@@ -155,23 +187,15 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
                                              const pb::RunSummary& summary) {
   std::vector<std::string> names;
   for (const pb::NodeReference& holder : summary.holders()) {
-    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : " (down)"));
+    const char* remark = membership.is_retired(holder) ? " (lost disk)" : " (down)";
+    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : remark));
   }
-  return make_error_response(make_error(
-      ErrorCode::kUnavailable,
-      "run_id={} is unavailable: too few of its record holders {} answered; restart those that are "
-      "down, or remove those that are lost for good with `parareal cluster remove`",
-      summary.run_id(), fmt::join(names, ", ")));
-}
-
-Result<void> check_voter_count(const Cluster& cluster, const std::string& run_id) {
-  const size_t count = cluster.settled_roster.make_creation_quorums(run_id)[0].get_voters().size();
-  if (count <= kMaxVoterCount) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "run_id={} has {} possible record holders, because many nodes have joined and "
-                    "the roster has not settled; expected at most {}. If this lasts, restart or "
-                    "remove the nodes that are down",
-                    run_id, count, kMaxVoterCount);
+  return make_error_response(
+      make_error(ErrorCode::kUnavailable,
+                 "run_id={} is unavailable: too few of its {} {} answered; restart those that are "
+                 "down, or remove those that are lost for good with `parareal cluster remove`",
+                 summary.run_id(), summary.version() == 0 ? "voters" : "record holders",
+                 fmt::join(names, ", ")));
 }
 
 void route_request(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,

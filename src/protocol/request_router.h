@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
 #include "protocol/cluster.h"
 
 namespace parareal {
@@ -15,9 +14,6 @@ using ResponseHandler = std::function<void(pb::ClientResponse response)>;
 // The error for a run of whose holders too few answer. It names them.
 pb::ClientResponse make_unavailable_response(const Membership& membership,
                                              const pb::RunSummary& summary);
-
-// Fails with kUnavailable if too many nodes would have to be asked whether the run exists.
-Result<void> check_voter_count(const Cluster& cluster, const std::string& run_id);
 
 // `handler` runs once, perhaps before the function returns.
 void route_request(Cluster& cluster, const std::string& run_id, const pb::ClientRequest& request,

@@ -148,7 +148,7 @@ void RosterHandover::check_settlement() {
     voter.has_answered = answers_[index] >= kAnswered;
     voter.is_caught_up = answers_[index] == kAnsweredCaughtUp;
   }
-  if (Quorum(cluster_.membership, std::move(voters)).is_met()) {
+  if (Quorum(cluster_.membership, std::move(voters), kMaxCreationVoterCount).is_met()) {
     cluster_.settled_roster.settle_current_roster(get_unpublished_runs());
   }
 }
@@ -164,7 +164,8 @@ void RosterHandover::check_catch_up() {
     voter.has_answered = !is_queried(name) && membership.is_alive(voter.node) &&
                          !membership.find(name)->process().is_suspected();
   }
-  Quorum quorum(membership, std::move(voters));
+  // An acknowledged run is decided on a majority of its holders. Its other voters may not know.
+  Quorum quorum(membership, std::move(voters), kMaxRecordHolderCount);
   for (const auto& [name, sender] : direct_senders_by_name_) {
     quorum.add_answer(sender, /*is_caught_up=*/false);
   }

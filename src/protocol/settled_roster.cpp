@@ -10,24 +10,8 @@ namespace parareal {
 namespace {
 
 constexpr const char* kSettledRosterKey = "settled_roster";
-
-// Keeps the voters that are first holders of the run under some roster, in the order of
-// choose_first_holders.
-std::vector<Quorum::Voter> select_first_holders(std::vector<Quorum::Voter> voters,
-                                                const std::string& run_id) {
-  std::ranges::stable_sort(voters, {}, [seed = compute_hash(run_id)](const Quorum::Voter& voter) {
-    return compute_hash(voter.node.name(), seed);
-  });
-  std::vector<Quorum::Voter> selected;
-  std::set<std::string> stable_domains;
-  for (Quorum::Voter& voter : voters) {
-    if (stable_domains.size() == kMaxRecordHolderCount) break;
-    if (stable_domains.contains(voter.failure_domain)) continue;
-    if (voter.is_stable) stable_domains.insert(voter.failure_domain);
-    selected.push_back(std::move(voter));
-  }
-  return selected;
-}
+// Bounds the connections that one request opens.
+constexpr size_t kMaxAskedNodeCount = 64;
 
 }  // namespace
 
@@ -78,15 +62,18 @@ std::vector<Quorum::Voter> SettledRoster::get_voters() const {
   return voters;
 }
 
-std::vector<Quorum> SettledRoster::make_creation_quorums(const std::string& run_id) const {
-  std::vector<Quorum> quorums{{membership_, select_first_holders(get_voters(), run_id)}};
+Result<std::vector<Quorum>> SettledRoster::make_creation_quorums(const std::string& run_id) const {
+  std::vector<Quorum> quorums;
+  quorums.emplace_back(membership_, get_voters(), kMaxCreationVoterCount).select_voters(run_id);
+  if (const size_t count = quorums[0].get_voters().size(); count > kMaxAskedNodeCount) {
+    return make_error(ErrorCode::kUnavailable,
+                      "run_id={} has {} possible voters, because many nodes have joined and the "
+                      "roster has not settled; expected at most {}. If this lasts, restart or "
+                      "remove the nodes that are down",
+                      run_id, count, kMaxAskedNodeCount);
+  }
   for (const pb::RunSummary& summary : value_.unpublished_runs()) {
-    if (summary.run_id() != run_id) continue;
-    std::vector<Quorum::Voter> voters;
-    for (const pb::NodeReference& holder : summary.holders()) {
-      voters.push_back({holder, /*failure_domain=*/holder.name()});
-    }
-    quorums.emplace_back(membership_, std::move(voters));
+    if (summary.run_id() == run_id) quorums.emplace_back(membership_, summary);
   }
   return quorums;
 }
@@ -103,9 +90,7 @@ pb::RunSummary make_creation_summary(const std::string& run_id,
   pb::RunSummary summary;
   summary.set_run_id(run_id);
   for (const Quorum& quorum : quorums) {
-    for (const Quorum::Voter& voter : quorum.get_voters()) {
-      if (!is_holder(summary, voter.node)) *summary.add_holders() = voter.node;
-    }
+    for (const Quorum::Voter& voter : quorum.get_voters()) add_holder(summary, voter.node);
   }
   return summary;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "protocol/quorum.h"
 
 namespace parareal {
@@ -25,9 +26,9 @@ class SettledRoster {
 
   // The members of the settled and of the current roster.
   std::vector<Quorum::Voter> get_voters() const;
-  // Each must be met to create the run, or to call it unknown. The first has the run's first
-  // holders under every roster from the settled to the current one.
-  std::vector<Quorum> make_creation_quorums(const std::string& run_id) const;
+  // Each must be met to create the run, or to call it unknown. The first has the run's voters under
+  // every roster from the settled to the current one. Fails with kUnavailable if they are too many.
+  Result<std::vector<Quorum>> make_creation_quorums(const std::string& run_id) const;
 
  private:
   void set_value(pb::SettledRoster value);

@@ -68,7 +68,6 @@ Result<void> check_capacity(Cluster& cluster, const LoadTable& loads, int64_t st
 Result<pb::Register> admit_job(Cluster& cluster, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(cluster.membership));
-  RETURN_IF_ERROR(check_voter_count(cluster, run_id));
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
     if (!blobs.contains(input.blob().digest())) {
       return make_error(ErrorCode::kUnavailable,
@@ -143,15 +142,16 @@ class Creation : public std::enable_shared_from_this<Creation> {
     if (complete_count >= get_quorum_size(cluster_.membership, value_.summary())) {
       propose(/*round=*/1);
     } else if (pending_count_ == 0) {
-      fail();
+      handler_(make_unavailable_response(cluster_.membership, value_.summary()));
     }
   }
 
   void propose(uint64_t round) {
     ++proposal_count_;
-    pb::Register base;
-    base.mutable_summary()->set_run_id(value_.summary().run_id());
-    propose_register(cluster_, base, value_, round,
+    Result<std::vector<Quorum>> quorums =
+        cluster_.settled_roster.make_creation_quorums(value_.summary().run_id());
+    if (!quorums) return handler_(make_error_response(quorums.error()));
+    propose_creation(cluster_, std::move(*quorums), value_, round,
                      std::bind_front(&Creation::handle_outcome, shared_from_this()));
   }
 
@@ -164,15 +164,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
     } else if (proposal_count_ < kMaxProposalCount) {
       propose(outcome.highest_round + 1);
     } else {
-      fail();
+      handler_(make_unavailable_response(cluster_.membership, outcome.base_summary));
     }
-  }
-
-  void fail() {
-    const std::string& run_id = value_.summary().run_id();
-    handler_(make_unavailable_response(
-        cluster_.membership,
-        make_creation_summary(run_id, cluster_.settled_roster.make_creation_quorums(run_id))));
   }
 
   Cluster& cluster_;
