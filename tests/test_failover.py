@@ -134,21 +134,15 @@ def test_two_wiped_seeds_neither_deny_nor_recreate_a_run(start_cluster, make_job
         client.run("submit", other_job, "--request-id", "a", "--retry-timeout", 1, exit_code=3)
 
 
-def test_random_request_ids_avoid_lost_record_holders(start_cluster, make_job):
+def test_lost_nodes_and_a_restart_block_no_request_id(start_cluster, make_job):
     cluster = start_cluster(10)
     cluster.stop_nodes()
     with contextlib.ExitStack() as stack:
-        for node in cluster.nodes[:8]:
+        for node in cluster.nodes[:7]:
             stack.enter_context(start_daemon(Path(node["data_directory"]).parent / "node.toml"))
-        client = cluster.make_client(*range(8))
-
-        def count_dead_nodes(index):
-            nodes = cluster.make_client(index).read_json("cluster", "status")["nodes"]
-            return sum(not node["alive"] for node in nodes)
-
-        wait_until(lambda: all(count_dead_nodes(index) == 2 for index in range(8)))
-        # Both lost nodes are first holders of 22% of the request IDs.
-        statuses = client.read_json_lines("submit", *[make_job(slices=1)] * 24)
+        client = cluster.make_client(*range(7))
+        jobs = [make_job(slices=1)] * 24
+        statuses = client.read_json_lines("submit", *jobs, "--request-id", "night")
         assert len({status["run_id"] for status in statuses}) == 24
 
 
