@@ -14,12 +14,14 @@ int count_references(const Copies& copies, const std::string& name) {
 }
 
 // Clients try the copies in order, so those that can answer go first, and retired ones are omitted.
+// So are the dead ones once they have been replaced.
 void order_copies(const Membership& membership, Copies& copies) {
   copies.erase(std::remove_if(copies.begin(), copies.end(),
                               [&](const auto& copy) { return membership.is_retired(copy); }),
                copies.end());
-  std::stable_partition(copies.begin(), copies.end(),
-                        [&](const auto& copy) { return membership.is_alive(copy); });
+  const auto first_dead = std::stable_partition(
+      copies.begin(), copies.end(), [&](const auto& copy) { return membership.is_alive(copy); });
+  if (first_dead - copies.begin() >= kRequiredCopyCount) copies.erase(first_dead, copies.end());
 }
 
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {

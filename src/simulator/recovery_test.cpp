@@ -50,6 +50,10 @@ TEST(RecoveryTest, SliceIsRecomputedAfterBothHoldersAreDestroyed) {
     destroyed_names.insert(holder.name());
   }
   wait_for_recovery(scenario.get_cluster(), destroyed_names);
+  const pb::RunStatus repaired_status = scenario.get_status();
+  for (const pb::NodeReference& holder : repaired_status.slices(4).output_copies()) {
+    EXPECT_FALSE(destroyed_names.contains(holder.name())) << holder.name();
+  }
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
