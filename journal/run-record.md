@@ -82,6 +82,47 @@ Catching up after a restart still lets the neighbours stand for the others above
 relayed answer may be older than the forgotten vote. Removing a majority that is only cut off cannot be
 made safe: the survivors' view equals that of a real loss, after which guarantee 6 makes them continue.
 
+## Sixteen voters
+
+The rule above was safe, and failed `check_request_ids` on real machines ([fault-tests.md](fault-tests.md)).
+The five first holders were also the voters. A run replaces dead holders within 14 s, but a run that does
+not exist cannot, so two lost machines and a restart blocked a request ID for good. With three lost, no
+roster settled either, and each wiped disk counted as one more.
+
+| Option | Result |
+|---|---|
+| Clients probe a random request ID and draw another | Built first (1ad9e1a, 5a50165), and removed. It left explicit IDs blocked, was written twice, and cost each submission a request. |
+| Suspend dead members in the settled roster | Our plan, and not built. A suspension is a roster change, so it needs the handover that three losses, or two and a restart, prevent. It would have passed the trial only because that destroys its machines one or two at a time, long before the power loss. Every death would also change the roster's hash, and nodes refuse votes while theirs differ. |
+| Keep five voters, and tell more nodes before acknowledging | By argument, a retry or a status request can acknowledge the run without them. Not built. |
+| More voters than holders | Chosen. The counting rule is unchanged except for its constant, and no failure detector enters the safety argument. |
+
+Sixteen tolerates seven lost domains, which is more than 1% of 512 machines. An even number makes any two
+majorities share two voters, so one old disk does no harm, and nothing depends on catching up. The share
+of request IDs that are blocked after all others restart, computed from the hypergeometric distribution:
+
+| Lost, of all nodes | 5 voters | 16 voters |
+|---|---|---|
+| 3 of 32 | 5.6% | 0 |
+| 7 of 32 | 30% | 0 |
+| 6 of 512 | 0.11% | 0 |
+| 51 of 512 | 8% | 0.0039% |
+
+Separating voters from holders needed three more rules. Each has a test that fails without it.
+
+- A voter that is no holder may never learn the decision, so its denial proves nothing. It reports the
+  value that it accepted, and the holders named there are asked too.
+- A handover passes on only the holders of an undecided creation. A majority of them must therefore accept
+  it as well. The first version of this rule waited for ever for holders that had all been removed, which
+  seed 4878 found.
+- A voter's replica counted as caught up, and the next voter is exactly the node that replaces a dead
+  holder. A replica now catches up again unless it was a holder of the preceding version. This was found
+  by reading, and also covers a holder that is replaced and returns without noticing.
+
+The costs: a submission makes 32 calls and fsyncs instead of 10, and the smaller side of a partition can
+create almost no run, where the larger can create almost all. Old and new nodes count different
+majorities during a rolling upgrade. A second, temporary quorum would cover that, but only for old
+executables, so the changelog states the limit instead.
+
 ## Founding
 
 Three empty nodes with the first seed among them have the same inputs as a new installation, which the
