@@ -113,7 +113,8 @@ Separating voters from holders needed three more rules. Each has a test that fai
   value that it accepted, and the holders named there are asked too.
 - A handover passes on only the holders of an undecided creation. A majority of them must therefore accept
   it as well. The first version of this rule waited for ever for holders that had all been removed, which
-  seed 4878 found.
+  seed 4878 found. The second blocked a request ID for good if three of its holders had just died unnoticed,
+  which an end-to-end test found. A new value is now proposed only if most of its holders have answered.
 - A voter's replica counted as caught up, and the next voter is exactly the node that replaces a dead
   holder. A replica now catches up again unless it was a holder of the preceding version. This was found
   by reading, and also covers a holder that is replaced and returns without noticing.

@@ -78,11 +78,12 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   bool has_enough_grants() const {
     if (!std::ranges::all_of(creation_quorums_, &Quorum::is_met)) return false;
     const pb::RunSummary& summary = get_deciding_summary();
-    // The first phase of a creation may still replace the value, and so its holders. A value whose
-    // holders are all lost is decided too, so that its clients learn of the loss.
-    if (is_creation() &&
-        (!request_.has_value() || count_surviving_holders(cluster_.membership, summary) == 0)) {
-      return true;
+    if (is_creation()) {
+      // An adopted value's holders may not have been asked yet. A new value waits for its holders
+      // in the first phase too, since it could not be withdrawn if they turned out to be dead.
+      if (!request_.has_value() && highest_accepted_.round() > 0) return true;
+      // The decision lets the clients learn that the run is lost.
+      if (count_surviving_holders(cluster_.membership, summary) == 0) return true;
     }
     return granted_count_ >= get_quorum_size(cluster_.membership, summary);
   }

@@ -179,6 +179,21 @@ TEST(CreationTest, LostMachinesAndARestartOfAllOthersBlockNoRequestId) {
   }
 }
 
+TEST(CreationTest, SubmissionBeforeFailuresAreDetectedDoesNotBlockItsRequestId) {
+  Scenario scenario({.node_count = 10, .solve_duration = 10ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (const int index : {6, 7, 8, 9}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+  // A quarter of the runs have three of those among their five preferred holders.
+  for (int index = 0; index < kHiddenRunCount; ++index) {
+    cluster.send_request(scenario.get_node(0),
+                         make_submit_request(std::to_string(index), scenario.get_job()),
+                         [](const pb::ClientResponse& /*response*/) {});
+  }
+  scenario.get_loop().run_for(20s);
+  EXPECT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(CreationTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
   Scenario scenario({.node_count = 20});
   SimulatedCluster& cluster = scenario.get_cluster();
