@@ -50,6 +50,7 @@ void Slice::handle_message(const pb::Envelope& message) {
   switch (message.body_case()) {
     case pb::Envelope::kSlicePush:
       predecessor_link_.handle_push(message.slice_push());
+      must_prepare_model_ = true;
       break;
     case pb::Envelope::kSlicePull:
       successor_link_.handle_pull(message.slice_pull());
@@ -140,10 +141,8 @@ void Slice::advance() {
   serve_blob_requests();
   computation_->end_pass();
 
-  // The model is set up while the new input is in transit.
-  const int input_count = log_.get_stored().inputs_size();
-  if (is_owner && has_job && !output.certificate &&
-      std::exchange(prepared_input_count_, input_count) != input_count) {
+  // The model is set up while the next input is computed or in transit.
+  if (is_owner && has_job && !output.certificate && std::exchange(must_prepare_model_, false)) {
     cluster_.runtime.get_environment().prepare_model(run_->get_job());
   }
   if (output.failure) advance_call_.request();

@@ -61,7 +61,7 @@ class Slice {
   std::vector<std::string> backup_source_names_;
   // By digest and requester's address.
   std::map<std::pair<Digest, std::string>, Instant> blob_request_times_;
-  int prepared_input_count_ = -1;
+  bool must_prepare_model_ = true;
   bool has_been_owner_ = false;
   // When the slice last belonged here or had a task here.
   Instant owned_at_;

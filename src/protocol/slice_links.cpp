@@ -61,7 +61,12 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   if (acknowledged_count_ < sent_count_ && cluster_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
     sent_count_ = acknowledged_count_;
   }
-  if (!is_new_peer && sent_count_ == messages.size()) return;
+  const int input_count = log_.get_stored().inputs_size();
+  const bool has_new_input = std::exchange(observed_input_count_, input_count) != input_count;
+  // Any push makes the successor prepare its model, so an empty one announces the next message
+  // while it is computed. After a recent push the model probably still exists.
+  const bool must_announce = has_new_input && cluster_.runtime.has_elapsed(pushed_at_, kLingerTime);
+  if (!is_new_peer && !must_announce && sent_count_ == messages.size()) return;
 
   pb::Envelope message = run_.make_envelope(successor_index);
   pb::SlicePush& push = *message.mutable_slice_push();

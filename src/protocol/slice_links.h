@@ -45,7 +45,7 @@ class SuccessorLink {
       : cluster_(cluster), run_(run), log_(log) {}
 
   void handle_pull(const pb::SlicePull& pull);
-  // Sends new messages, and repeats unacknowledged ones.
+  // Sends new messages, and repeats unacknowledged ones. Announces those that a new input causes.
   void advance(const std::vector<pb::SliceMessage>& messages);
   size_t get_consumed_count() const { return consumed_count_; }
 
@@ -58,6 +58,7 @@ class SuccessorLink {
   size_t acknowledged_count_ = 0;
   size_t consumed_count_ = 0;
   int sent_result_count_ = 0;
+  int observed_input_count_ = 0;
   Instant pushed_at_ = kDistantPast;
 };
 

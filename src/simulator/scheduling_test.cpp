@@ -1,4 +1,5 @@
 // Timing properties of the scheduler, in simulated time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
@@ -34,6 +35,30 @@ TEST(SchedulingTest, FineSolvesStartWhileTheirSweepIsStillTravelling) {
     EXPECT_LT(first_start_times.at({pb::TASK_KIND_FINE, index}),
               first_start_times.at({pb::TASK_KIND_COARSE, index + 2}))
         << "slice_index=" << index;
+  }
+}
+
+TEST(SchedulingTest, SuccessorPreparesItsModelWhenACoarseSolveStarts) {
+  constexpr int kSliceIndex = 3;
+  Scenario scenario({.node_count = 8, .solve_duration = 200s});
+  const auto get_time_s = [&] { return to_seconds(scenario.get_loop().get_time()); };
+  std::vector<double> start_times_s;
+  int successor_node_index = -1;
+  std::map<int, std::vector<double>> preparation_times_s;  // By node index.
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+    if (start.task.kind() != pb::TASK_KIND_COARSE || !start.task.is_chain()) return;
+    if (start.task.slice_index() == kSliceIndex) start_times_s.push_back(get_time_s());
+    if (start.task.slice_index() == kSliceIndex + 1) successor_node_index = start.node_index;
+  });
+  scenario.get_cluster().set_preparation_observer(
+      [&](int node_index) { preparation_times_s[node_index].push_back(get_time_s()); });
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  ASSERT_EQ(scenario.get_violation(), "");
+  ASSERT_GE(start_times_s.size(), 2);
+  for (const double start_time_s : start_times_s) {
+    EXPECT_THAT(preparation_times_s[successor_node_index],
+                testing::Contains(testing::DoubleNear(start_time_s, 1)));
   }
 }
 

@@ -33,6 +33,9 @@ class SimulatedCluster {
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   SimulatedNode& get_node(const std::string& name);
   void set_task_observer(std::function<void(const TaskStart&)> observer);
+  void set_preparation_observer(std::function<void(int node_index)> observer) {
+    context_.preparation_observer = std::move(observer);
+  }
   // `observer` is called after each successful answer to a client.
   void set_answer_observer(Action observer) { answer_observer_ = std::move(observer); }
 

@@ -30,6 +30,8 @@ struct NodeContext {
   HistoryChecker& checker;
   // If set, is called when a task starts.
   std::function<void(const TaskStart&)> task_observer;
+  // If set, is called for each hint to prepare a model.
+  std::function<void(int node_index)> preparation_observer{};
 };
 
 struct MachineProperties {

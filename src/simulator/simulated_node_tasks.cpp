@@ -5,7 +5,9 @@
 namespace parareal::simulator {
 
 // A simulated worker needs no time to create its model.
-void SimulatedNode::prepare_model(const std::shared_ptr<const pb::Job>& /*job*/) {}
+void SimulatedNode::prepare_model(const std::shared_ptr<const pb::Job>& /*job*/) {
+  if (context_.preparation_observer) context_.preparation_observer(index_);
+}
 
 void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
                                const std::shared_ptr<const pb::Job>& job, const pb::Task& task) {
