@@ -10,6 +10,17 @@
 namespace parareal {
 namespace {
 
+// Linux limits this to half the maximum of net.ipv4.tcp_rmem.
+constexpr int kInitialReceiveWindowBytes = 4 << 20;
+
+// A new connection's window grows too slowly for its first state (journal/blob-transfer.md).
+// SO_RCVBUF would disable autotuning, with a limit of 208 KiB on many hosts. Linux also enlarges
+// the buffer to hold the low watermark, and keeps that size afterwards (tcp_set_rcvlowat).
+void enlarge_receive_buffer(asio::ip::tcp::socket& socket) {
+  socket.set_option(asio::socket_base::receive_low_watermark(kInitialReceiveWindowBytes));
+  socket.set_option(asio::socket_base::receive_low_watermark(1));
+}
+
 asio::awaitable<void> send_reply(TlsStream& stream, BlobReply reply) {
   std::string frame;
   append_frame(std::string(1, static_cast<char>(reply)), frame);
@@ -87,6 +98,7 @@ asio::awaitable<void> receive_blobs(LinkContext& context, std::string address,
                                     std::shared_ptr<TlsStream> stream) {
   try {
     start_idle_timeout(context, *stream);
+    enlarge_receive_buffer(stream->get_socket());
     while (true) {
       const std::string payload = co_await stream->read_frame(kBlobOfferSizeBytes);
       const BlobOffer offer = get_or_throw(parse_blob_offer(payload));

@@ -15,6 +15,20 @@ using testing::IsEmpty;
 
 constexpr size_t kLargeSizeBytes = 3 * kBlobChunkSizeBytes + 5;
 
+// Among all sockets of this process.
+int find_largest_receive_buffer_size() {
+  int largest_size_bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int size_bytes = 0;
+    socklen_t option_size = sizeof(size_bytes);
+    const int descriptor = std::stoi(entry.path().filename());
+    if (getsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &size_bytes, &option_size) == 0) {
+      largest_size_bytes = std::max(largest_size_bytes, size_bytes);
+    }
+  }
+  return largest_size_bytes;
+}
+
 class TransportTest : public testing::Test {
  protected:
   bool wait_for_messages(size_t count) {
@@ -65,6 +79,12 @@ TEST_F(TransportTest, ReplyReusesTheConnection) {
   receiver_->send_message(sender_->get_address(), "reply");
   ASSERT_TRUE(wait_until([&] { return sender_->messages.get_count() == 1; }));
   EXPECT_EQ(receiver_->get_statistics().opened_connection_total, 0);
+}
+
+TEST_F(TransportTest, BlobConnectionStartsWithALargeReceiveBuffer) {
+  send_blob("too small for autotuning");
+  ASSERT_TRUE(wait_for_blobs(1));
+  EXPECT_GE(find_largest_receive_buffer_size(), 2 << 20);
 }
 
 TEST_F(TransportTest, IdleConnectionIsReplacedWithoutLoss) {
