@@ -88,15 +88,8 @@ bool SolveThief::is_behind_solve(TaskId task_id) const {
 
 void SolveThief::submit_when_fetched(StolenSolve& solve) {
   bool has_inputs = solve.run->fetch_job(solve.lender_name, update_call_);
-  const pb::Task& description = solve.grant.task();
-  std::vector<std::string> source_names = {solve.lender_name};
-  // The predecessor has sent the input, and its chain task has ended.
-  if (solve.run->has_definition() && !description.is_chain() && description.slice_index() > 0) {
-    source_names.insert(source_names.begin(),
-                        solve.run->get_owner_name(description.slice_index() - 1));
-  }
-  for (const pb::Blob& input : description.inputs()) {
-    const FetchState state = exchange_.fetch(input.digest(), source_names, update_call_);
+  for (const pb::Blob& input : solve.grant.task().inputs()) {
+    const FetchState state = exchange_.fetch(input.digest(), {solve.lender_name}, update_call_);
     if (state == FetchState::kExhausted) {
       solve.report.set_has_failed(true);
       end_solve(solve);
