@@ -94,6 +94,21 @@ a third page faults, and much of the rest is zlib.
 Each job still uploads its inputs. Skipping repeated uploads was written and dropped: a node that restarts in
 between refuses the job with a 400, which the client does not retry.
 
+## Spreading a batch over nodes
+
+`submit` sent its eight concurrent requests to one node, which creates two models at a time to validate
+them. Each thread now prefers another node. For 40 jobs on the full grid, with 64 local nodes on a busy
+host, six runs each in alternating groups of three:
+
+| | One node | Eight nodes |
+|---|---|---|
+| 200x200x50 | 7.7 to 11.7 s | 3.0 to 4.3 s |
+| 32x32x8 | 0.42 to 0.57 s | 0.43 to 0.62 s |
+
+The first column has five voters and the second sixteen ([run-record.md](run-record.md#sixteen-voters)).
+With sixteen and one node, the small batch took 0.54 to 0.80 s. A paused node is now eight times as likely
+to delay one job of a batch, but it no longer delays the others.
+
 ## The state `queued`
 
 The API has this state, and never reports it. A trial derived it from the slice activity: a run was queued

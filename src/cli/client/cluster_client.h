@@ -27,6 +27,9 @@ class ClusterClient {
   Result<void> retry_on_nodes(const Attempt& attempt,
                               const std::vector<std::string>& preferred_urls = {});
 
+  // The configured nodes, in an order that is random but fixed.
+  const std::vector<std::string>& get_node_urls() const { return config_.api_urls; }
+
   // With failover. A null `body` is not sent, and an empty response gives null.
   Result<nlohmann::json> call(const std::string& method, const std::string& target,
                               const nlohmann::json& body = nullptr);

@@ -38,15 +38,17 @@ Result<void> upload_inputs(const ClusterClient& client, const std::string& node_
 
 // The node that receives `body` must have the inputs of `jobs`.
 Result<json> post_with_inputs(ClusterClient& client, const std::string& target, const json& body,
-                              std::span<const LoadedJob> jobs) {
+                              std::span<const LoadedJob> jobs,
+                              const std::vector<std::string>& preferred_urls = {}) {
   json document;
-  RETURN_IF_ERROR(client.retry_on_nodes([&](const std::string& node_url) -> Result<void> {
+  const auto post_to_node = [&](const std::string& node_url) -> Result<void> {
     RETURN_IF_ERROR(upload_inputs(client, node_url, jobs));
     Result<json> response = client.call_node(node_url, "POST", target, body);
     RETURN_IF_ERROR(response);
     document = *std::move(response);
     return {};
-  }));
+  };
+  RETURN_IF_ERROR(client.retry_on_nodes(post_to_node, preferred_urls));
   return document;
 }
 
@@ -79,7 +81,10 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
   const auto submit_job = [&](int index) -> Result<void> {
     const std::string id = index == 0 ? request_id : fmt::format("{}/{}", request_id, index);
     const json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
-    Result<json> status = post_with_inputs(client, "/v1/runs", body, jobs.subspan(index, 1));
+    // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
+    const std::vector<std::string>& urls = client.get_node_urls();
+    Result<json> status = post_with_inputs(client, "/v1/runs", body, jobs.subspan(index, 1),
+                                           {urls[index % kSubmissionThreadCount % urls.size()]});
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;
