@@ -134,13 +134,32 @@ def test_two_wiped_seeds_neither_deny_nor_recreate_a_run(start_cluster, make_job
         client.run("submit", other_job, "--request-id", "a", "--retry-timeout", 1, exit_code=3)
 
 
-def test_lost_nodes_and_a_restart_block_no_request_id(start_cluster, make_job):
-    cluster = start_cluster(10)
+@contextlib.contextmanager
+def restart_first_nodes(cluster, node_count):
+    """Stops all nodes, starts only the first `node_count`, and yields a client of those."""
     cluster.stop_nodes()
     with contextlib.ExitStack() as stack:
-        for node in cluster.nodes[:7]:
+        for node in cluster.nodes[:node_count]:
             stack.enter_context(start_daemon(Path(node["data_directory"]).parent / "node.toml"))
-        client = cluster.make_client(*range(7))
+        yield cluster.make_client(*range(node_count))
+
+
+def test_random_request_ids_avoid_lost_voters(start_cluster, make_job):
+    cluster = start_cluster(18)
+    with restart_first_nodes(cluster, 10) as client:
+
+        def count_dead_nodes(index):
+            nodes = cluster.make_client(index).read_json("cluster", "status")["nodes"]
+            return sum(not node["alive"] for node in nodes)
+
+        wait_until(lambda: all(count_dead_nodes(index) == 8 for index in range(10)))
+        # All eight lost nodes are voters of 29% of the request IDs.
+        statuses = client.read_json_lines("submit", *[make_job(slices=1)] * 24)
+        assert len({status["run_id"] for status in statuses}) == 24
+
+
+def test_lost_nodes_and_a_restart_block_no_request_id(start_cluster, make_job):
+    with restart_first_nodes(start_cluster(10), 7) as client:
         jobs = [make_job(slices=1)] * 24
         statuses = client.read_json_lines("submit", *jobs, "--request-id", "night")
         assert len({status["run_id"] for status in statuses}) == 24

@@ -26,6 +26,9 @@ class Executable:
     config_path: Path
     retry_timeout_s: float
 
+    def is_installed(self) -> bool:
+        return shutil.which(self.name) is not None
+
     def run_command(
         self, command: str, operand: str, options: Mapping[str, object]
     ) -> dict[str, Any]:

@@ -78,13 +78,19 @@ class Client:
         return [RunStatus.parse_json(run) for run in runs]
 
     def _submit_file(self, path: str | os.PathLike[str], request_id: str | None) -> dict[str, Any]:
-        # Without an ID, the executable draws one whose record holders are up.
+        # Without an ID, the executable draws one whose voters are up.
         return self._executable.run_command(
             "submit", str(Path(path).absolute()), {"request-id": request_id}
         )
 
+    def _has_dead_node(self) -> bool:
+        nodes = self._transport.request_json("GET", "/v1/cluster")["nodes"]
+        return any(not node["alive"] and node["mode"] != "removed" for node in nodes)
+
     def _submit_mapping(self, job: dict[str, Any], request_id: str | None) -> dict[str, Any]:
-        if needs_executable(job):
+        if needs_executable(job) or (
+            request_id is None and self._executable.is_installed() and self._has_dead_node()
+        ):
             with tempfile.TemporaryDirectory() as directory:
                 path = Path(directory, "job.toml")
                 path.write_text(format_job_file(job), encoding="utf-8")

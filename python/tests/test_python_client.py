@@ -9,7 +9,15 @@ from pathlib import Path
 import numpy
 import parareal
 import pytest
-from harness import BINARY_DIRECTORY, REPOSITORY, SLOW_JOB, SMALL_JOB, compute_digests, read_state
+from harness import (
+    BINARY_DIRECTORY,
+    REPOSITORY,
+    SLOW_JOB,
+    SMALL_JOB,
+    compute_digests,
+    read_state,
+    wait_until,
+)
 
 EXECUTABLE = BINARY_DIRECTORY / "parareal"
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
@@ -36,12 +44,38 @@ def test_slices_arrive_in_order_and_within_their_bounds(python_client, client, m
     assert [accepted.sha256 for accepted in run.iterate_slices(15)] == [slices[15].sha256]
 
 
-def test_executable_chooses_the_request_id_of_a_job_file(cluster, make_job, tmp_path):
+@pytest.fixture
+def recording_executable(tmp_path):
+    """Writes its arguments to a file with the suffix .arguments."""
     wrapper = tmp_path / "parareal"
     wrapper.write_text(f'#!/bin/sh\necho "$@" > "$0.arguments"\nexec "{EXECUTABLE}" "$@"\n')
     wrapper.chmod(0o755)
-    parareal.Client(cluster.config_path, executable=wrapper).submit_job(make_job())
-    assert "--request-id" not in wrapper.with_suffix(".arguments").read_text()
+    return wrapper
+
+
+def test_executable_chooses_the_request_id_of_a_job_file(cluster, make_job, recording_executable):
+    parareal.Client(cluster.config_path, executable=recording_executable).submit_job(make_job())
+    assert "--request-id" not in recording_executable.with_suffix(".arguments").read_text()
+
+
+def test_executable_chooses_the_request_id_of_a_mapping_if_a_node_is_dead(
+    start_cluster, recording_executable
+):
+    cluster = start_cluster(3)
+    python_client = parareal.Client(cluster.config_path, executable=recording_executable)
+    arguments_path = recording_executable.with_suffix(".arguments")
+    python_client.submit_job(SMALL_JOB)
+    assert not arguments_path.exists()
+
+    cluster.kill_node(2)
+    for client in (cluster.make_client(0), cluster.make_client(1)):
+        wait_until(
+            lambda client=client: (
+                not all(node["alive"] for node in client.read_json("cluster", "status")["nodes"])
+            )
+        )
+    python_client.submit_job(SMALL_JOB)
+    assert "--request-id" not in arguments_path.read_text()
 
 
 def test_dataset_holds_the_accepted_states(python_client, make_job, tmp_path):

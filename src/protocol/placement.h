@@ -5,13 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "common/limits.h"
 #include "protocol/membership.h"
 
 namespace parareal {
 
 using Members = std::vector<const pb::Member*>;
 
-inline constexpr int kMaxRecordHolderCount = 5;
 inline constexpr size_t kMaxNeighbourOffsetCount = 8;
 // Up to this size of the roster, all nodes are neighbours.
 inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;

@@ -5,6 +5,8 @@
 
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
+#include "common/limits.h"
+#include "common/run_id.h"
 #include "job/job_json.h"
 
 namespace parareal::cli {
@@ -13,10 +15,65 @@ namespace {
 using nlohmann::json;
 
 constexpr int kSubmissionThreadCount = 8;
+constexpr int kMaxRequestIdDrawCount = 8;
 
 std::string generate_request_id() {
   std::random_device device;
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
+std::string format_request_id(const std::string& batch_id, size_t job_index) {
+  return job_index == 0 ? batch_id : fmt::format("{}/{}", batch_id, job_index);
+}
+
+// Whether the nodes that are down can block some request IDs but not others (docs/guarantees.md).
+Result<bool> may_block_request_ids(ClusterClient& client) {
+  const Result<json> cluster = client.call("GET", "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  int member_count = 0;
+  int dead_count = 0;
+  for (const json& node : cluster->value("nodes", json::array())) {
+    if (node.value("mode", "") == "removed") continue;
+    ++member_count;
+    dead_count += !node.value("alive", true);
+  }
+  // In a smaller cluster, the probe would need more answers than a submission.
+  return member_count > kMaxRecordHolderCount && dead_count >= 2;
+}
+
+// Returns `unused_id`, or a random ID if too few of its voters answer and those of the
+// random one do. Nothing has been submitted with either, so the choice cannot duplicate a run.
+std::string choose_available_request_id(ClusterClient& client, const std::string& unused_id) {
+  std::string id = unused_id;
+  int draw_count = 0;
+  const Result<void> outcome = client.retry_on_nodes([&](const std::string& url) -> Result<void> {
+    if (draw_count == kMaxRequestIdDrawCount) return {};
+    const Result<json> status = client.call_node(url, "GET", "/v1/runs/" + compute_run_id(id));
+    if (status || status.error().code == ErrorCode::kNotFound) return {};
+    if (status.error().code == ErrorCode::kUnavailable) {
+      id = generate_request_id();
+      ++draw_count;
+    }
+    return status.error();
+  });
+  return outcome && draw_count < kMaxRequestIdDrawCount ? id : unused_id;
+}
+
+void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch_id,
+                       const std::vector<std::string>& ids, const std::vector<json>& statuses) {
+  bool has_replaced_id = false;
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    has_replaced_id |= ids[index] != format_request_id(batch_id, index);
+  }
+  constexpr std::string_view kPrefix = "note: to retry without duplicate runs, submit";
+  if (!has_replaced_id) {
+    return print_note(fmt::format("{} the same files with --request-id {}", kPrefix, batch_id));
+  }
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (!statuses[index].is_null()) continue;
+    print_note(
+        fmt::format("{} {} alone with --request-id {}", kPrefix, jobs[index].source, ids[index]));
+  }
 }
 
 Result<void> upload_inputs(const ClusterClient& client, const std::string& node_url,
@@ -75,11 +132,18 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          std::string request_id,
                          const std::function<void(const json& status)>& on_submitted) {
   if (jobs.size() > 1) RETURN_IF_ERROR(validate_jobs_of_remote_models(client, jobs));
+  const Result<bool> may_replace_ids = request_id.empty() ? may_block_request_ids(client) : false;
+  RETURN_IF_ERROR(may_replace_ids);
   if (request_id.empty()) request_id = generate_request_id();
 
+  std::vector<std::string> ids(jobs.size());
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    ids[index] = format_request_id(request_id, index);
+  }
   std::vector<json> statuses(jobs.size());
   const auto submit_job = [&](int index) -> Result<void> {
-    const std::string id = index == 0 ? request_id : fmt::format("{}/{}", request_id, index);
+    std::string& id = ids[index];
+    if (*may_replace_ids) id = choose_available_request_id(client, id);
     const json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
     const std::vector<std::string>& urls = client.get_node_urls();
@@ -99,10 +163,7 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     on_submitted(statuses[index]);
   }
   if (!result && result.error().code == ErrorCode::kUnavailable) {
-    print_note(
-        fmt::format("note: to retry without duplicate runs, submit the same files with "
-                    "--request-id {}",
-                    request_id));
+    print_retry_notes(jobs, request_id, ids, statuses);
   }
   return result;
 }

@@ -14,8 +14,9 @@ namespace parareal::cli {
 Result<nlohmann::json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs);
 
 // Submits nothing if a job is invalid. The request IDs are ID, ID/1, ID/2 and so on, with a random
-// ID if `request_id` is empty. Prints the warnings, and calls `on_submitted` in order with the
-// status of each acknowledged run, also if another job was refused.
+// ID if `request_id` is empty; one whose voters are down is then replaced. Prints the
+// warnings, and calls `on_submitted` in order with the status of each acknowledged run, also if
+// another job was refused.
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          std::string request_id,
                          const std::function<void(const nlohmann::json& status)>& on_submitted);
