@@ -133,12 +133,12 @@ Request IDs refused on 32 local nodes with a 200 ms heartbeat, three of them kil
 | Count long-dead members as having answered | Rejected: it is the timeout that let one request ID create two runs. |
 | Settle a roster that suspends dead members, so that they stop being first holders | Not built. We took it for the complete fix, wrongly ([run-record.md](run-record.md#sixteen-voters)). |
 | Redraw a random request ID after a failed submission | Unsafe: the failed attempt may still create the run. |
-| Redraw it before the first attempt, if its status is 503 | Built in the CLI, and removed once sixteen voters made it needless. The probe needs four of five answers, so it would fail for every ID of a small cluster with a node down; it runs only above five nodes, with two or more down. |
+| Redraw it before the first attempt, if its status is 503 | Built, in the CLI. The probe needs four of five answers, so it would fail for every ID of a small cluster with a node down; it runs only above five nodes, with two or more down. |
 
 With the redraw, three batches of 40 jobs were accepted whole in the "wiped" state, with 1, 8 and 4 IDs
 replaced; with `--request-id`, 35 of 40 were. The Python client leaves the ID to the CLI for a job file,
-and for a mapping while a node is dead. Explicit request IDs, such as this checker's, remain affected.
-The check was left as it is, so the same fault sequence can fail it until the roster is fixed.
+and for a mapping while a node is dead. Explicit request IDs, such as this checker's, remained affected
+until creation got its own voters. The check was left as it is.
 
 One more observation: after the repair, `holders` named the destroyed machines beside the two new
 copies for the remaining 5 minutes. `check_holders` cannot tell those apart; the disk scans can.

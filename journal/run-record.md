@@ -91,13 +91,13 @@ roster settled either, and each wiped disk counted as one more.
 
 | Option | Result |
 |---|---|
-| Clients probe a random request ID and draw another | Built first (1ad9e1a, 5a50165), and removed. It left explicit IDs blocked, was written twice, and cost each submission a request. |
+| Clients probe a random request ID and draw another | Built first (1ad9e1a, 5a50165). It leaves explicit IDs blocked. We removed it once the voters worked, and restored it: 12 nodes in three domains have three voters, and two lost machines still block 16 of 200 IDs. |
 | Suspend dead members in the settled roster | Our plan, and not built. A suspension is a roster change, so it needs the handover that three losses, or two and a restart, prevent. It would have passed the trial only because that destroys its machines one or two at a time, long before the power loss. Every death would also change the roster's hash, and nodes refuse votes while theirs differ. |
 | Keep five voters, and tell more nodes before acknowledging | By argument, a retry or a status request can acknowledge the run without them. Not built. |
 | More voters than holders | Chosen. The counting rule is unchanged except for its constant, and no failure detector enters the safety argument. |
 
 Sixteen tolerates seven lost domains, which is more than 1% of 512 machines. An even number makes any two
-majorities share two voters, so one old disk does no harm, and nothing depends on catching up. The share
+majorities share two voters, so one old disk cannot hide a vote. The share
 of request IDs that are blocked after all others restart, computed from the hypergeometric distribution:
 
 | Lost, of all nodes | 5 voters | 16 voters |
@@ -119,8 +119,26 @@ Separating voters from holders needed three more rules. Each has a test that fai
   holder. A replica now catches up again unless it was a holder of the preceding version. This was found
   by reading, and also covers a holder that is replaced and returns without noticing.
 
+An independent review of that version, b563545, then scripted four faults that 8,000 seeds, and 3,000 with
+up to 24 nodes, had not found. `creation_fault_test.cpp` has them.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A cancel or eight certificates were undone, with one old disk. | The voters decide version 1 again without the two cut-off holders, and the third had forgotten the run. Its new replica counted as caught up. | A replica that is opened before its node has caught up must catch up at version 1. |
+| Two runs for one request ID, with no disk fault. | A value that one node accepted at round 3 before some joins outranked the value decided at round 1 after them. The five holders had hidden this, since both values named them. | Ballots compare the roster's change count first. |
+| Two runs with seven voters and one old disk. | A voter caught up although it had forgotten an undecided creation. | It stays behind for those runs. |
+| A run of three nodes was unavailable with one down. | A holder that went from version 0 to the outcome counted as having skipped a version. | The outcome's version changes no holder, and does not count. |
+
+It also showed that waiting for all live voters let one stalled disk delay 40 of 40 submissions on 16
+nodes, against 13 before. A proposal now waits only for its holders beyond the majority.
+
+Few domains with many nodes remain a gap. Several voters per domain would close it, but to survive the loss
+of a large domain they need a majority of domains that each have a majority, under every unsettled roster.
+That was not built.
+
 The costs: a submission makes 32 calls and fsyncs instead of 10, and the smaller side of a partition can
-create almost no run, where the larger can create almost all. Old and new nodes count different
+create almost no run, where the larger can create almost all. With half of 16 nodes down, none of 40
+submissions is accepted, against 23 before. Old and new nodes count different
 majorities during a rolling upgrade. A second, temporary quorum would cover that, but only for old
 executables, so the changelog states the limit instead.
 

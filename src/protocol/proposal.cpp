@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
+#include <string>
 
 namespace parareal {
 namespace {
@@ -13,9 +15,13 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
       : cluster_(cluster),
         value_(std::move(value)),
         handler_(std::move(handler)),
-        empty_quorums_(std::move(creation_quorums)) {
+        empty_quorums_(std::move(creation_quorums)),
+        new_holder_quorum_(cluster.membership, value_.summary()) {
     *request_.mutable_base() = base;
-    if (is_creation()) request_.set_roster_hash(cluster.membership.get_roster_hash());
+    if (is_creation()) {
+      request_.set_roster_hash(cluster.membership.get_roster_hash());
+      request_.mutable_ballot()->set_roster_change_count(cluster.membership.count_roster_changes());
+    }
     request_.mutable_ballot()->set_round(round);
     request_.mutable_ballot()->set_proposal_id(cluster.runtime.generate_id());
     outcome_.highest_round = round;
@@ -23,6 +29,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
 
   void start_phase() {
     granted_count_ = pending_count_ = 0;
+    awaited_names_.clear();
     creation_quorums_ = empty_quorums_;
     if (is_creation()) {
       for (const pb::NodeReference& holder : value_.summary().holders()) {
@@ -34,6 +41,9 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
     for (const pb::NodeReference& holder : get_base_summary().holders()) {
       if (!cluster_.membership.is_alive(holder)) continue;
       ++pending_count_;
+      if (is_preparing_creation() && is_holder(value_.summary(), holder)) {
+        awaited_names_.insert(holder.name());
+      }
       cluster_.messenger.call(holder.name(), message,
                               std::bind_front(&Proposal::handle_reply, shared_from_this(), holder,
                                               request_.has_value()));
@@ -44,6 +54,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
  private:
   const pb::RunSummary& get_base_summary() const { return request_.base().summary(); }
   bool is_creation() const { return get_base_summary().version() == 0; }
+  bool is_preparing_creation() const { return is_creation() && !request_.has_value(); }
   // Its holders are those of which a majority must grant their votes.
   const pb::RunSummary& get_deciding_summary() const {
     return is_creation() ? value_.summary() : get_base_summary();
@@ -53,6 +64,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
                     const pb::Envelope* reply) {
     if (!handler_ || is_second_phase != request_.has_value()) return;
     --pending_count_;
+    awaited_names_.erase(holder.name());
     if (reply && is_same_disk(reply->sender(), holder)) count_vote(holder, reply->vote());
     if (reply && !reply->rumors().runs().empty()) {
       // The base is out of date, and that holder does not have the register that replaced it.
@@ -61,30 +73,31 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
       return;
     }
     const bool has_quorum = has_enough_grants();
-    // Nodes with different rosters may choose different voters, so a new run waits for
-    // every live one and yields to any higher ballot: any of them may know that the run exists.
-    const bool must_wait = is_creation() && !is_second_phase;
-    if (outcome_.decided || (must_wait && is_outbid_) || (!has_quorum && pending_count_ == 0)) {
+    // Nodes with different rosters may choose different voters, so a new run yields to any higher
+    // ballot, and waits for each of its live holders: they are likeliest to know that it exists.
+    if (outcome_.decided || (is_preparing_creation() && is_outbid_) ||
+        (!has_quorum && pending_count_ == 0)) {
       end();
     } else if (has_quorum && is_second_phase) {
       outcome_.decided = value_;
       end();
-    } else if (has_quorum && (!must_wait || pending_count_ == 0)) {
+    } else if (has_quorum && awaited_names_.empty()) {
       *request_.mutable_value() = value_;
       start_phase();
     }
   }
 
+  bool has_enough_voters() const { return std::ranges::all_of(creation_quorums_, &Quorum::is_met); }
+
   bool has_enough_grants() const {
-    if (!std::ranges::all_of(creation_quorums_, &Quorum::is_met)) return false;
+    if (!has_enough_voters()) return false;
     const pb::RunSummary& summary = get_deciding_summary();
-    if (is_creation()) {
-      // An adopted value's holders may not have been asked yet. A new value waits for its holders
-      // in the first phase too, since it could not be withdrawn if they turned out to be dead.
-      if (!request_.has_value() && highest_accepted_.round() > 0) return true;
-      // The decision lets the clients learn that the run is lost.
-      if (count_surviving_holders(cluster_.membership, summary) == 0) return true;
-    }
+    // A new value could not be withdrawn if too few of its holders turned out to be able to serve
+    // it. An adopted value's holders may not have been asked yet.
+    if (is_preparing_creation())
+      return highest_accepted_.round() > 0 || new_holder_quorum_.is_met();
+    // The decision lets the clients learn that the run is lost.
+    if (is_creation() && count_surviving_holders(cluster_.membership, summary) == 0) return true;
     return granted_count_ >= get_quorum_size(cluster_.membership, summary);
   }
 
@@ -97,6 +110,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
     if (!vote.is_granted()) return;
     granted_count_ += is_holder(get_deciding_summary(), holder);
     for (Quorum& quorum : creation_quorums_) quorum.add_answer(holder, vote.is_sender_caught_up());
+    new_holder_quorum_.add_answer(holder, vote.is_sender_caught_up());
     if (!request_.has_value() && is_lower_ballot(highest_accepted_, acceptor.accepted()) &&
         is_valid_register(acceptor.accepted_value(), run_id)) {
       highest_accepted_ = acceptor.accepted();
@@ -105,7 +119,7 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   }
 
   void end() {
-    outcome_.base_summary = get_base_summary();
+    outcome_.awaited_summary = has_enough_voters() ? get_deciding_summary() : get_base_summary();
     std::exchange(handler_, nullptr)(outcome_);
   }
 
@@ -119,6 +133,9 @@ class Proposal : public std::enable_shared_from_this<Proposal> {
   // At version 0: before any vote, and with the votes of this phase.
   std::vector<Quorum> empty_quorums_;
   std::vector<Quorum> creation_quorums_;
+  // In the first phase: the holders of the caller's value, and those whose replies are pending.
+  Quorum new_holder_quorum_;
+  std::set<std::string> awaited_names_;
   bool is_outbid_ = false;
   int pending_count_ = 0;
 };

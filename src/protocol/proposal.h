@@ -14,8 +14,8 @@ struct ProposalOutcome {
   std::optional<pb::Register> decided;
   // The next attempt needs a higher round than this.
   uint64_t highest_round = 0;
-  // Its holders are the nodes that could vote.
-  pb::RunSummary base_summary;
+  // Without a decision, too few of its holders granted their votes.
+  pb::RunSummary awaited_summary;
 };
 
 // Runs once, within two call timeouts.

@@ -1,6 +1,7 @@
 #include "protocol/record_state.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/run_directory.h"
 
@@ -12,8 +13,8 @@ bool is_valid_register(const pb::Register& value, const std::string& run_id) {
 }
 
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {
-  return std::pair(first.round(), first.proposal_id()) <
-         std::pair(second.round(), second.proposal_id());
+  return std::tuple(first.roster_change_count(), first.round(), first.proposal_id()) <
+         std::tuple(second.roster_change_count(), second.round(), second.proposal_id());
 }
 
 int get_quorum_size(const Membership& membership, const pb::RunSummary& summary) {

@@ -12,7 +12,8 @@ RecordSync::RecordSync(Cluster& cluster, const BlobTable& blobs, RecordState& st
       blobs_(blobs),
       state_(state),
       advance_call_(advance_call),
-      is_caught_up_(is_caught_up) {}
+      is_caught_up_(is_caught_up),
+      may_have_lost_record_(!cluster.is_caught_up_with(state.get_run_id())) {}
 
 bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
   return has_quorum(cluster_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
@@ -30,11 +31,17 @@ bool RecordSync::has_inputs() const {
 }
 
 void RecordSync::adopt_register(const pb::Register& decided) {
-  const uint64_t old_version = state_.get_summary().version();
-  const bool was_holder = is_holder(state_.get_summary(), cluster_.membership.get_self_reference());
+  const pb::RunSummary& summary = state_.get_summary();
+  const uint64_t old_version = summary.version();
+  const pb::RunState old_state = summary.state();
+  const bool has_record = is_holder(summary, cluster_.membership.get_self_reference()) &&
+                          (old_version > 0 || !may_have_lost_record_);
   state_.adopt_register(decided);
-  // Under a version that it skips, this node may have been no holder.
-  if (state_.get_summary().version() <= old_version + (was_holder ? 1 : 0)) return;
+  // Under a version that it skips, this node may have been no holder. The version that decides the
+  // outcome keeps the holders.
+  const bool has_new_outcome = state_.get_summary().state() != old_state;
+  const uint64_t covered_version_count = has_record ? 1 + has_new_outcome : 0;
+  if (state_.get_summary().version() <= old_version + covered_version_count) return;
   is_caught_up_ = false;
   first_catch_up_call_number_ = call_count_ + 1;
 }

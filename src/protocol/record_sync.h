@@ -36,7 +36,7 @@ class RecordSync {
   bool has_inputs_on_quorum() const;
 
   // Does nothing unless `decided` is newer. A replica that may have missed certificates
-  // while it was no holder catches up again.
+  // while it was no holder, or lost them with an old disk, catches up again.
   void adopt_register(const pb::Register& decided);
   // A linearizable read: merges a majority, and then writes the result back to a majority.
   void confirm(ConfirmationHandler handler);
@@ -92,6 +92,8 @@ class RecordSync {
   RecordState& state_;
   DeferredCall& advance_call_;
   bool is_caught_up_;
+  // A replica at version 0 may replace a later one that an old disk lacks.
+  bool may_have_lost_record_;
   // Replies to earlier calls do not count in the catch-up.
   uint64_t first_catch_up_call_number_ = 1;
   bool is_idle_ = false;

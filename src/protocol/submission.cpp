@@ -164,7 +164,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
     } else if (proposal_count_ < kMaxProposalCount) {
       propose(outcome.highest_round + 1);
     } else {
-      handler_(make_unavailable_response(cluster_.membership, outcome.base_summary));
+      handler_(make_unavailable_response(cluster_.membership, outcome.awaited_summary));
     }
   }
 

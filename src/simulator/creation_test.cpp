@@ -180,18 +180,45 @@ TEST(CreationTest, LostMachinesAndARestartOfAllOthersBlockNoRequestId) {
 }
 
 TEST(CreationTest, SubmissionBeforeFailuresAreDetectedDoesNotBlockItsRequestId) {
-  Scenario scenario({.node_count = 10, .solve_duration = 10ms});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  for (const int index : {6, 7, 8, 9}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
-  // A quarter of the runs have three of those among their five preferred holders.
+  for (const bool should_restart : {false, true}) {
+    Scenario scenario({.node_count = 10, .solve_duration = 10ms});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    // Most runs have two or three of the last four nodes among their five preferred holders.
+    for (int index = should_restart ? 0 : 6; index < 10; ++index) {
+      scenario.get_node(index).crash(CrashKind::kPowerLoss);
+      if (index < 6) scenario.get_node(index).start();
+    }
+    scenario.get_loop().run_for(1500ms);
+    for (int index = 0; index < kHiddenRunCount; ++index) {
+      cluster.send_request(scenario.get_node(0),
+                           make_submit_request(std::to_string(index), scenario.get_job()),
+                           [](const pb::ClientResponse& /*response*/) {});
+    }
+    scenario.get_loop().run_for(20s);
+    EXPECT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount) << should_restart;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(CreationTest, PausedVoterThatIsNoHolderDelaysNoSubmission) {
+  Scenario scenario({.node_count = 16});
+  SimulatedNode& paused_node = scenario.get_node(15);
+  paused_node.pause();
+  const Instant start_time = scenario.get_loop().get_time();
+  int prompt_count = 0;
   for (int index = 0; index < kHiddenRunCount; ++index) {
-    cluster.send_request(scenario.get_node(0),
-                         make_submit_request(std::to_string(index), scenario.get_job()),
-                         [](const pb::ClientResponse& /*response*/) {});
+    scenario.get_cluster().send_request(
+        scenario.get_node(0), make_submit_request(std::to_string(index), scenario.get_job()),
+        [&](const pb::ClientResponse& response) {
+          const auto& names = response.run().record_holder_names();
+          if (std::ranges::count(names, paused_node.get_name()) > 0) return;
+          EXPECT_EQ(response.error_message(), "");
+          EXPECT_LT(to_seconds(scenario.get_loop().get_time() - start_time), 1);
+          ++prompt_count;
+        });
   }
   scenario.get_loop().run_for(20s);
-  EXPECT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount);
-  EXPECT_EQ(scenario.get_violation(), "");
+  EXPECT_GT(prompt_count, 0);
 }
 
 TEST(CreationTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
@@ -219,6 +246,7 @@ TEST(CreationTest, VotersThatMissedTheDecisionNeitherDenyNorRecreateTheRun) {
   const pb::ClientRequest request = make_submit_request("hidden", scenario.get_job());
   const pb::RunStatus status = cluster.execute_request(request).run();
   for (const std::string& name : status.record_holder_names()) cluster.get_node(name).pause();
+  scenario.get_loop().run_for(2s);
   cluster.get_network().set_filter(nullptr);
   scenario.get_loop().run_for(10s);
   query_every_node(cluster);
@@ -288,18 +316,25 @@ TEST(CreationTest, RunThatWasCreatedTwiceStillEnds) {
 }
 
 TEST(CreationTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
-  Scenario scenario({.node_count = 6});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  separate_nodes(cluster, /*first_side_count=*/3);
-  cluster.execute_request(scenario.get_node(3), make_mode_request("n2", pb::NODE_MODE_REMOVED));
-  scenario.get_loop().run_for(5min);
-  for (int index = 0; index < 10; ++index) {
-    const pb::ClientRequest request =
-        make_submit_request(std::to_string(index), scenario.get_job());
-    EXPECT_FALSE(cluster.execute_request(scenario.get_node(0), request).error_code() == 0 &&
-                 cluster.execute_request(scenario.get_node(3), request).error_code() == 0);
+  // The last three nodes remove all but two of the others, and are then a majority of their roster.
+  for (const int first_side_count : {3, 4}) {
+    Scenario scenario({.node_count = first_side_count + 3});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    SimulatedNode& remover = scenario.get_node(first_side_count);
+    separate_nodes(cluster, first_side_count);
+    for (int index = 2; index < first_side_count; ++index) {
+      cluster.execute_request(
+          remover, make_mode_request(scenario.get_node(index).get_name(), pb::NODE_MODE_REMOVED));
+    }
+    scenario.get_loop().run_for(5min);
+    for (int index = 0; index < 10; ++index) {
+      const pb::ClientRequest request =
+          make_submit_request(std::to_string(index), scenario.get_job());
+      EXPECT_FALSE(cluster.execute_request(scenario.get_node(0), request).error_code() == 0 &&
+                   cluster.execute_request(remover, request).error_code() == 0);
+    }
+    EXPECT_EQ(scenario.get_violation(), "");
   }
-  EXPECT_EQ(scenario.get_violation(), "");
 }
 
 TEST(CreationTest, NodeWithAReplacedDiskIsNoMajorityForCreatingARun) {

@@ -1,0 +1,233 @@
+// Faults during and just after a run's creation.
+#include <gtest/gtest.h>
+
+#include "common/run_id.h"
+#include "protocol/wire.pb.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr char kRequestId[] = "scenario";
+
+// The holders depend only on the request ID and the names of the live nodes.
+std::vector<int> find_holder_indexes(int node_count) {
+  Scenario scenario({.node_count = node_count});
+  scenario.submit_job();
+  const pb::RunStatus status = scenario.get_status();
+  std::vector<int> indexes;
+  for (const std::string& name : status.record_holder_names()) {
+    indexes.push_back(scenario.get_cluster().get_node(name).get_index());
+  }
+  return indexes;
+}
+
+pb::Envelope parse_envelope(const NetworkMessage& message) {
+  pb::Envelope envelope;
+  EXPECT_TRUE(envelope.ParseFromString(message.bytes));
+  return envelope;
+}
+
+// Separates `side` from the other nodes once a creation is decided. `side` outlives the filter.
+void partition_after_decision(SimulatedCluster& cluster, const std::set<int>& side) {
+  cluster.get_network().set_filter([&side, is_decided = false](const auto& message) mutable {
+    is_decided |= parse_envelope(message).has_record_sync();
+    return !is_decided ||
+           side.contains(message.source_index) == side.contains(message.destination_index);
+  });
+}
+
+void restore_old_disk(SimulatedNode& node, const DiskImage& image) {
+  node.crash(CrashKind::kPowerLoss);
+  node.get_disk().restore_image(image);
+  node.start();
+}
+
+class OldHolderDiskTest : public testing::TestWithParam<std::tuple<int, bool>> {};
+
+TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate) {
+  const auto [node_count, should_cancel] = GetParam();
+  const std::vector<int> holders = find_holder_indexes(node_count);
+  Scenario scenario({.node_count = node_count, .solve_duration = should_cancel ? 1min : 2s});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
+  std::set<int> side(holders.begin(), holders.begin() + 3);
+  partition_after_decision(cluster, side);
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  SimulatedNode& first_holder = scenario.get_node(holders[0]);
+  ASSERT_EQ(cluster.execute_request(first_holder, request).error_message(), "");
+  if (should_cancel) {
+    ASSERT_EQ(cluster.execute_request(first_holder, make_cancel_request(scenario.get_run_id()))
+                  .run()
+                  .state(),
+              pb::RUN_STATE_CANCELLED);
+  } else {
+    scenario.get_loop().run_for(20s);
+    ASSERT_GT(cluster.execute_request(first_holder, make_get_request(scenario.get_run_id()))
+                  .run()
+                  .accepted_count(),
+              0);
+  }
+  // Above 17 nodes, the catch-up needs the failure of the other holders to be suspected.
+  scenario.get_loop().run_for(10s);
+  side.erase(holders[2]);
+  restore_old_disk(scenario.get_node(holders[2]), image);
+  scenario.get_loop().run_for(5min);
+  const pb::ClientResponse response =
+      cluster.execute_request(scenario.get_node(holders[3]), request);
+  EXPECT_TRUE(is_retryable(response)) << pb::RunState_Name(response.run().state());
+  cluster.get_network().set_filter(nullptr);
+  wait_for_recovery(cluster);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, OldHolderDiskTest,
+                         testing::Combine(testing::Values(5, 6, 7, 10, 16, 24), testing::Bool()));
+
+TEST(CreationFaultTest, RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp) {
+  const std::vector<int> holders = find_holder_indexes(5);
+  Scenario scenario({.node_count = 5, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
+  std::set<int> side(holders.begin(), holders.begin() + 3);
+  // The fourth holder learns the decision, but cannot confirm and publish it.
+  bool is_decided = false;
+  bool is_sync_blocked = false;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    is_decided |= envelope.has_record_sync();
+    if (envelope.has_record_sync() && is_sync_blocked) return false;
+    if (message.destination_index == holders[3] && envelope.record_sync().version() == 1 &&
+        envelope.record_sync().has_decided() && side.size() == 3) {
+      return !envelope.record_sync().has_acceptor();
+    }
+    return !is_decided ||
+           side.contains(message.source_index) == side.contains(message.destination_index);
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  SimulatedNode& first_holder = scenario.get_node(holders[0]);
+  ASSERT_EQ(cluster.execute_request(first_holder, request).error_message(), "");
+  cluster.execute_request(first_holder, make_cancel_request(scenario.get_run_id()));
+  side.erase(holders[2]);
+  is_sync_blocked = true;
+  restore_old_disk(scenario.get_node(holders[2]), image);
+  scenario.get_loop().run_for(10s);
+  cluster.execute_request(scenario.get_node(holders[2]), request);
+  is_sync_blocked = false;
+  scenario.get_loop().run_for(10s);
+  EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(holders[3]), request)));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
+  constexpr int kNodeCount = 7;
+  const std::vector<int> holders = find_holder_indexes(kNodeCount);
+  Scenario scenario({.node_count = kNodeCount, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  int voter_index = 0;
+  while (std::ranges::count(holders, voter_index) > 0) ++voter_index;
+  const DiskImage image = scenario.get_node(voter_index).get_disk().get_image();
+  std::set<int> side{holders[0], holders[1], holders[2], voter_index};
+  // Only `side` accepts the value, and the message with the decision is delayed.
+  std::vector<NetworkMessage> delayed_messages;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_forwarded_request()) delayed_messages.push_back(message);
+    return !envelope.has_forwarded_request() &&
+           (!envelope.vote_request().has_value() || side.contains(message.destination_index));
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(voter_index), request)));
+  ASSERT_FALSE(delayed_messages.empty());
+  restore_old_disk(scenario.get_node(voter_index), image);
+  scenario.get_loop().run_for(10s);
+  side.erase(voter_index);
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    return side.contains(message.source_index) == side.contains(message.destination_index) ||
+           parse_envelope(message).has_forwarded_request();
+  });
+  cluster.get_network().deliver_message(delayed_messages.front());
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    return side.contains(message.source_index) == side.contains(message.destination_index);
+  });
+  scenario.get_loop().run_for(20s);
+  const pb::ClientResponse first = cluster.execute_request(scenario.get_node(holders[0]), request);
+  const pb::ClientResponse second = cluster.execute_request(scenario.get_node(holders[3]), request);
+  EXPECT_EQ(first.error_message(), "");
+  EXPECT_TRUE(is_retryable(second))
+      << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedOne) {
+  constexpr int kNodeCount = 12;
+  Scenario scenario({.node_count = 3, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  // Only n0 accepts the first submission, and then misses the handover.
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_node(0).pause();
+  for (int index = 3; index < kNodeCount; ++index) cluster.add_node();
+  scenario.get_loop().run_for(30s);
+  for (const int index : {1, 2}) scenario.get_node(index).pause();
+  scenario.get_loop().run_for(30s);
+
+  // The second submission is acknowledged, and only three of its holders learn the decision.
+  std::set<int> side;
+  bool is_decided = false;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    for (const auto& holder : envelope.vote_request().value().summary().holders()) {
+      const int index = cluster.get_node(holder.name()).get_index();
+      if (index >= 3 && side.size() < 3) side.insert(index);
+    }
+    if (envelope.has_forwarded_request() && message.source_index == 3) {
+      return side.contains(message.destination_index);
+    }
+    is_decided |= envelope.has_record_sync();
+    return !is_decided ||
+           side.contains(message.source_index) == side.contains(message.destination_index);
+  });
+  cluster.execute_request(scenario.get_node(3), request);
+  const pb::ClientResponse first =
+      cluster.execute_request(scenario.get_node(*side.begin()), request);
+  ASSERT_EQ(first.error_message(), "");
+  for (const int index : {0, 1, 2}) scenario.get_node(index).resume();
+  scenario.get_loop().run_for(30s);
+  const pb::ClientResponse second = cluster.execute_request(scenario.get_node(1), request);
+  EXPECT_TRUE(is_retryable(second))
+      << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(CreationFaultTest, HolderThatMissedTheDecisionAnswersWhileAnotherIsDown) {
+  const std::vector<int> holders = find_holder_indexes(3);
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const std::set<int> side{holders[2]};
+  partition_after_decision(cluster, side);
+  cluster.execute_request(scenario.get_node(holders[0]),
+                          make_submit_request(kRequestId, scenario.get_job()));
+  scenario.wait_until_complete();
+  scenario.get_node(holders[0]).crash(CrashKind::kPowerLoss);
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_loop().run_for(5min);
+  EXPECT_EQ(
+      cluster
+          .execute_request(scenario.get_node(holders[1]), make_get_request(scenario.get_run_id()))
+          .error_message(),
+      "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
