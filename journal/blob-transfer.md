@@ -66,6 +66,24 @@ link, where it should gain nothing.
 A new framing version would have made every node restart at once. ALPN selects the encoding per
 connection instead, and unencoded content is needed for small blobs anyway.
 
+A second look at three states of a night found little more. With a width in bits for each block of
+eight residuals, the sizes fell from 0.54, 0.66 and 0.66 to 0.51, 0.62 and 0.62, and with the best
+two-dimensional predictor as well to 0.47, 0.57 and 0.57. We did not build it.
+
+## The first state on a connection
+
+Timers in the sender showed that it took 160 ms to write a connection's first state to the socket, and
+105 ms for a later one. We blamed the handshake at first, which takes 15 ms, and then BBR's start, but
+CUBIC was no faster. The cause was the receive buffer, which starts at 128 KiB.
+
+With an initial window of 4 MiB the first state took 92, 103, 103 and 114 ms, against 136 to 174 ms
+without it ([the trials](real-night.md#the-rest-of-a-hop)). These links have packets of 60,000 bytes; we
+did not measure an ordinary MTU.
+
+`SO_RCVBUF` would disable autotuning and is limited by `net.core.rmem_max`, which is 208 KiB on many
+hosts. Linux also enlarges the buffer for `SO_RCVLOWAT`, without either drawback, so the receiver sets
+that option and resets it. The size is a limit, and an idle connection uses no more memory.
+
 ## Keeping the event loop free
 
 Writes to the page cache block when the disk is slow, and so do renames and unlinks. Transfers

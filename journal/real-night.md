@@ -122,7 +122,113 @@ comparison of the versions.
   night ends with its costliest chain, which varies by seed, so that is what to shorten next.
 - The run before it, DN with seed 8039, is charged only 1.57 s. From about slice 110 on, before any fault,
   its first sweep lost about 1 s per hop between two solves, and sometimes 6 s, even on an idle cluster.
-  Another DN run's median hop was 2.0 s. We did not find the cause. These machines delay the first packet
-  to a peer after half a minute of silence, so its links may not have been those of neighbours.
+  Another DN run's median hop was 2.0 s. We guessed that its links were not those of neighbours, to which
+  these machines delay the first packet. The cause was [a convoy](#convoys).
 - `status` expected the end after 1,190 s at the start, 30% too early, and knows nothing of the scaled
   night's overheads. The simulator's 1,490 s lies between the 38th run and the 39th.
+
+## Convoys
+
+The trace of that night gives these mean hops, in ms. The gap lasts from an output to the start of the
+next slice's coarse solve, so it includes the transfer and any queueing.
+
+| Run, sweep | Charged | Solve above its charge | Solve suspended | Gap | Correction | Wait for the middle level | Solves pushed away |
+|---|---|---|---|---|---|---|---|
+| Last (ANW), 1 | 2,335 | 438 | 14 | 233 | | | 0% |
+| Last (ANW), 2 | 2,335 | 587 | 17 | 209 | 61 | 34 | 0% |
+| Second to last (DN), 1 | 1,553 | 377 | 555 | 615 | | | 23% |
+| Second to last (DN), 2 | 1,553 | 357 | 73 | 414 | 66 | 553 | 2% |
+| Third to last (ANW), 1 | 2,083 | 347 | 37 | 258 | | | 3% |
+| Third to last (ANW), 2 | 2,081 | 371 | 37 | 183 | 52 | 37 | 0% |
+| Median (AN), 1 | 1,823 | 299 | 56 | 280 | | | 3% |
+| Median (AN), 2 | 1,819 | 326 | 81 | 225 | 54 | 24 | 4% |
+
+A run walked around the ring with one of 16 strides, so each of the 40 had the same path as one or two
+others. The DN run had the last run's path, and caught up with it near slice 100. The costlier chain is
+the more urgent one, so it preempted the DN run on every node, and the DN run could never overtake it.
+An AN run followed in the same convoy.
+
+The followers delayed the leader too, presumably with their transfers and new workers on its core. Its
+second sweep's solves took 678 ms above their charge in the 369 hops with a follower on the node, and
+341 ms in the other 136. At 341 ms throughout, the night would have ended about 126 s sooner, after
+4.74 h. That is an extrapolation.
+
+A run's path is now a pseudo-random cycle of neighbours, made from the walk by 2-opt moves. Two runs on
+512 nodes share 32 directed links on average and 53 at most (780 pairs), instead of none or all.
+
+| | Strides | Own cycles |
+|---|---|---|
+| Simulated night, scaled to hours | 4.55, 4.61, 4.68 | 4.53, 4.49, 4.50 |
+
+These are `parareal-simulate night --first-model-seed 5001 --step-cost-us 50000 --link-mbit-s 520
+--state-cpu-ms 130 --heartbeat-s 6` with `--seed` 1 to 3. The simulator starts no workers.
+
+## The rest of a hop
+
+Two clusters of 32 one-core machines ran
+`benchmarks/night --config FILE --grid 200x200x50 --cost-mode spin --step-cost-us 50000 --runs 3 --slices 24 --steps 9375 --first-seed 9101`
+side by side, and the variants alternated between them. Processors and links differ between machines.
+
+`perf record -a` on 24 of the nodes gave this account of a hop, from a trial with 32 slices:
+
+| Part | Measured, ms | Floor, ms |
+|---|---|---|
+| Gap: request 5, connection 15 if it is new, offer 4, the rest content | 226 | Plain TCP for 9.2 MB: 51 between half of the pairs, 148 between the others |
+| During the solve: the daemon | 38 | |
+| During the solve: the tunnel, and periods without samples, mostly around transfers | 118 | |
+| During the solve: the kernel's own threads | 30 | 30 |
+| The solve's worker: the rest of the model's creation, checks, the write | 68 | 15 |
+| Correction | 63 | 25, for SHA-256, checksums and arithmetic |
+
+The floor is thus about 170 ms, and 220 ms on the slower links. A state costs its sender about 75 ms of
+the core and its receiver 125 ms, of which the daemon has 26 and 43. Hashes, compression and fsyncs are
+not what a chain solve loses its core to.
+
+A night's node works for 40 runs and rarely still has the worker of a run's previous sweep. With three
+runs it would, so the builds in the next table ended idle workers after 8 s. Each variant is one change
+to the base, unless it says otherwise. The figures are each trial's means over 126 hops, in ms. The gap
+leaves out pushed solves.
+
+| Variant | Solve above its charge | Gap | Kept |
+|---|---|---|---|
+| Base, with own cycles | 337, 339, 317, 366, 299, 370 | 247, 245, 226, 248, 221, 232 | |
+| All runs on one path, starting within four nodes | 291, 323, 423 | 182, 242, 323 | |
+| [Worker prepared one hop earlier](workers.md#the-pool) | 316, 298, 310 | 235, 211, 237 | yes |
+| [Initial receive window](blob-transfer.md#the-first-state-on-a-connection) of 4 MiB | 296, 288 | 192, 196 | yes |
+| The same with 15 MiB | 274, 303 | 206, 174 | no |
+| Connection opened when the coarse solve starts | 298, 312 | 215, 234 | no |
+| That, and the window of 4 MiB | 279, 368 | 173, 198 | |
+| That, and CUBIC instead of BBR | 316, 368 | 247, 206 | no |
+| A thief fetches its input from the predecessor | 272, 301, 289 | 247, 206, 206 | no |
+| Workers in `SCHED_IDLE` | 348 | 192 | no |
+| Workers in an autogroup of their own, at nice 19 | 352 | 247 | no |
+| Eight spare files instead of four | 353 | 230 | no |
+
+- The base's own trials spread by 70 ms in the first column. The earlier worker's gain of about 30 ms
+  is therefore uncertain, although it won all three of its alternating rounds. The window's gain of
+  about 40 ms in the gap is outside the spread.
+- Twenty-four slices are too few for a lasting convoy: one trial of three shows its cost.
+- The early connection saves its 15 ms only on hops without a recent one, and needed a new effect in
+  the protocol's interface.
+- Fetching from the predecessor (commit d48adf0) takes one transfer off the chain's node, and gained
+  about 50 ms. We reverted it: each steal opens two connections to a node that is not a neighbour, and
+  large clusters of these machines delay such first packets, which 32 nodes cannot show. At the real
+  step cost it would gain 0.3% of a hop.
+- Not built: holding back a thief's transfer until the coarse solve ends, or sending an output during
+  its artificial cost. Both gain only in the scaled night.
+- Not built: four connections per state. For plain TCP they took 105 ms instead of 157 between the
+  slower pairs, but the receiver's core needs 125 ms.
+
+Last, f0fd388 alternated with a build that has all three changes, with `--first-seed 9201` and the
+normal worker pool:
+
+| | f0fd388 | With the changes |
+|---|---|---|
+| Solve above its charge, ms | 278, 260, 245, 315 | 296, 246, 287, 256 |
+| Gap, ms | 253, 217, 205, 290 | 233, 184, 209, 197 |
+| Makespan, s | 119.9, 119.4, 121.2, 124.8 | 120.7, 121.5, 122.4, 118.5 |
+
+The mean gap fell from 241 to 206 ms. The solves and the makespan did not change: three short runs keep
+their workers, rarely share a path, and spend half their critical path outside the chain. Only the last
+trial of the new build was checked against the serial solve: no miss, W = 1.6, a true error of 1.6e-5 K
+and a bound of 1.6e-4 K.
