@@ -1,6 +1,7 @@
 #include "protocol/scheduler.h"
 
 #include <algorithm>
+#include <compare>
 
 #include "scheme/problem.h"
 
@@ -60,8 +61,18 @@ double get_chain_cost_ratio(const ScheduledTask& task) {
                                   : 1;
 }
 
+// A task preempts those of a higher level. An urgent latency run waits for the slowest of its
+// solves on all nodes, so these go before other runs' chains (journal/scheduling.md).
+std::pair<TaskClass, bool> get_preemption_level(const ScheduledTask& task) {
+  if (task.task_class == TaskClass::kUrgentSolve && task.job->problem().scheme().has_latency()) {
+    return {TaskClass::kUrgentChain, true};
+  }
+  return {task.task_class, false};
+}
+
 bool can_preempt(const ScheduledTask& task, const ScheduledTask& running) {
-  if (task.task_class != running.task_class) return task.task_class < running.task_class;
+  const auto level_order = get_preemption_level(task) <=> get_preemption_level(running);
+  if (std::is_neq(level_order)) return std::is_lt(level_order);
   if (!running.is_chain_solve() || task.task_class == TaskClass::kSpare) return false;
   return !task.is_chain_solve() || task.urgency > kChainPreemptionMargin * running.urgency;
 }
@@ -145,7 +156,8 @@ Scheduler::Rank Scheduler::get_rank(TaskClass task_class, const std::string& own
 }
 
 bool Scheduler::has_precedence(const ScheduledTask& first, const ScheduledTask& second) const {
-  if (first.task_class != second.task_class) return first.task_class < second.task_class;
+  const auto level_order = get_preemption_level(first) <=> get_preemption_level(second);
+  if (std::is_neq(level_order)) return std::is_lt(level_order);
   if (first.task_class < TaskClass::kUrgentSolve) {
     if (first.is_chain_solve() != second.is_chain_solve()) return second.is_chain_solve();
   } else if (first.has_started() != second.has_started()) {

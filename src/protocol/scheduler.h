@@ -14,7 +14,8 @@
 
 namespace parareal {
 
-// A task preempts those of a later class. The numbers are part of the wire format.
+// A task preempts those of a later class, except that an urgent latency run's solves directly
+// follow kUrgentChain. The numbers are part of the wire format.
 enum class TaskClass {
   kUrgentChain,
   kChain,

@@ -73,6 +73,35 @@ TEST(SchedulingTest, CancelledRunFreesItsSlotsAtOnce) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
+  constexpr int kNodeCount = 8;
+  ReferenceSet references;
+  const pb::Job normal_job =
+      make_job(add_test_problem(references, {.step_count = 6400, .slice_count = 64}), 20s);
+  pb::Job urgent_job =
+      make_job(add_test_problem(references, {.schedule = pb::SCHEDULE_LATENCY}), 20s);
+  urgent_job.set_priority(pb::PRIORITY_URGENT);
+  const std::string urgent_id = compute_run_id("urgent");
+  SimulatedCluster cluster(references, {});
+  for (int index = 0; index < kNodeCount; ++index) cluster.add_node();
+  cluster.wait_until_formed();
+
+  std::map<int, double> urgent_end_times_s;
+  int preemption_count = 0;
+  cluster.set_task_observer([&](const TaskStart& start) {
+    const double time_s = to_seconds(cluster.get_loop().get_time());
+    if (start.run_id != urgent_id) {
+      preemption_count += time_s < urgent_end_times_s[start.node_index];
+    } else if (start.task.kind() == pb::TASK_KIND_FINE) {
+      urgent_end_times_s[start.node_index] = time_s + start.work_s;
+    }
+  });
+  cluster.execute_request(make_submit_request("normal", normal_job));
+  cluster.execute_request(make_submit_request("urgent", urgent_job));
+  ASSERT_EQ(cluster.wait_for_outcome(urgent_id, 1h).run().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(preemption_count, 0);
+}
+
 // Records when the tasks of slice 0 start.
 class FirstSliceTest : public testing::Test {
  protected:
