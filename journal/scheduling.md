@@ -119,6 +119,76 @@ part of stored logs. With `--urgent latency --added-priority P`:
 At normal priority the owner's own two runs now pay for the added one, and their chains end last. Alone,
 a normal latency run is unchanged on 512 nodes (0.298 h), and 4% slower on 128.
 
+## A lost node stalled the longest chain
+
+Six killed or paused nodes of 512 cost the scaled night up to 5.9%, where their capacity explains 0.8%.
+A trace of `benchmarks/night --first-seed 1001 --pause-fraction 0.01` showed why. A DNW chain is charged 107 s
+of the 118 s and has about 1 s of slack. One of the six met a paused node soon after the fault, waited
+4.3 s for its death, and ended last. Over a dozen other runs lost up to 6 s likewise, and caught up. No sweep
+waited twice, or for a record holder. The cost varies with whether a DNW chain meets such a node in time.
+
+| Option | Verdict |
+|---|---|
+| A shorter failure timeout | Not built: a false death moves record holders' duties, on every cluster |
+| A refused connection as evidence | Not built: it misses pauses and lost machines |
+| An earlier suspicion, which slices avoid | Not built: each false alarm is gossiped and stored on every node |
+| A local hint, `LateNodes` (chosen) | A false alarm costs only the duplicated solves of one node |
+
+A slice's predecessor and successor are both its node's neighbours, so they see the missed heartbeat
+themselves and only the substitute must be told. It is the same substitute as after the death, so the
+slice moves once. Runs with solves of 4.5 s or more wait as before, since a false alarm would cost them
+more than the wait. That includes the night on real machines.
+
+| `benchmarks/night --first-seed 5001 --kill-fraction 0.01 --no-check`, alternately on an idle host | Makespans, s |
+|---|---|
+| f0fd388 | 120.5, 119.0, 120.1 |
+| 8b0469d, with the bypass | 119.0, 119.0, 118.9 |
+
+Against the 117.9 s of earlier undisturbed nights, that is +0.9 to +2.2% before and +0.8 to +1.0% after.
+Paused nodes were traced once, on an overloaded host: no DNW sweep waited more than 1.2 s, but that night
+took 124.8 s, because two AN runs that had been held back ended last.
+
+The small simulated night does not show the stall. With `--nodes 128 --runs 10 --step-cost-us 5000
+--heartbeat-s 1 --state-mb 0.065 --state-cpu-ms 2 --sync-ms 1 --latency-ms 1` and six cluster seeds, the
+utilization is 0.946 before and after, without a takeover. With one node killed after 43 s it is 0.945 to
+0.947 before and 0.943 to 0.948 after.
+
+## Other chains delayed an urgent latency run
+
+Its 512 fine solves run at once, and it waits for the slowest. In a trace they took 2.21 s on average
+instead of 1.95 s, and up to 2.7 s, because the night's coarse solves preempted them. They now go before
+the chains of runs that are not urgent. An urgent throughput run's solves do not: they would stop a chain
+for a whole solve throughout the night, and that run is within 1% of its idle time anyway.
+
+Measured alternately on an idle host with `benchmarks/night --first-seed 5001 --urgent latency --no-check`,
+modified so that the 40 other runs have only 104 slices of the same cost:
+
+| Commit | Urgent run / its idle time | That short night, s | Simulated: the urgent run, the night, h |
+|---|---|---|---|
+| 8b0469d | 1.23, 1.19, 1.14 | 34.5, 34.7, 34.2 | 0.82, 4.13 |
+| With this change | 1.12, 1.11, 1.14 | 35.7, 36.6, 34.6 | 0.77, 4.14 |
+
+The simulation is `--nodes 128 --runs 10 --urgent latency`. The goal of 1.1x is still missed, and the other
+runs pay about 1 s. What remains is probably the host's processors, which 512 nodes share: on a busy
+host a reduced solve that is charged 2.6 ms took 4.6 ms.
+
+## A constant per hop in the urgency
+
+Not adopted. The urgency counts only charged chain work, so runs with cheap chains are held back until
+they have no more slack than DNW, and their many remaining hops then cost more than was assumed. Each cell
+is the mean utilization of three simulated cluster seeds, and the first one's stolen solves, with
+`--nodes 128 --runs 10`:
+
+| Added to a hop, in fine solves | Unscaled | 5 ms per step, as above | Scaled night with slow transfers |
+|---|---|---|---|
+| 0 | 0.962; 6,923 | 0.946; 7,206 | 0.746; 10,691 |
+| 0.03 | 0.962; 5,998 | 0.947; 6,401 | 0.749; 10,743 |
+| 0.1 | 0.962; 5,116 | 0.949; 5,329 | 0.747; 10,733 |
+| 0, and chains preempt each other without a margin | 0.962; 6,836 | 0.945; 7,378 | 0.747; 10,626 |
+
+The night's differences are within those between seeds. A quarter fewer stolen solves would be a gain, but
+it weakens the costliest chain's priority, and was not measured on real processes.
+
 ## The forecast
 
 It was up to 25% long, and 99% for a latency run, because it counted only accepted slices, and
@@ -131,4 +201,5 @@ a run's lateness was not built: a run that had waited behind others would be pre
 
 The start idles 285 s per node, because the first three coarse solves of each chain take 131, 54 and
 36 s and nothing else can run. The end idles 131 s, of which half a fine solve, 105 s, cannot be avoided
-without moving running solves. A paused node stops a chain that reaches it for the failure timeout.
+without moving running solves. A paused node stops a chain of long solves for the failure timeout.
+The forecast still ignores the overhead per hop that a run has shown.
