@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "common/limits.h"
 #include "protocol/hashing.h"
 
 namespace parareal {
@@ -37,17 +38,20 @@ void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up) {
 }
 
 bool Quorum::is_met() const {
-  return compute_margin(&Voter::is_caught_up) >= 1 || tolerates_old_disk();
+  // A catch-up can miss a creation that is not yet published. A holder's replica then catches up on
+  // its own, but in a larger group two majorities may share only a voter that is no holder.
+  const Group group = find_worst_group(&Voter::is_caught_up);
+  return (group.size <= kMaxRecordHolderCount && group.margin >= 1) || tolerates_old_disk();
 }
 
 bool Quorum::tolerates_old_disk() const {
-  return compute_margin(&Voter::has_answered) >= 2 ||
+  return find_worst_group(&Voter::has_answered).margin >= 2 ||
          std::ranges::all_of(voters_, [&](const Voter& voter) {
            return voter.has_answered || membership_->is_retired(voter.node);
          });
 }
 
-int Quorum::compute_margin(bool Voter::* is_counted) const {
+Quorum::Group Quorum::find_worst_group(bool Voter::* is_counted) const {
   // The worst roster has every missing voter, and of the others only the stable ones.
   std::set<std::string_view> domains;
   std::set<std::string_view> missing_domains;
@@ -55,8 +59,8 @@ int Quorum::compute_margin(bool Voter::* is_counted) const {
     if (!(voter.*is_counted)) missing_domains.insert(voter.failure_domain);
     if (!(voter.*is_counted) || voter.is_stable) domains.insert(voter.failure_domain);
   }
-  return std::min(static_cast<int>(domains.size()), max_group_size_) -
-         2 * static_cast<int>(missing_domains.size());
+  const int size = std::min(static_cast<int>(domains.size()), max_group_size_);
+  return {.size = size, .margin = size - 2 * static_cast<int>(missing_domains.size())};
 }
 
 }  // namespace parareal

@@ -44,8 +44,13 @@ class Quorum {
   bool tolerates_old_disk() const;
 
  private:
-  // The size of the worst group, minus twice the number of its voters that are missing.
-  int compute_margin(bool Voter::* is_counted) const;
+  struct Group {
+    int size;
+    // The size, minus twice the number of voters that are missing.
+    int margin;
+  };
+
+  Group find_worst_group(bool Voter::* is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;

@@ -123,16 +123,14 @@ TEST(CreationFaultTest, RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
-  constexpr int kNodeCount = 7;
-  const std::vector<int> holders = find_holder_indexes(kNodeCount);
-  Scenario scenario({.node_count = kNodeCount, .solve_duration = 1min});
+// `side` is a majority of the holders. With the voter, it is also a majority of the voters. Returns
+// whether `side` acknowledges the run.
+bool check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_index,
+                          bool should_add_node) {
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_loop().run_for(10s);
-  int voter_index = 0;
-  while (std::ranges::count(holders, voter_index) > 0) ++voter_index;
   const DiskImage image = scenario.get_node(voter_index).get_disk().get_image();
-  std::set<int> side{holders[0], holders[1], holders[2], voter_index};
+  side.insert(voter_index);
   // Only `side` accepts the value, and the message with the decision is delayed.
   std::vector<NetworkMessage> delayed_messages;
   cluster.get_network().set_filter([&](const NetworkMessage& message) {
@@ -142,8 +140,7 @@ TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
            (!envelope.vote_request().has_value() || side.contains(message.destination_index));
   });
   const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
-  ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(voter_index), request)));
-  ASSERT_FALSE(delayed_messages.empty());
+  EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(voter_index), request)));
   restore_old_disk(scenario.get_node(voter_index), image);
   scenario.get_loop().run_for(10s);
   side.erase(voter_index);
@@ -151,16 +148,83 @@ TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
     return side.contains(message.source_index) == side.contains(message.destination_index) ||
            parse_envelope(message).has_forwarded_request();
   });
-  cluster.get_network().deliver_message(delayed_messages.front());
+  if (!delayed_messages.empty()) cluster.get_network().deliver_message(delayed_messages.front());
   cluster.get_network().set_filter([&](const NetworkMessage& message) {
     return side.contains(message.source_index) == side.contains(message.destination_index);
   });
+  if (should_add_node) {
+    cluster.add_node({.seed_address = scenario.get_node(voter_index).get_config().address});
+  }
   scenario.get_loop().run_for(20s);
-  const pb::ClientResponse first = cluster.execute_request(scenario.get_node(holders[0]), request);
-  const pb::ClientResponse second = cluster.execute_request(scenario.get_node(holders[3]), request);
-  EXPECT_EQ(first.error_message(), "");
-  EXPECT_TRUE(is_retryable(second))
+  const pb::ClientResponse first =
+      cluster.execute_request(scenario.get_node(*side.begin()), request);
+  const pb::ClientResponse second =
+      cluster.execute_request(scenario.get_node(voter_index), request);
+  EXPECT_TRUE(is_retryable(first) || is_retryable(second))
       << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
+  EXPECT_EQ(scenario.get_violation(), "");
+  return first.has_run();
+}
+
+int find_non_holder_index(const std::vector<int>& holders) {
+  int index = 0;
+  while (std::ranges::count(holders, index) > 0) ++index;
+  return index;
+}
+
+TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
+  const std::vector<int> holders = find_holder_indexes(7);
+  for (const bool should_add_node : {false, true}) {
+    Scenario scenario({.node_count = 7, .solve_duration = 1min});
+    check_old_voter_disk(scenario, {holders[0], holders[1], holders[2]},
+                         find_non_holder_index(holders), should_add_node);
+  }
+}
+
+TEST(CreationFaultTest, DrainingVoterWithAnOldDiskDoesNotRecreateADecidedRun) {
+  const std::vector<int> holders = find_holder_indexes(5);
+  Scenario scenario({.node_count = 5, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const SimulatedNode& voter = scenario.get_node(holders[0]);
+  // n5 replaces the draining node as a holder, but not as a voter.
+  cluster.add_node({.failure_domain = voter.get_config().failure_domain});
+  cluster.wait_until_formed();
+  cluster.execute_request(make_mode_request(voter.get_name(), pb::NODE_MODE_DRAINING));
+  EXPECT_TRUE(check_old_voter_disk(scenario, {5, holders[1], holders[2]}, holders[0],
+                                   /*should_add_node=*/false));
+}
+
+TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRun) {
+  const std::vector<int> holders = find_holder_indexes(7);
+  Scenario scenario({.node_count = 7, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  const int voter_index = find_non_holder_index(holders);
+  const DiskImage image = scenario.get_node(voter_index).get_disk().get_image();
+  const std::set<int> side(holders.begin(), holders.begin() + 3);
+  // Only the proposer and the voter accept at once, and the proposer then omits its handover.
+  std::vector<NetworkMessage> delayed_messages;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_handover()) return message.source_index != holders[0];
+    if (!envelope.vote_request().has_value()) return true;
+    if (side.contains(message.destination_index)) delayed_messages.push_back(message);
+    return message.destination_index == voter_index;
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  SimulatedNode& proposer = scenario.get_node(holders[0]);
+  cluster.send_request(proposer, request, [](const pb::ClientResponse& /*response*/) {});
+  scenario.get_loop().run_for(300ms);
+  restore_old_disk(scenario.get_node(voter_index), image);
+  scenario.get_loop().run_for(2s);
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    return side.contains(message.source_index) == side.contains(message.destination_index);
+  });
+  for (const auto& message : delayed_messages) cluster.get_network().deliver_message(message);
+  scenario.get_loop().run_for(20s);
+  const pb::ClientResponse first = cluster.execute_request(proposer, request);
+  const pb::ClientResponse second = cluster.execute_request(scenario.get_node(holders[3]), request);
+  EXPECT_TRUE(is_retryable(first) || is_retryable(second));
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

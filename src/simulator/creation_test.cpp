@@ -317,7 +317,7 @@ TEST(CreationTest, RunThatWasCreatedTwiceStillEnds) {
 
 TEST(CreationTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
   // The last three nodes remove all but two of the others, and are then a majority of their roster.
-  for (const int first_side_count : {3, 4}) {
+  for (const int first_side_count : {3, 4, 5}) {
     Scenario scenario({.node_count = first_side_count + 3});
     SimulatedCluster& cluster = scenario.get_cluster();
     SimulatedNode& remover = scenario.get_node(first_side_count);
