@@ -126,11 +126,18 @@ up to 24 nodes, had not found. `creation_fault_test.cpp` has them.
 |---|---|---|
 | A cancel or eight certificates were undone, with one old disk. | The voters decide version 1 again without the two cut-off holders, and the third had forgotten the run. Its new replica counted as caught up. | A replica that is opened before its node has caught up must catch up at version 1. |
 | Two runs for one request ID, with no disk fault. | A value that one node accepted at round 3 before some joins outranked the value decided at round 1 after them. The five holders had hidden this, since both values named them. | Ballots compare the roster's change count first. |
-| Two runs with seven voters and one old disk. | A voter caught up although it had forgotten an undecided creation. | It stays behind for those runs. |
+| Two runs with seven voters and one old disk. | A voter caught up although it had forgotten an undecided creation. | It stayed behind for those runs; replaced below. |
 | A run of three nodes was unavailable with one down. | A holder that went from version 0 to the outcome counted as having skipped a version. | The outcome's version changes no holder, and does not count. |
 
 It also showed that waiting for all live voters let one stalled disk delay 40 of 40 submissions on 16
 nodes, against 13 before. A proposal now waits only for its holders beyond the majority.
+
+A second review, of 9492b7d, found three more routes to two runs with seven voters: a join, a voter that
+catches up before the others accept, and a cluster too large for a full mesh. Patching the catch-up had
+been the wrong fix. The cause was a single shared voter that is no holder, so a group above five now always
+needs two shared voters, and seven domains tolerate two losses instead of three. The same duplicate then
+remained with five domains, where a draining voter was replaced as a holder by another node of its domain
+(7 of 13 request IDs). Holders are now always voters, which makes a group of up to five the old design.
 
 Few domains with many nodes remain a gap. Several voters per domain would close it, but to survive the loss
 of a large domain they need a majority of domains that each have a majority, under every unsettled roster.

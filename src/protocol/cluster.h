@@ -1,9 +1,6 @@
 // The services on which all higher protocol components build.
 #pragma once
 
-#include <set>
-#include <string>
-
 #include "protocol/catalog.h"
 #include "protocol/late_nodes.h"
 #include "protocol/membership.h"
@@ -32,11 +29,6 @@ struct Cluster {
     return membership.get_view_version() + late_nodes.get_version();
   }
 
-  // Whether an old disk cannot have made this node forget that it voted for the run or held it.
-  bool is_caught_up_with(const std::string& run_id) const {
-    return is_caught_up && !interrupted_run_ids.contains(run_id);
-  }
-
   Runtime runtime;
   MetadataWriter metadata;
   Membership membership;
@@ -50,8 +42,6 @@ struct Cluster {
   // The disk is new, or the node has collected the other members' runs since this process started.
   // Until then it may have forgotten a run for which it voted.
   bool is_caught_up;
-  // The creations that some member had accepted, and none knew as decided, at that catch-up.
-  std::set<std::string> interrupted_run_ids;
 };
 
 }  // namespace parareal

@@ -8,17 +8,9 @@
 #include <tuple>
 
 #include "protocol/placement_cycle.h"
+#include "protocol/quorum.h"
 
 namespace parareal {
-namespace {
-
-Members rank_members(Members members, std::string_view key) {
-  sort_by_rendezvous_hash(members, key,
-                          [](const pb::Member* member) -> const auto& { return member->name(); });
-  return members;
-}
-
-}  // namespace
 
 Members order_ring(Members roster) {
   std::map<std::string, Members> members_by_domain;
@@ -116,7 +108,10 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains) {
   std::vector<std::string> names;
-  for (const pb::Member* member : rank_members(membership.get_roster(), key)) {
+  Members members = membership.get_roster();
+  sort_by_rendezvous_hash(members, key,
+                          [](const pb::Member* member) -> const auto& { return member->name(); });
+  for (const pb::Member* member : members) {
     if (!excluded_domains.contains(member->process().failure_domain()) &&
         membership.is_eligible(member->name())) {
       names.push_back(member->name());
@@ -126,18 +121,20 @@ std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::
 }
 
 pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id) {
+  std::vector<Quorum::Voter> members;
+  for (const pb::Member* member : membership.get_roster()) {
+    members.push_back({make_reference(*member), member->process().failure_domain()});
+  }
+  Quorum group(membership, std::move(members), kMaxCreationVoterCount);
+  group.select_voters(run_id);
+  std::vector<Quorum::Voter> voters = group.get_voters();
+  std::ranges::stable_sort(voters, std::greater(), [&](const Quorum::Voter& voter) {
+    return std::pair(membership.is_eligible(voter.node.name()), membership.is_alive(voter.node));
+  });
   pb::RunSummary summary;
   summary.set_run_id(run_id);
-  Members candidates = rank_members(membership.get_roster(), run_id);
-  std::ranges::stable_sort(candidates, std::greater(), [&](const pb::Member* member) {
-    return std::pair(membership.is_eligible(member->name()), membership.is_alive(member->name()));
-  });
-  std::set<std::string> domains;
-  for (const pb::Member* member : candidates) {
-    if (summary.holders_size() == kMaxRecordHolderCount) break;
-    if (domains.insert(member->process().failure_domain()).second) {
-      *summary.add_holders() = make_reference(*member);
-    }
+  for (const Quorum::Voter& voter : voters) {
+    if (summary.holders_size() < kMaxRecordHolderCount) *summary.add_holders() = voter.node;
   }
   return summary;
 }

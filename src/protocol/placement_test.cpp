@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
+#include "protocol/record_state.h"
 #include "protocol/test_cluster.h"
 
 namespace parareal {
@@ -122,22 +123,22 @@ TEST(PlacementTest, OnlyTheSlicesOfADeadNodeMoveAndTheyScatter) {
   EXPECT_FALSE(substitute_names.contains("node7"));
 }
 
-TEST(PlacementTest, FirstHoldersSpanFailureDomainsAndAreAliveWherePossible) {
-  for (const int dead_count : {0, 18, 21}) {
-    TestCluster test(24, 6);
-    for (int index = 24 - dead_count; index < 24; ++index) {
-      test.kill_node(fmt::format("node{}", index));
-    }
+TEST(PlacementTest, FirstHoldersSpanFailureDomainsAndAreDeadOnlyWithoutASpareVoter) {
+  for (const int domain_count : {5, 16}) {
+    TestCluster test(24, domain_count);
     const Membership& membership = test.cluster.membership;
+    const pb::RunSummary healthy_summary = choose_first_holders(membership, kRunId);
+    for (const pb::NodeReference& holder : healthy_summary.holders()) {
+      if (holder.name() != "node0") test.kill_node(holder.name());
+    }
     const pb::RunSummary summary = choose_first_holders(membership, kRunId);
     std::set<std::string> domains;
-    int live_count = 0;
     for (const pb::NodeReference& holder : summary.holders()) {
       domains.insert(membership.get_failure_domain(holder.name()));
-      live_count += membership.is_alive(holder);
+      EXPECT_TRUE(domain_count == 5 ? is_holder(healthy_summary, holder)
+                                    : membership.is_alive(holder));
     }
     EXPECT_EQ(domains.size(), kMaxRecordHolderCount);
-    EXPECT_EQ(live_count, std::min(24 - dead_count, kMaxRecordHolderCount));
   }
 }
 

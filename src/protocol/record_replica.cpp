@@ -45,7 +45,7 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   sync_.adopt_register(request.base());
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);
-  reply.mutable_vote()->set_is_sender_caught_up(cluster_.is_caught_up_with(state_.get_run_id()));
+  reply.mutable_vote()->set_is_sender_caught_up(cluster_.is_caught_up);
   sync_.reply_when_durable(Caller(message), std::move(reply));
 }
 

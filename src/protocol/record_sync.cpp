@@ -13,7 +13,7 @@ RecordSync::RecordSync(Cluster& cluster, const BlobTable& blobs, RecordState& st
       state_(state),
       advance_call_(advance_call),
       is_caught_up_(is_caught_up),
-      may_have_lost_record_(!cluster.is_caught_up_with(state.get_run_id())) {}
+      may_have_lost_record_(!cluster.is_caught_up) {}
 
 bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
   return has_quorum(cluster_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
@@ -178,6 +178,10 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
 }
 
 void RecordSync::check_catch_up() {
+  // The node's catch-up has published every run that it may have held.
+  if (cluster_.is_caught_up && !cluster_.catalog.find(state_.get_run_id())) {
+    may_have_lost_record_ = false;
+  }
   if (is_caught_up_ || !cluster_.is_ready) return;
   const pb::RunSummary& summary = state_.get_summary();
   // A majority that included this node has holder_count / 2 other members. At least one of them has

@@ -170,13 +170,9 @@ void RosterHandover::check_catch_up() {
     quorum.add_answer(sender, /*is_caught_up=*/false);
   }
   // A decided run is published soon. An interrupted creation may never be.
-  const std::vector<pb::RunSummary> runs = get_unpublished_runs();
-  if (!quorum.tolerates_old_disk() ||
-      std::ranges::any_of(runs, [](const auto& run) { return run.version() > 0; })) {
-    return;
-  }
-  cluster_.is_caught_up = true;
-  for (const pb::RunSummary& run : runs) cluster_.interrupted_run_ids.insert(run.run_id());
+  cluster_.is_caught_up = quorum.tolerates_old_disk() &&
+                          std::ranges::none_of(get_unpublished_runs(),
+                                               [](const auto& run) { return run.version() > 0; });
 }
 
 std::vector<pb::RunSummary> RosterHandover::get_unpublished_runs() const {

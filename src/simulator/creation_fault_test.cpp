@@ -123,9 +123,8 @@ TEST(CreationFaultTest, RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// `side` is a majority of the holders. With the voter, it is also a majority of the voters. Returns
-// whether `side` acknowledges the run.
-bool check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_index,
+// `side` and the voter accept a creation, which the voter then forgets and submits again.
+void check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_index,
                           bool should_add_node) {
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_loop().run_for(10s);
@@ -163,7 +162,6 @@ bool check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_inde
   EXPECT_TRUE(is_retryable(first) || is_retryable(second))
       << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
   EXPECT_EQ(scenario.get_violation(), "");
-  return first.has_run();
 }
 
 int find_non_holder_index(const std::vector<int>& holders) {
@@ -186,12 +184,12 @@ TEST(CreationFaultTest, DrainingVoterWithAnOldDiskDoesNotRecreateADecidedRun) {
   Scenario scenario({.node_count = 5, .solve_duration = 1min});
   SimulatedCluster& cluster = scenario.get_cluster();
   const SimulatedNode& voter = scenario.get_node(holders[0]);
-  // n5 replaces the draining node as a holder, but not as a voter.
+  // n5 must not replace the draining node as a holder, since it is no voter.
   cluster.add_node({.failure_domain = voter.get_config().failure_domain});
   cluster.wait_until_formed();
   cluster.execute_request(make_mode_request(voter.get_name(), pb::NODE_MODE_DRAINING));
-  EXPECT_TRUE(check_old_voter_disk(scenario, {5, holders[1], holders[2]}, holders[0],
-                                   /*should_add_node=*/false));
+  check_old_voter_disk(scenario, {5, holders[1], holders[2]}, holders[0],
+                       /*should_add_node=*/false);
 }
 
 TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRun) {
@@ -226,6 +224,29 @@ TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRu
   const pb::ClientResponse second = cluster.execute_request(scenario.get_node(holders[3]), request);
   EXPECT_TRUE(is_retryable(first) || is_retryable(second));
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(CreationFaultTest, InterruptedCreationSurvivesARestartAndALaterLossOfAMinority) {
+  for (const int node_count : {3, 5}) {
+    Scenario scenario({.node_count = node_count});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    // Only n0 accepts the value.
+    cluster.get_network().set_filter([](const NetworkMessage& message) {
+      return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
+    });
+    const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+    ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
+    cluster.get_network().set_filter(nullptr);
+    scenario.get_node(0).crash(CrashKind::kProcess);
+    scenario.get_node(0).start();
+    scenario.get_loop().run_for(1min);
+    for (int index = node_count / 2 + 1; index < node_count; ++index) {
+      scenario.get_node(index).crash(CrashKind::kProcess);
+    }
+    scenario.get_loop().run_for(1min);
+    EXPECT_EQ(cluster.execute_request(scenario.get_node(1), request).error_message(), "");
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
 }
 
 TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedOne) {
