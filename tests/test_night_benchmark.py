@@ -5,7 +5,7 @@ import subprocess
 from collections import Counter
 
 import pytest
-from harness import REPOSITORY, TIMEOUT_S
+from harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
 from night_benchmark.cluster import compute_cost_scales
 from night_benchmark.options import parse_options
 from night_benchmark.workload import choose_cases
@@ -61,3 +61,18 @@ def test_shards_check_each_run_of_existing_cluster_once(cluster):
 
 def test_refused_run_fails_benchmark(cluster):
     run_night(*SMALL_NIGHT, "--config", cluster.config_path, "--model", "dt_s=1e5", exit_code=1)
+
+
+def test_termination_during_the_start_stops_the_nodes(tmp_path):
+    options = [*SMALL_NIGHT, "--nodes", 32, "--directory", tmp_path]
+    process_ids = set()
+
+    def collect_process_ids():
+        process_ids.update(int(path.read_text()) for path in tmp_path.glob("**/node.pid"))
+        return process_ids
+
+    with subprocess.Popen([REPOSITORY / "benchmarks" / "night", *map(str, options)]) as night:
+        wait_until(collect_process_ids)
+        night.terminate()
+        assert night.wait(TIMEOUT_S) != 0
+    assert not any(map(is_process_running, collect_process_ids()))

@@ -29,17 +29,24 @@ class Client:
     def call(self, *arguments: object, shows_progress: bool = False) -> list[Document]:
         """Returns the lines of JSON. Exit code 1 is not an error if they say what failed."""
         config_options = ["--config", str(self.config_path)] if self.config_path else []
-        process = subprocess.run(
+        with subprocess.Popen(
             [str(self.executable), *map(str, arguments), *config_options, "--json"],
             stdout=subprocess.PIPE,
             stderr=None if shows_progress else subprocess.PIPE,
             text=True,
-        )
-        if process.returncode != 0 and not (process.returncode == 1 and process.stdout):
+        ) as process:
+            try:
+                output, errors = process.communicate()
+            except KeyboardInterrupt:
+                # SIGKILL could stop `cluster up` before it records a node's process ID.
+                process.terminate()
+                process.communicate()
+                raise
+        if process.returncode != 0 and not (process.returncode == 1 and output):
             raise CommandError(
-                f"parareal {arguments[0]} exited with {process.returncode}. {process.stderr or ''}"
+                f"parareal {arguments[0]} exited with {process.returncode}. {errors or ''}"
             )
-        return [json.loads(line) for line in process.stdout.splitlines()]
+        return [json.loads(line) for line in output.splitlines()]
 
     def list_runs(self) -> list[Document]:
         return list(self.call("list")[0]["runs"])

@@ -45,10 +45,12 @@ def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Clust
     if options.heartbeat_interval_ms:
         up_options += ["--heartbeat-interval-ms", options.heartbeat_interval_ms]
     launcher = Client(executable)
-    (started,) = launcher.call(
-        "cluster", "up", "--directory", directory, *up_options, shows_progress=True
-    )
     try:
+        (started,) = launcher.call(
+            "cluster", "up", "--directory", directory, *up_options, shows_progress=True
+        )
         yield describe_cluster(Client(executable, Path(started["client_config"])), started["nodes"])
     finally:
-        launcher.call("cluster", "down", "--directory", directory)
+        # A start that was interrupted or failed may have left nodes too.
+        if (directory / "cluster.json").exists():
+            launcher.call("cluster", "down", "--directory", directory)
