@@ -104,7 +104,8 @@ bool RecordKeeper::read_record(const pb::Envelope& query, pb::Envelope& reply) {
     }
     return false;
   }
-  reply.mutable_progress()->set_saved_count(state.get_saved_count());
+  // A slice that is told that it is saved never reports again, so a majority must have it.
+  reply.mutable_progress()->set_saved_count(replica->get_confirmed_count());
   *information.mutable_holders() = state.get_summary().holders();
   if (query.run_query().include_definition()) {
     *information.mutable_definition() = state.get_register().definition();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -75,6 +76,26 @@ TEST(RegressionTest, NodesThatHaveNotJoinedDoNotFormAClusterByRestarting) {
   scenario.get_loop().run_for(5s);
   query_every_node(scenario.get_cluster());
   EXPECT_FALSE(scenario.get_node(4).is_ready());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, SliceIsNotToldThatItIsSavedWhileOnlyOneHolderHasIt) {
+  Scenario scenario;
+  scenario.submit_job();
+  int report_count = 0;
+  int announced_count = 0;
+  scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
+    pb::Envelope envelope;
+    EXPECT_TRUE(envelope.ParseFromString(message.bytes));
+    report_count += envelope.record_report().has_saved_slice();
+    announced_count = std::max(announced_count, envelope.progress().saved_count());
+    return !envelope.has_record_sync();
+  });
+  scenario.get_loop().run_for(1min);
+  scenario.get_cluster().get_network().set_filter(nullptr);
+  EXPECT_GT(report_count, 0);
+  EXPECT_EQ(announced_count, 0);
+  scenario.wait_until_complete();
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
