@@ -114,9 +114,9 @@ void NodeHost::store_member_addresses(std::vector<std::string> addresses) {
   services_.store_member_addresses(std::move(addresses));
 }
 
-void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id) {
+void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) {
   if (const auto blob = services_.store.find_expected(digest)) {
-    services_.blob_maintainer.request_sync({*blob, sync_id});
+    services_.blob_maintainer.request_sync({*blob, sync_id, was_saved});
   }
 }
 

@@ -62,7 +62,7 @@ class NodeHost final : private Environment {
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
   void store_member_addresses(std::vector<std::string> addresses) override;
-  void sync_blob(const Digest& digest, uint64_t sync_id) override;
+  void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
   void start_task(TaskId task_id, const std::string& run_id,

@@ -51,7 +51,8 @@ bool BlobTable::make_durable(const Digest& digest) {
   if (blob->second.durability == Durability::kVolatile) {
     blob->second.durability = Durability::kSyncing;
     blob->second.sync_id = ++last_sync_id_;
-    cluster_.runtime.get_environment().sync_blob(digest, last_sync_id_);
+    cluster_.runtime.get_environment().sync_blob(
+        digest, last_sync_id_, /*was_saved=*/!blob->second.pinning_run_ids.empty());
   }
   return blob->second.durability == Durability::kDurable;
 }

@@ -54,8 +54,9 @@ class Environment {
   // Replaces StoredState::member_addresses, which outlives the disk. May fail silently.
   virtual void store_member_addresses(std::vector<std::string> addresses) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
-  // `sync_id`. If either fails, removes the blob; then Node::handle_blob_lost.
-  virtual void sync_blob(const Digest& digest, uint64_t sync_id) = 0;
+  // `sync_id`. If either fails, removes the blob; then Node::handle_blob_lost. A blob that
+  // `was_saved` has been fsynced before, so it outlives a failed fsync, which is repeated.
+  virtual void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) = 0;
   // Takes effect before any later operation on the same digest.
   virtual void remove_blob(const Digest& digest) = 0;
 

@@ -18,7 +18,7 @@ class NullEnvironment : public Environment {
   void send_blob(const std::string&, const Digest&) override {}
   void write_metadata(uint64_t, std::vector<MetadataWrite>) override {}
   void store_member_addresses(std::vector<std::string>) override {}
-  void sync_blob(const Digest&, uint64_t sync_id) override { last_sync_id = sync_id; }
+  void sync_blob(const Digest&, uint64_t sync_id, bool) override { last_sync_id = sync_id; }
   void remove_blob(const Digest&) override {}
   void prepare_model(const std::shared_ptr<const pb::Job>&) override {}
   void start_task(TaskId, const std::string&, const std::shared_ptr<const pb::Job>&,

@@ -99,6 +99,22 @@ TEST(RegressionTest, SliceIsNotToldThatItIsSavedWhileOnlyOneHolderHasIt) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RegressionTest, SavedInputOutlivesFailingFsyncs) {
+  Scenario scenario({.node_count = 2, .has_input = true, .solve_duration = 1min});
+  scenario.submit_job();
+  scenario.get_loop().run_for(5s);
+  auto& nodes = scenario.get_cluster().get_nodes();
+  for (SimulatedNode& node : nodes) node.get_faults().sync_failure_probability = 1;
+  // A repeated transfer makes each node fsync its copy again.
+  for (SimulatedNode& node : nodes)
+    node.receive_blob(scenario.get_job().problem().model().inputs(0).blob());
+  scenario.get_loop().run_for(1min);
+  for (SimulatedNode& node : nodes) node.get_faults() = {};
+  scenario.wait_until_complete();
+  wait_for_recovery(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RegressionTest, InputsFollowTheRecordToNewHolders) {
   Scenario scenario({.node_count = 3, .has_input = true});
   SimulatedCluster& cluster = scenario.get_cluster();

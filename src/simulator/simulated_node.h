@@ -103,7 +103,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void store_member_addresses(std::vector<std::string> addresses) override {
     member_addresses_ = std::move(addresses);
   }
-  void sync_blob(const Digest& digest, uint64_t sync_id) override;
+  void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
   void start_task(TaskId task_id, const std::string& run_id,

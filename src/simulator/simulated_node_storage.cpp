@@ -41,14 +41,18 @@ void SimulatedNode::schedule_metadata_commit() {
   });
 }
 
-void SimulatedNode::sync_blob(const Digest& digest, uint64_t sync_id) {
+void SimulatedNode::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) {
   const StoredBlob* blob = read_blob(digest);
   if (blob == nullptr) return;
-  post(draw_sync_duration(), [this, digest, sync_id, file_id = blob->file_id] {
+  post(draw_sync_duration(), [this, digest, sync_id, was_saved, file_id = blob->file_id] {
     // If the Node has removed the file meanwhile, the fsync preceded that removal and succeeded.
     const StoredBlob* current = disk_.find_blob(digest);
     if (current != nullptr && current->file_id == file_id) {
       if (loop_.get_random().draw_boolean(faults_.sync_failure_probability)) {
+        if (was_saved && current->is_synced) {
+          return post(config_.heartbeat_interval,
+                      [this, digest, sync_id] { sync_blob(digest, sync_id, /*was_saved=*/true); });
+        }
         disk_.corrupt_blob(digest);
         return discard_blob(digest);
       }

@@ -53,10 +53,25 @@ bool BlobMaintainer::sync_file(const SyncRequest& request) {
     deferred_requests_.push_back(request);
     return false;
   }
-  if (file && fsync(file->get()) == 0) return true;
-  // Linux marks the pages clean after a failed write-back, so a second fsync would succeed.
-  store_.discard(request.blob, file ? make_errno_error("fsync", path) : file.error());
+  if (!file) {
+    store_.discard(request.blob, file.error());
+    return false;
+  }
+  if (fsync(file->get()) == 0) return true;
+  const Error error = make_errno_error("fsync", path);
+  // The next verification then reads what is on the disk.
+  posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  handle_sync_failure(request, error);
   return false;
+}
+
+void BlobMaintainer::handle_sync_failure(const SyncRequest& request, const Error& cause) {
+  if (request.was_saved) {
+    deferred_requests_.push_back(request);
+  } else {
+    // Linux marks the pages clean after a failed write-back, so a second fsync would succeed.
+    store_.discard(request.blob, cause);
+  }
 }
 
 void BlobMaintainer::sync_blobs(const std::vector<SyncRequest>& requests) {
@@ -72,7 +87,7 @@ void BlobMaintainer::sync_blobs(const std::vector<SyncRequest>& requests) {
   // the read then returns what is on the disk.
   for (const SyncRequest& request : synced_requests) {
     if (!directory_outcome) {
-      store_.discard(request.blob, directory_outcome.error());
+      handle_sync_failure(request, directory_outcome.error());
     } else if (const auto outcome = store_.verify(request.blob)) {
       handle_synced_(request);
     } else if (outcome.error().code == ErrorCode::kResourceExhausted) {

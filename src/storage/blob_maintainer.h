@@ -24,6 +24,8 @@ struct MaintenanceOptions {
 struct SyncRequest {
   BlobHandle blob;
   uint64_t id = 0;  // For the caller.
+  // The file was fsynced earlier, and may be the last copy of a job's input.
+  bool was_saved = false;
 };
 
 class BlobMaintainer {
@@ -34,7 +36,7 @@ class BlobMaintainer {
   BlobMaintainer(BlobStore& store, MaintenanceOptions options, SyncHandler handle_synced);
 
   // Fsyncs the file and its directory entry, verifies it and calls `handle_synced`. If any of the
-  // three fails, discards the blob instead.
+  // three fails, discards the blob instead. Only a blob that was saved gets another fsync.
   void request_sync(SyncRequest request);
 
   const SyncStatistics& get_statistics() const { return statistics_; }
@@ -43,6 +45,7 @@ class BlobMaintainer {
   void run(const std::stop_token& stop_token);
   void sync_blobs(const std::vector<SyncRequest>& requests);
   bool sync_file(const SyncRequest& request);
+  void handle_sync_failure(const SyncRequest& request, const Error& cause);
   void scrub_blobs();
 
   BlobStore& store_;
@@ -50,7 +53,8 @@ class BlobMaintainer {
   const SyncHandler handle_synced_;
   SyncStatistics statistics_;
 
-  // Those that could not be read for lack of memory or descriptors, until the next interval.
+  // Until the next interval: those that could not be read for lack of memory or descriptors, and
+  // saved blobs whose fsync failed.
   std::vector<SyncRequest> deferred_requests_;
   Digest last_scrubbed_digest_;
   int64_t scrub_budget_bytes_ = 0;

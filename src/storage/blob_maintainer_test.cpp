@@ -60,6 +60,18 @@ TEST_F(BlobMaintainerTest, FailedDirectoryFsyncLosesTheBlob) {
   expect_sync_to_lose_blob();
 }
 
+TEST_F(BlobMaintainerTest, SavedBlobOutlivesFailedFsyncs) {
+  // The file's first fsync fails, and then the directory's.
+  const ScopedDiskFaults faults({.should_fail_sync = [sync_count = 0](int) mutable {
+    ++sync_count;
+    return sync_count == 1 || sync_count == 3;
+  }});
+  start_maintainer();
+  maintainer_->request_sync({.blob = store->find(digest_), .was_saved = true});
+  ASSERT_TRUE(wait_until([&] { return synced_digests_.get_count() == 1; }));
+  EXPECT_EQ(losses.get_count(), 0);
+}
+
 TEST_F(BlobMaintainerTest, CorruptBlobNeverCountsAsSynced) {
   corrupt_file(get_blob_path(digest_));
   expect_sync_to_lose_blob();
