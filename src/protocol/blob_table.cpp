@@ -5,8 +5,6 @@
 namespace parareal {
 namespace {
 
-constexpr const char* kPinKeyPrefix = "pin/";
-
 std::string get_pin_key(const std::string& run_id, const Digest& digest) {
   return kPinKeyPrefix + run_id + "/" + format_hex(digest);
 }

@@ -10,6 +10,8 @@
 
 namespace parareal {
 
+inline constexpr const char* kPinKeyPrefix = "pin/";
+
 // A blob is kept while it is pinned, and otherwise for kLingerTime after its last `touch`.
 class BlobTable {
  public:

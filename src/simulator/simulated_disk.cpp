@@ -1,5 +1,7 @@
 #include "simulator/simulated_disk.h"
 
+#include "protocol/blob_table.h"
+
 namespace parareal::simulator {
 
 StoredState SimulatedDisk::get_stored_state() const {
@@ -87,6 +89,14 @@ void SimulatedDisk::restore_image(DiskImage image) {
   std::vector<Digest> durable_digests;
   for (const auto& [digest, blob] : image_.blobs) {
     if (has_durable_blob(digest)) durable_digests.push_back(digest);
+  }
+  // A copy whose pin is lost is garbage to its node, even if the file survives.
+  for (const auto& [key, value] : image_.metadata) {
+    pb::StoredPin pin;
+    if (key.starts_with(kPinKeyPrefix) && !image.metadata.contains(key) &&
+        pin.ParseFromString(value) && has_durable_blob(pin.digest())) {
+      ++destroyed_copy_counts_[pin.digest()];
+    }
   }
   image_ = std::move(image);
   for (const Digest& digest : durable_digests) {
