@@ -61,6 +61,12 @@ std::vector<std::string> RecordKeeper::get_unpublished_run_ids() const {
   return run_ids;
 }
 
+void RecordKeeper::recover_votes(const pb::RunSummary& summary) {
+  pb::Register base;
+  *base.mutable_summary() = summary;
+  if (RecordReplica* replica = open_replica(summary.run_id(), base)) replica->restart_catch_up();
+}
+
 void RecordKeeper::handle_tick() {
   std::erase_if(replicas_, [](const auto& entry) {
     RecordReplica& replica = *entry.second;

@@ -21,6 +21,9 @@ class RecordKeeper {
   std::vector<pb::RunSummary> get_unpublished_runs() const;
   // The IDs of those above version 0.
   std::vector<std::string> get_unpublished_run_ids() const;
+  // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
+  // nothing if this node has no replica of it and is none of its holders.
+  void recover_votes(const pb::RunSummary& summary);
   void handle_tick();
 
  private:

@@ -33,6 +33,11 @@ void RecordReplica::adopt_register(const pb::Register& decided) {
   advance_call_.request();
 }
 
+void RecordReplica::restart_catch_up() {
+  sync_.restart_catch_up();
+  advance_call_.request();
+}
+
 void RecordReplica::decide(Change change, RecordSync::ConfirmationHandler handler) {
   decisions_.push_back({std::move(change), std::move(handler), cluster_.runtime.get_time()});
   advance_call_.request();

@@ -24,6 +24,7 @@ class RecordReplica {
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
 
   void adopt_register(const pb::Register& decided);
+  void restart_catch_up();
   void confirm(RecordSync::ConfirmationHandler handler) { sync_.confirm(std::move(handler)); }
   // Proposes `change` until the decided register needs none; `handler` is then called as by
   // confirm.

@@ -41,7 +41,10 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   // outcome keeps the holders.
   const bool has_new_outcome = state_.get_summary().state() != old_state;
   const uint64_t covered_version_count = has_record ? 1 + has_new_outcome : 0;
-  if (state_.get_summary().version() <= old_version + covered_version_count) return;
+  if (state_.get_summary().version() > old_version + covered_version_count) restart_catch_up();
+}
+
+void RecordSync::restart_catch_up() {
   is_caught_up_ = false;
   first_catch_up_call_number_ = call_count_ + 1;
 }

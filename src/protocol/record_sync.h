@@ -38,6 +38,7 @@ class RecordSync {
   // Does nothing unless `decided` is newer. A replica that may have missed certificates
   // while it was no holder, or lost them with an old disk, catches up again.
   void adopt_register(const pb::Register& decided);
+  void restart_catch_up();
   // A linearizable read: merges a majority, and then writes the result back to a majority.
   void confirm(ConfirmationHandler handler);
   void handle_request(const pb::Envelope& message);

@@ -16,7 +16,7 @@ constexpr Intervals kStalledRetryPeriod{5};
 }  // namespace
 
 RosterHandover::RosterHandover(Cluster& cluster, const Neighbours& neighbours,
-                               const RecordKeeper& records)
+                               RecordKeeper& records)
     : cluster_(cluster),
       neighbours_(neighbours),
       records_(records),
@@ -170,9 +170,13 @@ void RosterHandover::check_catch_up() {
     quorum.add_answer(sender, /*is_caught_up=*/false);
   }
   // A decided run is published soon. An interrupted creation may never be.
-  cluster_.is_caught_up = quorum.tolerates_old_disk() &&
-                          std::ranges::none_of(get_unpublished_runs(),
-                                               [](const auto& run) { return run.version() > 0; });
+  const std::vector<pb::RunSummary> runs = get_unpublished_runs();
+  if (!quorum.tolerates_old_disk() ||
+      std::ranges::any_of(runs, [](const auto& run) { return run.version() > 0; })) {
+    return;
+  }
+  cluster_.is_caught_up = true;
+  for (const pb::RunSummary& run : runs) records_.recover_votes(run);
 }
 
 std::vector<pb::RunSummary> RosterHandover::get_unpublished_runs() const {

@@ -16,7 +16,7 @@ namespace parareal {
 
 class RosterHandover {
  public:
-  RosterHandover(Cluster& cluster, const Neighbours& neighbours, const RecordKeeper& records);
+  RosterHandover(Cluster& cluster, const Neighbours& neighbours, RecordKeeper& records);
 
   void handle_tick();
 
@@ -37,7 +37,7 @@ class RosterHandover {
 
   Cluster& cluster_;
   const Neighbours& neighbours_;
-  const RecordKeeper& records_;
+  RecordKeeper& records_;
 
   uint64_t roster_hash_ = 0;
   Members roster_;

@@ -226,6 +226,41 @@ TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRu
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(CreationFaultTest, HolderWithAnOldDiskDoesNotDecideASecondValue) {
+  const std::vector<int> holders = find_holder_indexes(5);
+  Scenario scenario({.node_count = 5, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
+  // Three holders accept the value. The proposer is cut off before another learns the decision.
+  std::set<int> side{holders[0]};
+  bool is_decided = false;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    is_decided |= envelope.has_record_sync() || envelope.has_forwarded_request();
+    if (is_decided) {
+      return side.contains(message.source_index) == side.contains(message.destination_index);
+    }
+    return !envelope.vote_request().has_value() || message.destination_index == holders[1] ||
+           message.destination_index == holders[2];
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(holders[0]), request)));
+  restore_old_disk(scenario.get_node(holders[2]), image);
+  scenario.get_loop().run_for(10s);
+  side.insert(holders[1]);
+  const pb::ClientResponse first = cluster.execute_request(scenario.get_node(holders[3]), request);
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_loop().run_for(10s);
+  const int64_t expected_ms =
+      (first.has_run() ? first : cluster.execute_request(request)).run().submitted_at_ms();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    EXPECT_EQ(cluster.execute_request(node, request).run().submitted_at_ms(), expected_ms);
+  }
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(CreationFaultTest, InterruptedCreationSurvivesARestartAndALaterLossOfAMinority) {
   for (const int node_count : {3, 5}) {
     Scenario scenario({.node_count = node_count});
