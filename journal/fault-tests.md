@@ -175,3 +175,67 @@ took 0.1, 0.0 and 4.2 s. Each ID was then submitted through all 29 nodes concurr
 and half with a conflicting one. Within 2.3 s each had exactly one run, and every request with the other
 job got 409. All four were complete 12.6 s after the removal and were listed once. That separate history
 passed `check`, without disk scans.
+
+### Sixth trial on real machines
+
+At c379c29, with 16 voters, the bypass of late nodes and the new placement, by a checker who wrote none
+of the code. The command, seed, workload, checks and six fault steps are those of the fifth trial, and it
+was run once. All 20 checks passed.
+
+| Measure | Fifth, fc9d6f6 | Sixth, c379c29 |
+|---|---|---|
+| Runs, slices, requests | 164, 5,196, 31,034 | 184, 5,720, 30,147 |
+| Failed checks, of 20 | `check_request_ids` | None |
+| Request IDs refused after the power loss | 4 of 38 | 0 of 49, of which 28 followed the last wipe |
+| Runs created with a destroyed record holder | 21 of 93 | 0 of 119 |
+| Reported certificates that name a destroyed machine beside two live holders | 500 of 11,122 | 0 of 11,665 |
+| Repair after one destroyed machine | 14.0 s | 14.4 s |
+| Repair after both holders are destroyed | 31.5 s | 26.6 s |
+| Slice 101 resumes; the paused solve restarts | 8.8 s; 5.8 s | 4.6 s; 1.3 s |
+| Takeovers in 45 s of spinning 15 s solves | 0 | 0 |
+| Takeovers in 30 s of spinning 2 s solves | Not run | 0 |
+| Sum of `takeovers_total` between steps 3 and 4 | 1,724 | 2,830 |
+
+No `check_` function covers the two rows on destroyed machines. They were counted in both histories, for
+requests that started at least 10 s after a machine was destroyed. The last row is probably the cost of
+the bypass, since every pause and partition now moves slices earlier; we did not isolate it. Without
+faults it cost nothing: eight runs of 2 s solves kept the 32 cores over 90% busy, and none of their 1,454
+tasks was hedged or ran on two nodes.
+
+When it was chosen, the destroyed pair were the only holders of slice 3 of the run with 16 MB states, and
+of seven slices of complete runs; one of them also held the former's record. Degraded slices fell from 270
+to 9 within 14.4 s. The three wiped and isolated seeds gave no definite answer to any of 342 requests. Both
+scans of the 29 disks passed; the second came 18 s after the audit. The nodes discarded 112 torn blobs,
+each on a node that had lost power. After the power loss on all, no request ID waited longer than 5.9 s,
+the restart included.
+
+The fifth trial's schedule had not been saved either. This one was reconstructed from its history and
+node logs, which do not always tell a kill from a power loss, or the direction of the one-way partition.
+Steps 4 to 6 came 35 s later than in the fifth trial, at the same intervals. Times are seconds of load,
+and numbers are servers, of which 0 to 4 are the seeds.
+
+| Fault | Servers and times |
+|---|---|
+| Kill, until the restart | 5: 27.5 to 36.5. 0: 70.5 to 78.5. |
+| Pause | 11: 29.5 to 39. 22: 45 to 58. 29: 91.5 to 109. 4: 162 to 170. |
+| Power loss, until the restart | 17: 34 to 37.5. 3: 52 to 64.5. 14: 84.5 to 94.5. 15: 86 to 90.5. 26: 166 to 171.5. |
+| Two-way partition | 0 to 12 against the rest: 41 to 55. |
+| One-way partition | What 20 to 27 send to the rest is lost: 67 to 80. |
+| 5% packet loss | All: 82 to 98. |
+| Three-way partition | By number modulo 3: 99 to 113. |
+| Step 2 | 0 to 2 are cut off from 125 to 153.5, killed at 127 to 129, and restarted empty 3.5 s later. |
+| Step 3 | 13: 200. |
+| Step 4 | The further run is submitted at 259. 9 and 20: 309.5. |
+| Step 5 | All: 379. Scan and restart from 382. |
+| Step 6 | 21 is killed at 424 and restarted empty at 427. The load ends at 476. |
+
+Local trials at the same commit, with a 200 ms heartbeat:
+
+| Trial | Result |
+|---|---|
+| 32 nodes: three killed for good, all others restarted, one disk wiped | 0 of 400 request IDs refused, against 50 at f2c1d9c |
+| Four more killed for good, and all others restarted again | 0 of 400 |
+| 20 nodes upgraded one by one from f0fd388, under the checker's load | The history passed. Two throughput and two latency runs were active throughout. After each node, old and new clients submitted jobs and repeated each other's request IDs. All 84 of these runs had the bytes of f0fd388's in-process executor. |
+
+Later fixes to storage and the run record have not run on real machines. With those up to c7eff54,
+`local --nodes 20 --duration-s 60 --seed 7` passed: 219 runs, 2,525 slices and 83 faults.
