@@ -139,6 +139,31 @@ needs two shared voters, and seven domains tolerate two losses instead of three.
 remained with five domains, where a draining voter was replaced as a holder by another node of its domain
 (7 of 13 request IDs). Holders are now always voters, which makes a group of up to five the old design.
 
+A third review, of c379c29, showed that the old design had a duplicate of its own, which the list of
+interrupted creations had hidden. Three of five holders accept a value, and the proposer is cut off with
+the decision. The second returns with an old disk and catches up, the third is cut off, and a retry decides
+another value. That acknowledged run later fails with `duplicate_run`. A node that catches up now has its
+replica of each undecided creation merge the other holders' votes. That cannot recover a vote that no
+reachable holder has received yet; `docs/guarantees.md` lists this exception, which f0fd388 has too.
+
+`CreationSearchTest` was written with that review. Its first version drew each fault independently, and
+failed on b563545 in 2 of 450 seeds. With a side that persists between rounds:
+
+| Code | Failed seeds | First | Violation |
+|---|---|---|---|
+| f0fd388 | 24 of 400 | 8 | `duplicate_run` |
+| b563545 | 14 of 200 | 18 | Cancel or certificates undone, two submission times, `duplicate_run` |
+| 9492b7d | 0 of 400 | | |
+| c379c29 | 36 of 2,400 | 63 | `duplicate_run`, two submission times |
+| With the merged votes | 0 of 13,400 | | |
+
+Of eleven planted bugs in the creation it finds six: `new-nodes-displace-the-settled-voters`,
+`roster-settles-without-a-handover` and `old-disk-counts-in-a-creation` at seed 2,
+`voters-deny-a-run-that-they-accepted` at 7, `holder-with-an-old-disk-starts-afresh` at 18 and
+`large-odd-group-needs-only-a-majority` at 184. Up to 400 seeds miss `creation-decided-without-its-holders`,
+`ballots-ignore-the-roster`, `handover-omits-unpublished-runs` and the two about another roster, so the
+scripted tests remain necessary.
+
 Few domains with many nodes remain a gap. Several voters per domain would close it, but to survive the loss
 of a large domain they need a majority of domains that each have a majority, under every unsettled roster.
 That was not built.
