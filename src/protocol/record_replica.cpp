@@ -45,8 +45,13 @@ void RecordReplica::decide(Change change, RecordSync::ConfirmationHandler handle
 
 void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   const pb::VoteRequest& request = message.vote_request();
+  const Membership& membership = cluster_.membership;
+  // A change that only the proposer knows may be lost with its disk. No later ballot could then
+  // exceed this one.
   const bool has_other_roster =
-      request.has_roster_hash() && request.roster_hash() != cluster_.membership.get_roster_hash();
+      request.has_roster_hash() &&
+      (request.roster_hash() != membership.get_roster_hash() ||
+       request.ballot().roster_change_count() > membership.count_roster_changes());
   sync_.adopt_register(request.base());
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);

@@ -284,6 +284,28 @@ TEST(CreationFaultTest, InterruptedCreationSurvivesARestartAndALaterLossOfAMinor
   }
 }
 
+TEST(CreationFaultTest, RosterChangeThatOnlyTheProposerKnewDoesNotBlockTheRequestId) {
+  Scenario scenario({.node_count = 4});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  // The proposer counts an earlier disk of its own, of which no other node has heard.
+  std::vector<NetworkMessage> vote_requests;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    pb::Envelope envelope = parse_envelope(message);
+    if (!envelope.has_vote_request()) return true;
+    pb::Ballot& ballot = *envelope.mutable_vote_request()->mutable_ballot();
+    ballot.set_roster_change_count(ballot.roster_change_count() + 1);
+    vote_requests.emplace_back(message).bytes = envelope.SerializeAsString();
+    return false;
+  });
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
+  cluster.get_network().set_filter(nullptr);
+  for (const auto& message : vote_requests) cluster.get_network().deliver_message(message);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(cluster.execute_request(scenario.get_node(1), request).error_message(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedOne) {
   constexpr int kNodeCount = 12;
   Scenario scenario({.node_count = 3, .solve_duration = 1min});
