@@ -127,3 +127,20 @@ blob could have stayed unsynced for good. Each side had half of the logic.
 Making the simulator drop the event too would have hidden both. Instead each sync has an ID, which the
 protocol compares, and the daemon's filter and the extra state are gone. `ReplacedBlobTest` covers both
 cases, and the simulator's behaviour is unchanged.
+
+## New seeds after a change of the protocol
+
+Any change to the messages gives each seed another history, so "100,000 seeds pass" describes one commit.
+After the voters and the new placement, four of seeds 0 to 99,999 failed at c379c29, and one of the next
+100,000. Only the last was in new code.
+
+| Seed | Seen | Cause | Fix |
+|---|---|---|---|
+| 36189 | A run stayed at 4 of 6 slices. | A cut-off holder answered polls with its own count of 6, and was then replaced. The two slices never reported again. | Polls return the count that a majority confirmed. |
+| 46800, 62729 | Both copies of an input were lost, with no disk lost. | A restart or a repeated upload fsyncs a saved blob again, and a failed fsync deleted it. The daemon did so too, even for a failed fsync of the directory. | A saved blob is kept, and its fsync repeated. |
+| 59166 | A node removed a saved output's second copy. | A rollback restored the file without its pin. The fault had destroyed the copy, and the check was wrong. | A lost pin counts as a destroyed copy. An independent reviewer confirmed that nothing else is excused. |
+| 175831 | A request ID stayed unavailable on a healthy cluster. | Its promises counted a roster change that only the proposer's lost disk had known. | A voter refuses a ballot with more changes than it knows. |
+
+Keeping every blob after a failed fsync would be wrong: Linux marks the pages clean, so after a restart a
+file that never reached the disk would pass both the fsync and the verification. Trusting pinned blobs
+without a second fsync would skip the verification that a restart needs.
