@@ -140,6 +140,12 @@ After the voters and the new placement, four of seeds 0 to 99,999 failed at c379
 | 46800, 62729 | Both copies of an input were lost, with no disk lost. | A restart or a repeated upload fsyncs a saved blob again, and a failed fsync deleted it. The daemon did so too, even for a failed fsync of the directory. | A saved blob is kept, and its fsync repeated. |
 | 59166 | A node removed a saved output's second copy. | A rollback restored the file without its pin. The fault had destroyed the copy, and the check was wrong. | A lost pin counts as a destroyed copy. An independent reviewer confirmed that nothing else is excused. |
 | 175831 | A request ID stayed unavailable on a healthy cluster. | Its promises counted a roster change that only the proposer's lost disk had known. | A voter refuses a ballot with more changes than it knows. |
+| 63647, 269551 | A complete run stayed degraded, or a fetch was never answered. | Four worker deaths failed a slice of a replay. That could not end the ended run, and the slice stayed failed while it was asked for. | The failure expires after 10 s. |
+| 212268 | A run stayed at 4 of 5 slices. | A lost state needed two tasks. Whenever its sources were asked again, a pass did not require the first task and cancelled it, every 4 to 7 s. | A blob that no source had stays required. |
+
+The last two rows are from a second round, of seeds 0 to 299,999 at e3c2910, about 250,000 of which ran.
+The last fault needs solves above 7 s, which the seeds seldom have and real runs always do. A scripted
+test with solves of a minute fails at once without the fix.
 
 Keeping every blob after a failed fsync would be wrong: Linux marks the pages clean, so after a restart a
 file that never reached the disk would pass both the fsync and the verification. Trusting pinned blobs

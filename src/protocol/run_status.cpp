@@ -1,6 +1,7 @@
 #include "protocol/run_status.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/failure.h"
 #include "protocol/slice_replicator.h"
@@ -21,7 +22,9 @@ void order_copies(const Membership& membership, Copies& copies) {
                copies.end());
   const auto first_dead = std::stable_partition(
       copies.begin(), copies.end(), [&](const auto& copy) { return membership.is_alive(copy); });
-  if (first_dead - copies.begin() >= kRequiredCopyCount) copies.erase(first_dead, copies.end());
+  if (std::cmp_greater_equal(first_dead - copies.begin(), kRequiredCopyCount)) {
+    copies.erase(first_dead, copies.end());
+  }
 }
 
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {

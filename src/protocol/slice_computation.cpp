@@ -26,7 +26,7 @@ SliceComputation::~SliceComputation() {
 }
 
 void SliceComputation::begin_pass(bool may_start) {
-  may_start_ = may_start && !failure_;
+  may_start_ = may_start && !get_failure();
   is_fetching_ = false;
   required_task_keys_.clear();
   const auto& inputs = log_.get_stored().inputs();
@@ -43,6 +43,7 @@ void SliceComputation::begin_pass(bool may_start) {
 bool SliceComputation::require_blob(const Digest& digest) {
   if (services_.blobs.contains(digest)) {
     services_.blobs.touch(digest);
+    regenerated_digests_.erase(digest);
     return true;
   }
   const auto producer = producers_.find(digest);
@@ -60,8 +61,9 @@ bool SliceComputation::require_blob(const Digest& digest) {
                                                advance_call_);
   }
   if (services_.exchange.fetch(digest, source_names_, advance_call_) == FetchState::kExhausted) {
-    require_task(*task);
+    regenerated_digests_.insert(digest);
   }
+  if (regenerated_digests_.contains(digest)) require_task(*task);
   return false;
 }
 
@@ -84,6 +86,11 @@ void SliceComputation::end_pass() {
 void SliceComputation::add_source(const std::string& name) {
   std::erase(source_names_, name);
   source_names_.insert(source_names_.begin(), name);
+}
+
+std::optional<pb::Failure> SliceComputation::get_failure() const {
+  if (services_.cluster.runtime.has_elapsed(task_failed_at_, kLingerTime)) return std::nullopt;
+  return failure_;
 }
 
 pb::SliceActivity::Phase SliceComputation::get_phase() const {
@@ -143,6 +150,7 @@ void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& o
     return;
   }
   task_failed_at_ = services_.cluster.runtime.get_time();
+  failure_.reset();
   if (outcome.failure == TaskFailure::kWorkerDied &&
       ++worker_death_counts_[key] >= kMaxWorkerDeathCount) {
     failure_ = make_failure(

@@ -43,8 +43,9 @@ class SliceComputation : private TaskSource {
 
   const SliceOutput& get_output() const { return machine_->get_output(); }
   std::vector<pb::Blob> get_live_blobs() const { return machine_->get_live_blobs(); }
-  // Set after repeated worker deaths.
-  const std::optional<pb::Failure>& get_failure() const { return failure_; }
+  // Set for a while after repeated worker deaths. It expires because it cannot end a run that has
+  // ended already, whose replay must still succeed.
+  std::optional<pb::Failure> get_failure() const;
   bool has_tasks() const { return !task_ids_.empty(); }
   pb::SliceActivity::Phase get_phase() const;
 
@@ -65,6 +66,8 @@ class SliceComputation : private TaskSource {
   // before it is used, so following these never cycles.
   std::map<Digest, std::optional<pb::Task>> producers_;
   std::vector<std::string> source_names_;
+  // No source had these. They stay required while the sources are asked again.
+  std::set<Digest> regenerated_digests_;
   std::map<std::string, TaskId> task_ids_;
   std::map<std::string, int> worker_death_counts_;
   Instant task_failed_at_ = kDistantPast;

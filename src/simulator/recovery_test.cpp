@@ -57,11 +57,7 @@ TEST(RecoveryTest, SliceIsRecomputedAfterBothHoldersAreDestroyed) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(RecoveryTest, RunIsReplayedFromItsInputsAfterEveryStateIsCorrupted) {
-  Scenario scenario({.has_input = true});
-  scenario.submit_job();
-  scenario.wait_until_complete();
-  scenario.get_loop().run_for(1min);
+void corrupt_all_states(Scenario& scenario) {
   for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
     for (const auto& [digest, blob] : node.get_disk().get_image().blobs) {
       if (!scenario.get_cluster().get_checker().is_input_blob(digest)) {
@@ -70,9 +66,43 @@ TEST(RecoveryTest, RunIsReplayedFromItsInputsAfterEveryStateIsCorrupted) {
     }
     node.scrub_blobs();
   }
+}
+
+TEST(RecoveryTest, RunIsReplayedFromItsInputsAfterEveryStateIsCorrupted) {
+  Scenario scenario({.has_input = true});
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  corrupt_all_states(scenario);
   wait_for_recovery(scenario.get_cluster());
   wait_for_cleanup(scenario.get_cluster());
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecoveryTest, ReplayOfACompleteRunResumesAfterItsWorkersStopDying) {
+  Scenario scenario;
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  auto& nodes = scenario.get_cluster().get_nodes();
+  for (SimulatedNode& node : nodes) node.get_faults().worker_death_probability = 1;
+  corrupt_all_states(scenario);
+  scenario.get_loop().run_for(1min);
+  for (SimulatedNode& node : nodes) node.get_faults() = {};
+  wait_for_recovery(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecoveryTest, RunWithLongSolvesCompletesAfterEveryStateIsCorrupted) {
+  for (const int accepted_count : {1, 3, 5}) {
+    // Unsaved states are regenerated through several tasks, each longer than any fetch's timeout.
+    Scenario scenario({.solve_duration = 1min});
+    scenario.submit_job();
+    scenario.wait_until_accepted(accepted_count);
+    corrupt_all_states(scenario);
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "") << accepted_count;
+  }
 }
 
 TEST(RecoveryTest, RunCompletesAfterPowerLossOnEveryNode) {
