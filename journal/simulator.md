@@ -143,7 +143,7 @@ After the voters and the new placement, four of seeds 0 to 99,999 failed at c379
 | 63647, 269551 | A complete run stayed degraded, or a fetch was never answered. | Four worker deaths failed a slice of a replay. That could not end the ended run, and the slice stayed failed while it was asked for. | The failure expires after 10 s. |
 | 212268 | A run stayed at 4 of 5 slices. | A lost state needed two tasks. Whenever its sources were asked again, a pass did not require the first task and cancelled it, every 4 to 7 s. | A blob that no source had stays required. |
 
-The last two rows are from a second round, of seeds 0 to 299,999 at e3c2910, about 250,000 of which ran.
+The last two rows are from a second round, of seeds 0 to 299,999 at e3c2910, 235,000 of which ran.
 The last fault needs solves above 7 s, which the seeds seldom have and real runs always do. A scripted
 test with solves of a minute fails at once without the fix.
 
