@@ -139,7 +139,8 @@ bool RecordReplica::needs_decision(bool is_acting) {
 
   const bool is_running = summary.state() == pb::RUN_STATE_RUNNING;
   // A failure is proposed by whichever holder learns of it.
-  if (is_running && (reported_failure_ || state_.get_conflict_index())) return true;
+  if (is_running && (reported_failure_ || state_.get_conflict_index() || is_input_lost()))
+    return true;
   if (!is_acting) return false;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
@@ -204,6 +205,11 @@ bool RecordReplica::apply_due_change(pb::Register& value) const {
   if (value.summary().is_deleted()) return false;
   const int64_t now_ms = cluster_.runtime.get_environment().get_wall_time_ms();
   std::optional<pb::Failure> failure = reported_failure_;
+  if (is_input_lost()) {
+    failure = make_failure(
+        "input_lost",
+        fmt::format("every copy of model.inputs.{} is lost; submit again", refused_input_name_));
+  }
   if (const std::optional<int> index = state_.get_conflict_index()) {
     failure = make_nondeterminism_failure(*index);
   }
@@ -217,9 +223,13 @@ bool RecordReplica::apply_due_change(pb::Register& value) const {
   if (expiry_time_ms && sync_.have_clocks_passed(*expiry_time_ms))
     return set_deleted(value, now_ms);
   // A new holder copies the inputs from the others, so enough of those must have them.
-  const bool are_inputs_safe =
-      sync_.has_inputs_on_quorum() || input_refusal_count_ > kMaxInputRefusalCount;
+  const bool are_inputs_safe = sync_.has_inputs_on_quorum() || is_input_lost();
   return is_acting_holder() && are_inputs_safe && improve_holders(value, cluster_.membership);
+}
+
+// A request also fails if it does not arrive. The replies that precede a decision tell these apart.
+bool RecordReplica::is_input_lost() const {
+  return input_refusal_count_ > kMaxInputRefusalCount && !sync_.has_inputs_on_any_holder();
 }
 
 std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
@@ -261,9 +271,9 @@ void RecordReplica::store_inputs() {
     const auto handle_result = [this, name = input.name(), are_survivors_alive](bool is_present) {
       if (is_present) {
         input_refusal_count_ = 0;
-      } else if (are_survivors_alive && ++input_refusal_count_ > kMaxInputRefusalCount) {
-        reported_failure_ = make_failure(
-            "input_lost", fmt::format("every copy of model.inputs.{} is lost; submit again", name));
+      } else if (are_survivors_alive) {
+        ++input_refusal_count_;
+        refused_input_name_ = name;
       }
     };
     copies_.make_copy(state_.get_run_id(), request, /*must_persist=*/true,

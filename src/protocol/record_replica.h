@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "protocol/copy_maker.h"
 #include "protocol/record_repair.h"
@@ -53,6 +54,7 @@ class RecordReplica {
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value) const;
+  bool is_input_lost() const;
   std::optional<int64_t> get_expiry_time_ms() const;
   void prompt_frontier();
   void store_inputs();
@@ -74,6 +76,7 @@ class RecordReplica {
   // The view and register versions at which the holders last needed no change.
   std::pair<uint64_t, uint64_t> checked_holder_versions_;
   int input_refusal_count_ = 0;
+  std::string refused_input_name_;
   uint64_t highest_round_ = 0;
   std::optional<pb::Failure> reported_failure_;
   int prompted_saved_count_ = 0;

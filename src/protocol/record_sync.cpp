@@ -24,6 +24,15 @@ bool RecordSync::has_inputs_on_quorum() const {
   return has_quorum(has_inputs(), [](const Peer& peer) { return peer.has_inputs; });
 }
 
+bool RecordSync::has_inputs_on_any_holder() const {
+  return has_inputs() ||
+         std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
+           const auto peer = peers_by_disk_id_.find(holder.disk_id());
+           return peer != peers_by_disk_id_.end() && peer->second.has_inputs &&
+                  !cluster_.membership.is_retired(holder);
+         });
+}
+
 bool RecordSync::has_inputs() const {
   return std::ranges::all_of(state_.get_job().problem().model().inputs(), [&](const auto& input) {
     return blobs_.is_pinned(state_.get_run_id(), input.blob().digest());

@@ -34,6 +34,8 @@ class RecordSync {
 
   // Whether a quorum has stored the job's inputs, as of their last replies.
   bool has_inputs_on_quorum() const;
+  // The same for at least one holder that is not retired.
+  bool has_inputs_on_any_holder() const;
 
   // Does nothing unless `decided` is newer. A replica that may have missed certificates
   // while it was no holder, or lost them with an old disk, catches up again.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/run_id.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
 
@@ -112,6 +113,21 @@ TEST(RegressionTest, SavedInputOutlivesFailingFsyncs) {
   for (SimulatedNode& node : nodes) node.get_faults() = {};
   scenario.wait_until_complete();
   wait_for_recovery(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, HolderThatCannotRequestAnInputDoesNotFailTheRun) {
+  Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 5min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  // n2 hears the others, so it believes that they are alive and refuse the input.
+  for (const int index : {0, 1}) cluster.get_network().block_direction(2, index);
+  cluster.execute_request(scenario.get_node(0), make_submit_request("input", scenario.get_job()));
+  scenario.get_loop().run_for(10min);
+  cluster.get_network().unblock_all();
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(
+      cluster.execute_request(make_get_request(compute_run_id("input"))).run().failure().code(),
+      "");
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
