@@ -119,10 +119,13 @@ TEST(RegressionTest, SavedInputOutlivesFailingFsyncs) {
 TEST(RegressionTest, HolderThatCannotRequestAnInputDoesNotFailTheRun) {
   Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 5min});
   SimulatedCluster& cluster = scenario.get_cluster();
-  // n2 hears the others, so it believes that they are alive and refuse the input.
+  // n2 hears the others, so it believes that they are alive.
   for (const int index : {0, 1}) cluster.get_network().block_direction(2, index);
   cluster.execute_request(scenario.get_node(0), make_submit_request("input", scenario.get_job()));
-  scenario.get_loop().run_for(10min);
+  scenario.get_loop().run_for(1min);
+  // All its pending requests fail at once when the others count as dead.
+  isolate_node(cluster, 2);
+  scenario.get_loop().run_for(20s);
   cluster.get_network().unblock_all();
   scenario.get_loop().run_for(1min);
   EXPECT_EQ(
