@@ -232,3 +232,20 @@ The mean gap fell from 241 to 206 ms. The solves and the makespan did not change
 their workers, rarely share a path, and spend half their critical path outside the chain. Only the last
 trial of the new build was checked against the serial solve: no miss, W = 1.6, a true error of 1.6e-5 K
 and a bound of 1.6e-4 K.
+
+## 512 machines, third night
+
+At c7eff54, with the seeds and the faults of the second night, on other machines. The placement was designed
+from that night's trace, so these seeds are not new data, and one trial each is no alternating comparison.
+
+| | 1ad9e1a | c7eff54 |
+|---|---|---|
+| Makespan | 1,707 s (5.12 h) | 1,565 s (4.69 h) |
+| First run ends after | 1,253 s | 1,311 s |
+| Last three runs | 1,456, 1,617 and 1,701 s | 1,448, 1,453 and 1,562 s |
+| 038-DN, the victim of the convoy | 1,617 s | 1,314 s |
+| Daemon's CPU time per node | 40 s | 36 s |
+
+The estimate from the old trace, 4.7 h, held. The last run is again ANW with seed 8013, 109 s after the
+next. All 20,480 slices were within their bounds, with seven machines lost, and none was degraded at the
+end. `status` expected the end after 1,177 s at the start, 25% too early.

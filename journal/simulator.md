@@ -147,6 +147,12 @@ The last two rows are from a second round, of seeds 0 to 299,999 at e3c2910, 235
 The last fault needs solves above 7 s, which the seeds seldom have and real runs always do. A scripted
 test with solves of a minute fails at once without the fix.
 
+We therefore tried a variant of the seeds, not committed, with solves of 8 to 30 s and longer timeouts. At
+a9ebb4d one of 10,000 failed: a holder that could hear the others but not reach them failed a run with
+`input_lost`. Its pending requests had all counted as refusals. An input is now lost only if no holder
+that answers has it. Two versions of its test passed without the fix, because a blocked request ends only
+once its source counts as dead.
+
 Keeping every blob after a failed fsync would be wrong: Linux marks the pages clean, so after a restart a
 file that never reached the disk would pass both the fsync and the verification. Trusting pinned blobs
 without a second fsync would skip the verification that a restart needs.
