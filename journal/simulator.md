@@ -138,7 +138,7 @@ After the voters and the new placement, four of seeds 0 to 99,999 failed at c379
 |---|---|---|---|
 | 36189 | A run stayed at 4 of 6 slices. | A cut-off holder answered polls with its own count of 6, and was then replaced. The two slices never reported again. | Polls return the count that a majority confirmed. |
 | 46800, 62729 | Both copies of an input were lost, with no disk lost. | A restart or a repeated upload fsyncs a saved blob again, and a failed fsync deleted it. The daemon did so too, even for a failed fsync of the directory. | A saved blob is kept, and its fsync repeated. |
-| 59166 | A node removed a saved output's second copy. | A rollback restored the file without its pin. The fault had destroyed the copy, and the check was wrong. | A lost pin counts as a destroyed copy. An independent reviewer confirmed that nothing else is excused. |
+| 59166 | A node removed a saved output's second copy. | A rollback restored the file without its pin. The fault had destroyed the copy, and the check was wrong. | A lost pin counts as a destroyed copy. An independent review confirmed that nothing else is excused. |
 | 175831 | A request ID stayed unavailable on a healthy cluster. | Its promises counted a roster change that only the proposer's lost disk had known. | A voter refuses a ballot with more changes than it knows. |
 | 63647, 269551 | A complete run stayed degraded, or a fetch was never answered. | Four worker deaths failed a slice of a replay. That could not end the ended run, and the slice stayed failed while it was asked for. | The failure expires after 10 s. |
 | 212268 | A run stayed at 4 of 5 slices. | A lost state needed two tasks. Whenever its sources were asked again, a pass did not require the first task and cancelled it, every 4 to 7 s. | A blob that no source had stays required. |
