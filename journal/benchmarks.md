@@ -5,9 +5,62 @@ hosts have 32 AMD EPYC cores and 125 GiB. Unless noted: 512 node processes, 32x3
 `sleep` mode, files on `/dev/shm`. Every run passed `verify --serial`. No seed from 5001 up was used
 for tuning.
 
+## Placement by cycles, the bypass and 16 voters: c379c29
+
+These are the figures of the manual. E and F are fresh, idle machines (CPU family 25), and the rows of each
+were interleaved. The three values are for first seeds 5001, 11001 and 11101; the last two were new.
+Faults came after 42 to 43 s. For each seed, the 40 trajectories have the same digests in every row but
+`baseline`. W is 1.428 to 1.430, the true error 1.21e-5 K and the bound at most 4.85e-4 K; for `baseline`,
+2.40, 1.28e-4 K and 9.92e-4 K.
+
+| Machine | Commit | Options | Makespans, s | Utilization, % |
+|---|---|---|---|---|
+| E | 268a2fb (`baseline`) | none | 212.2, 210.1, 212.4 | 88.4, 89.3, 88.4 |
+| E | c379c29 | none | 119.0, 121.4, 120.3 | 93.9, 91.9, 92.8 |
+| E | c379c29 | `--kill-fraction 0.01` | 120.4, 118.7, 118.8 | 92.8, 94.0, 94.0 |
+| E | c379c29 | `--pause-fraction 0.01` | 119.0, 118.5, 118.6 | 93.9, 94.2, 94.2 |
+| E | c379c29 | `--speed-spread 2` | 120.2, 118.1, 121.3 | 92.9, 94.4, 92.1 |
+| E | c379c29 | `--urgent latency` | 122.2, 122.3, 122.4 | 91.4, 91.2, 91.2 |
+| F | f0fd388 | none | 118.5, 117.9, 117.8 | 94.2, 94.6, 94.7 |
+| F | c379c29 | none | 118.7, 117.6, 117.9 | 94.1, 94.8, 94.7 |
+
+- **E's standard nights are a lenient reference.** In each, one run ended 1.0 to 3.3 s after all others, as in
+  two nights with uneven speeds. No trace was taken. We took it for a regression, but F shows none. Against
+  F's mean, the slowest nights with killed, paused and uneven nodes cost 2.0, 0.8 and 2.7%.
+- The urgent latency run took 9.28, 9.21 and 9.14 s, against 9.21, 9.13 and 9.01 s when idle.
+- The hypervisor took 255 CPU-seconds from the second `baseline` night, 67 from E's second standard night,
+  and at most 35 from any other.
+
+The other runs were on D (below), which was not steady: the last column has the CPU-seconds that the
+hypervisor took. The three jobs that cannot gain ran beside the first six rows.
+
+| Job | Nodes | Seconds | Notes | Stolen |
+|---|---|---|---|---|
+| Standard night | 512 | 120.2 | | 352 |
+| `--owners 5` | 512 | 124.9 | | 775 |
+| `--urgent` | 512 | 124.0 | The run takes 93.2 s, and 90.0 s when idle | 434 |
+| AN alone | 512 | 93.1 | Chain 88.7%, solves 2.5%, transfers 8.6% | 42 |
+| The same, latency schedule | 512 | 93.6 | Chain 73.5%, solves 25.2%, transfers 1.3% | 228 |
+| 102 runs of 50,000 steps | 512 | 158.0 | 5.6 s submit; other work used 8 cores at first | 576 |
+| 200 such runs | 1,000 | 183.9 | 36.2 s submit; up to 2 takeovers on a node | 781 |
+| 13 such runs | 64 | 156.9 | | 51 |
+| `--owners 5`, again | 512 | 119.7 | | 154 |
+| AN, zero tolerance | 16 | 1004 | Serial: 1000 s | |
+| `lorenz96` | 16 | 803.7 | Serial: 800 s | |
+| ANW, 1e-7 K, `coarsened` | 32 | 805.7 | Serial: 800 s | |
+
+- **Submission on 1,000 nodes took 36 s instead of 15.5 s**, which explains that night's 19 s more. `cluster up`
+  was slower too, 24 s against 16 s. This one sample does not separate the host's load from a regression.
+- `submit` took 54, 52 and 86 ms for the small job and 351, 362 and 324 ms for the full-size one, beside five
+  busy cores.
+- The simulated nights took 3.480 h with 512 nodes, and 3.512, 3.503 and 3.506 h with killed, paused and uneven
+  nodes; with 128, 3.444, 3.463, 3.468 and 3.464 h, and 3.343 h on 64x64x16.
+- Not repeated: XBraid, the simulated night on the full grid, and the latency schedule's table, which does not
+  run the protocol. Its row for AN on 64x64x16 with seed 0 was repeated and is unchanged.
+
 ## After release 0.1.0: f2c1d9c and 1ad9e1a
 
-These are the figures of the manual. Between the two commits, only fsync IDs, the choice of a random
+The manual keeps these runs' kernel and fetch figures. Between the two commits, only fsync IDs, the choice of a random
 request ID and the header of the member file changed. A, B and C are fresh, idle machines (CPU family 25).
 D (family 26, Zen 5) gave the nights 30 cores, and ran up to four simulations at idle priority and 64
 sleeping nodes beside most of them. Every night has `--first-seed 5001`, W 1.430, a true
@@ -53,7 +106,7 @@ The other runs, all on D and at 1ad9e1a unless noted:
 | `lorenz96`, 40 variables | 16 | 801.5 | 800 | 1.00 | 801.8 s at f2c1d9c |
 | ANW, 1e-7 K, `coarsened` | 32 | 802.3 | 800 | 1.50 | 0.1.0 also has W 1.50; the 9.78 below predates it |
 | 13 runs of 50,000 steps | 64 | 156.8 | 500 | 1.49 | At f2c1d9c, on a busy host |
-| 102 such runs | 512 | 159.1, 158.6 | 500 | 1.49 | The hypervisor took 713 and 407 CPU-seconds; the manual has the second |
+| 102 such runs | 512 | 159.1, 158.6 | 500 | 1.49 | The hypervisor took 713 and 407 CPU-seconds |
 | 200 such runs | 1,000 | 164.8, of which 15.5 submit | 500 | 1.49 | |
 
 - Every simulated night and forecast printed the same bytes at both commits. With 512 nodes they took
