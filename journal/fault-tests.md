@@ -237,5 +237,40 @@ Local trials at the same commit, with a 200 ms heartbeat:
 | Four more killed for good, and all others restarted again | 0 of 400 |
 | 20 nodes upgraded one by one from f0fd388, under the checker's load | The history passed. Two throughput and two latency runs were active throughout. After each node, old and new clients submitted jobs and repeated each other's request IDs. All 84 of these runs had the bytes of f0fd388's in-process executor. |
 
-Later fixes to storage and the run record have not run on real machines. With those up to c7eff54,
+With the later fixes to storage and the run record, up to c7eff54,
 `local --nodes 20 --duration-s 60 --seed 7` passed: 219 runs, 2,525 slices and 83 faults.
+
+### Seventh trial on real machines
+
+At 8913980, after the fixes to the run record, storage and regeneration, by a checker who wrote none of
+the code. It was run once, with the sixth trial's command, seed, workload, checks and schedule. Step 4
+destroyed 6 and 23 at 305 s, and the later steps kept their intervals. All 20 checks passed, with both
+scans of the 29 disks.
+
+| Measure | Sixth, c379c29 | Seventh, 8913980 |
+|---|---|---|
+| Runs, slices, requests | 184, 5,720, 30,147 | 172, 5,377, 28,716 |
+| Request IDs refused after the power loss | 0 of 49 | 0 of 26, of which 12 followed the last wipe |
+| Runs created with a destroyed record holder | 0 of 119 | 0 of 102 |
+| Reported certificates that name a destroyed machine beside two live holders | 0 of 11,665 | 0 of 10,916 |
+| Definite answers of the wiped and isolated seeds | 0 of 342 | 0 of 327 |
+| Repair after one destroyed machine | 14.4 s | 13.7 s |
+| Repair after both holders are destroyed | 26.6 s | 20.8 s |
+| Torn blobs discarded | 112 | 234 |
+| The run with 16 MB states, from submission to completion | 133 s | 217 s |
+| Slice 101 resumes; the paused solve restarts | 4.6 s; 1.3 s | 4.8 s; 1.5 s |
+| Takeovers with spinning 15 s solves; with 2 s solves | 0; 0 | 0; 0 |
+
+The destroyed pair were the only holders of slice 5 of the run with 16 MB states and of five slices of
+complete runs, and one of them held the former's record. The last two rows were measured after the
+history, on 29 machines, once the destroyed ones were removed. The sixth trial had measured them on 32.
+
+The run with 16 MB states had 80 of 96 slices at the power loss on all, and the other 16 took 94 s after
+the restart. In 12 of them a task failed on a torn blob. In the five whose traces we read, it was the
+correction, which runs only when the previous slice has sent its output. The solves that followed were
+therefore serial, at about 5 s per slice. The bytes were right. Verifying the blobs of unfinished slices
+at startup should let these solves run in parallel; that is not built. The sixth trial's run ended 14 s
+after its power loss. We did not repeat either trial to separate the timing of the fault from the commits.
+
+One task failed with `the model died of signal 9` as server 29 resumed from its pause. Its run completed.
+We did not find the sender of the signal.
