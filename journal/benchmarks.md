@@ -50,7 +50,8 @@ hypervisor took. The three jobs that cannot gain ran beside the first six rows.
 | ANW, 1e-7 K, `coarsened` | 32 | 805.7 | Serial: 800 s | |
 
 - **Submission on 1,000 nodes took 36 s instead of 15.5 s**, which explains that night's 19 s more. `cluster up`
-  was slower too, 24 s against 16 s. This one sample does not separate the host's load from a regression.
+  was slower too, 24 s against 16 s. That was the host's load: alternating on an idle machine, the submission
+  alone took 25.5, 15.8 and 16.0 s at f0fd388, and 14.9, 15.0 and 15.2 s at 273754b.
 - `submit` took 54, 52 and 86 ms for the small job and 351, 362 and 324 ms for the full-size one, beside five
   busy cores.
 - The simulated nights took 3.480 h with 512 nodes, and 3.512, 3.503 and 3.506 h with killed, paused and uneven
