@@ -24,10 +24,16 @@ std::vector<int> find_holder_indexes(int node_count) {
   return indexes;
 }
 
-pb::Envelope parse_envelope(const NetworkMessage& message) {
-  pb::Envelope envelope;
-  EXPECT_TRUE(envelope.ParseFromString(message.bytes));
-  return envelope;
+// Leaves the creation accepted by n0 alone. Returns the answer to the submission.
+pb::ClientResponse interrupt_creation_at_first_node(Scenario& scenario,
+                                                    const pb::ClientRequest& request) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
+  });
+  pb::ClientResponse response = cluster.execute_request(scenario.get_node(0), request);
+  cluster.get_network().set_filter(nullptr);
+  return response;
 }
 
 // Separates `side` from the other nodes once a creation is decided. `side` outlives the filter.
@@ -265,13 +271,8 @@ TEST(CreationFaultTest, InterruptedCreationSurvivesARestartAndALaterLossOfAMinor
   for (const int node_count : {3, 5}) {
     Scenario scenario({.node_count = node_count});
     SimulatedCluster& cluster = scenario.get_cluster();
-    // Only n0 accepts the value.
-    cluster.get_network().set_filter([](const NetworkMessage& message) {
-      return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
-    });
     const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
-    ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
-    cluster.get_network().set_filter(nullptr);
+    ASSERT_TRUE(is_retryable(interrupt_creation_at_first_node(scenario, request)));
     scenario.get_node(0).crash(CrashKind::kProcess);
     scenario.get_node(0).start();
     scenario.get_loop().run_for(1min);
@@ -311,12 +312,8 @@ TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedO
   Scenario scenario({.node_count = 3, .solve_duration = 1min});
   SimulatedCluster& cluster = scenario.get_cluster();
   // Only n0 accepts the first submission, and then misses the handover.
-  cluster.get_network().set_filter([](const NetworkMessage& message) {
-    return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
-  });
   const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
-  ASSERT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
-  cluster.get_network().set_filter(nullptr);
+  ASSERT_TRUE(is_retryable(interrupt_creation_at_first_node(scenario, request)));
   scenario.get_node(0).pause();
   for (int index = 3; index < kNodeCount; ++index) cluster.add_node();
   scenario.get_loop().run_for(30s);

@@ -21,8 +21,7 @@ constexpr int kRoundCount = 3;
 enum class Phase { kFirstVote, kSecondVote, kForwardedRequest, kRecordSync, kRumors, kOther };
 
 Phase get_phase(const NetworkMessage& message) {
-  pb::Envelope envelope;
-  EXPECT_TRUE(envelope.ParseFromString(message.bytes));
+  const pb::Envelope envelope = parse_envelope(message);
   if (envelope.has_vote_request()) {
     return envelope.vote_request().has_value() ? Phase::kSecondVote : Phase::kFirstVote;
   }

@@ -20,9 +20,8 @@ using MessagePredicate =
 void drop_messages(SimulatedCluster& cluster, MessagePredicate should_drop) {
   cluster.get_network().set_filter(
       [&cluster, should_drop = std::move(should_drop)](const NetworkMessage& message) {
-        pb::Envelope envelope;
-        return !envelope.ParseFromString(message.bytes) ||
-               !should_drop(envelope, cluster.get_nodes()[message.destination_index].get_name());
+        return !should_drop(parse_envelope(message),
+                            cluster.get_nodes()[message.destination_index].get_name());
       });
 }
 

@@ -86,8 +86,7 @@ TEST(RegressionTest, SliceIsNotToldThatItIsSavedWhileOnlyOneHolderHasIt) {
   int report_count = 0;
   int announced_count = 0;
   scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
-    pb::Envelope envelope;
-    EXPECT_TRUE(envelope.ParseFromString(message.bytes));
+    const pb::Envelope envelope = parse_envelope(message);
     report_count += envelope.record_report().has_saved_slice();
     announced_count = std::max(announced_count, envelope.progress().saved_count());
     return !envelope.has_record_sync();

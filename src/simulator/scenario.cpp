@@ -53,6 +53,13 @@ pb::RunStatus Scenario::wait_until_complete() {
   return response.run();
 }
 
+pb::Envelope parse_envelope(const NetworkMessage& message) {
+  pb::Envelope envelope;
+  CHECK(envelope.ParseFromString(message.bytes), "node_index={} sent an invalid Envelope",
+        message.source_index);
+  return envelope;
+}
+
 void query_every_node(SimulatedCluster& cluster) {
   for (SimulatedNode& node : cluster.get_nodes()) {
     for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {

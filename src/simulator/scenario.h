@@ -1,6 +1,7 @@
 // A healthy cluster and a few shortcuts, for scripted tests.
 #pragma once
 
+#include "protocol/wire.pb.h"
 #include "simulator/client_requests.h"
 #include "simulator/convergence.h"
 #include "simulator/simulated_cluster.h"
@@ -45,6 +46,8 @@ class Scenario {
   std::string run_id_;
 };
 
+// Aborts if the message is no Envelope.
+pb::Envelope parse_envelope(const NetworkMessage& message);
 // Asks each node about each submitted run once, so that the checker sees every answer.
 void query_every_node(SimulatedCluster& cluster);
 // Blocks all traffic from and to the node.
