@@ -5,8 +5,8 @@
 
 #include "common/cpu_time.h"
 #include "daemon/process_settings.h"
-#include "scheme/parameter_reader.h"
-#include "scheme/task.h"
+#include "scheme/problem/parameter_reader.h"
+#include "scheme/problem/task.h"
 #include "transport/test_peer.h"
 #include "worker/model_queries.h"
 #include "worker/task_runner.h"

@@ -10,11 +10,12 @@
 #include <vector>
 
 #include "ocean_heat/ocean_heat.h"
-#include "scheme/idle_cluster_replay.h"
-#include "scheme/in_process_executor.h"
-#include "scheme/problem.h"
-#include "scheme/serial.h"
-#include "scheme/state_algebra.h"
+#include "scheme/oracles/idle_cluster_replay.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/oracles/serial.h"
+#include "scheme/problem/problem.h"
+#include "scheme/problem/state_algebra.h"
+#include "scheme/selection/problem_completion.h"
 #include "standard_cases/standard_cases.h"
 
 namespace parareal {

@@ -1,11 +1,16 @@
-# parareal_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# parareal_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...]
+#                        [LAYERS subdirectory...] [EXCLUDE source...])
 #
 # Builds the current directory as the static library parareal_NAME. Its *.proto files are compiled
 # too, *_main.cpp files are left to the caller, and *_test.cpp files become the test NAME_test.
+# LAYERS adds subdirectories, lowest first. The build fails if one includes a header of a later one.
 function(parareal_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS;LAYERS;EXCLUDE")
+  list(TRANSFORM argument_LAYERS APPEND /*.cpp OUTPUT_VARIABLE source_patterns)
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp ${source_patterns})
+  list(REMOVE_ITEM sources "" ${argument_EXCLUDE})
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cpp$")
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cpp$")
 
@@ -20,6 +25,19 @@ function(parareal_add_component name)
       DEPENDS ${schema})
     list(APPEND sources ${generated_directory}/${stem}.pb.cc)
   endforeach()
+
+  if(argument_LAYERS)
+    list(TRANSFORM argument_LAYERS APPEND /*.h OUTPUT_VARIABLE header_patterns)
+    file(GLOB layer_files CONFIGURE_DEPENDS ${source_patterns} ${header_patterns})
+    add_custom_command(
+      OUTPUT layers.checked
+      COMMAND ${CMAKE_COMMAND} -DDIRECTORY=${CMAKE_CURRENT_SOURCE_DIR} "-DLAYERS=${argument_LAYERS}"
+              -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake
+      COMMAND ${CMAKE_COMMAND} -E touch layers.checked
+      DEPENDS ${layer_files}
+      VERBATIM)
+    list(APPEND sources ${CMAKE_CURRENT_BINARY_DIR}/layers.checked)
+  endif()
 
   add_library(parareal_${name} STATIC ${sources})
   target_include_directories(parareal_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src

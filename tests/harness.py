@@ -13,7 +13,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("PARAREAL_BUILD_DIRECTORY", REPOSITORY / "build")).resolve()
 BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
-# Makes the model "test-ring" of src/scheme/test_model.h available to clients and nodes.
+# Makes the model "test-ring" of src/scheme/oracles/test_model.h available to clients and nodes.
 TEST_MODEL_ENVIRONMENT = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "end_to_end_models"}
 TIMEOUT_S = 300
 

@@ -1,6 +1,9 @@
-parareal_add_component(ocean_heat DEPENDS parareal_common TEST_DEPENDS parareal_scheme)
+parareal_add_component(ocean_heat DEPENDS parareal_common TEST_DEPENDS parareal_scheme
+                       LAYERS support basin problem kernels fine coarse
+                       EXCLUDE kernels/kernel_table.cpp)
 # g++ 12 vectorizes the setup and layout conversion loops only at -O3.
-set_source_files_properties(block_layout.cpp distance_transform.cpp generated_currents.cpp
+set_source_files_properties(basin/block_layout.cpp support/distance_transform.cpp
+                            problem/generated_currents.cpp
                             PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
 
 # The kernels are one source, compiled once per instruction set into a namespace of that name.

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "ocean_heat/coarse_solver.h"
-#include "ocean_heat/problem.h"
+#include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/problem/problem.h"
 
 namespace parareal::ocean_heat {
 namespace {

@@ -3,11 +3,11 @@
 #include <memory>
 #include <utility>
 
-#include "ocean_heat/coarse_solver.h"
-#include "ocean_heat/error_bounds.h"
-#include "ocean_heat/integrator.h"
-#include "ocean_heat/output_fields.h"
-#include "ocean_heat/problem.h"
+#include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/fine/error_bounds.h"
+#include "ocean_heat/fine/integrator.h"
+#include "ocean_heat/problem/output_fields.h"
+#include "ocean_heat/problem/problem.h"
 
 namespace parareal::ocean_heat {
 namespace {

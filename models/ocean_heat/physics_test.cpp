@@ -3,9 +3,9 @@
 
 #include <numbers>
 
-#include "ocean_heat/generated_fields.h"
+#include "ocean_heat/problem/generated_fields.h"
 #include "ocean_heat/test_problems.h"
-#include "scheme/state_algebra.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::ocean_heat {
 namespace {

@@ -7,12 +7,13 @@
 
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/test_problems.h"
-#include "scheme/certificate_chain.h"
-#include "scheme/in_process_executor.h"
-#include "scheme/model_instance.h"
-#include "scheme/problem.h"
-#include "scheme/serial.h"
-#include "scheme/state_algebra.h"
+#include "scheme/certificate/certificate_chain.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/oracles/serial.h"
+#include "scheme/problem/problem.h"
+#include "scheme/problem/state_algebra.h"
+#include "scheme/selection/problem_completion.h"
 
 namespace parareal::ocean_heat {
 namespace {

@@ -8,9 +8,9 @@
 #include <random>
 #include <vector>
 
-#include "ocean_heat/error_bounds.h"
-#include "ocean_heat/integrator.h"
-#include "ocean_heat/problem.h"
+#include "ocean_heat/fine/error_bounds.h"
+#include "ocean_heat/fine/integrator.h"
+#include "ocean_heat/problem/problem.h"
 
 namespace parareal::ocean_heat {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "api/backend.h"
-#include "scheme/test_model.h"
+#include "scheme/oracles/test_model.h"
 
 namespace parareal::api {
 

@@ -6,7 +6,8 @@
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/problem_completion.h"
 
 namespace parareal::api {
 namespace {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "common/result.h"
-#include "protocol/node_config.h"
+#include "protocol/core/node_config.h"
 #include "transport/address.h"
 
 namespace parareal {

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/environment.h"
+#include "protocol/core/environment.h"
 
 namespace parareal {
 

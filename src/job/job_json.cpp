@@ -8,8 +8,8 @@
 #include "common/limits.h"
 #include "job/json_reader.h"
 #include "parareal/model.h"
-#include "scheme/parameter_reader.h"
-#include "scheme/problem.h"
+#include "scheme/problem/parameter_reader.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {

@@ -7,7 +7,7 @@
 #include <cmath>
 
 #include "job/json_reader.h"
-#include "scheme/test_model.h"
+#include "scheme/oracles/test_model.h"
 
 namespace parareal {
 namespace {

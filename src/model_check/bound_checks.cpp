@@ -6,8 +6,8 @@
 #include <random>
 #include <utility>
 
-#include "scheme/certificate.h"
-#include "scheme/state_algebra.h"
+#include "scheme/certificate/certificate.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::model_check {
 namespace {

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include "scheme/state_algebra.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::model_check {
 namespace {

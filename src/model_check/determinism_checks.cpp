@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "scheme/state_algebra.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::model_check {
 

@@ -9,6 +9,7 @@
 #include "model_check/coarse_checks.h"
 #include "model_check/determinism_checks.h"
 #include "model_check/prediction.h"
+#include "scheme/selection/problem_completion.h"
 
 namespace parareal::model_check {
 namespace {

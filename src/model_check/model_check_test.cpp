@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "scheme/in_process_executor.h"
-#include "scheme/test_model.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/oracles/test_model.h"
 
 namespace parareal::model_check {
 namespace {

@@ -1,9 +1,10 @@
 #include "model_check/prediction.h"
 
-#include "scheme/idle_cluster_replay.h"
-#include "scheme/in_process_executor.h"
-#include "scheme/model_instance.h"
-#include "scheme/problem.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/oracles/idle_cluster_replay.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/problem_completion.h"
 
 namespace parareal::model_check {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "scheme/state_algebra.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::model_check {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/result.h"
-#include "scheme/model_instance.h"
-#include "scheme/problem.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::model_check {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::netcdf {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "scheme/model_instance.h"
+#include "scheme/model/model_instance.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal::netcdf {

@@ -1,1 +1,3 @@
-parareal_add_component(protocol DEPENDS parareal_scheme)
+parareal_add_component(protocol DEPENDS parareal_scheme
+                       LAYERS core membership placement context gossip blobs runs scheduling slices
+                              record client)

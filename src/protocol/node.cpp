@@ -1,10 +1,12 @@
 #include "protocol/node.h"
 
-#include "protocol/client_service.h"
-#include "protocol/gossip.h"
-#include "protocol/record_keeper.h"
-#include "protocol/roster_handover.h"
-#include "protocol/slice_host.h"
+#include "protocol/client/client_service.h"
+#include "protocol/gossip/gossip.h"
+#include "protocol/record/record_service.h"
+#include "protocol/record/roster_handover.h"
+#include "protocol/scheduling/task_delegator.h"
+#include "protocol/scheduling/task_stealer.h"
+#include "protocol/slices/slice_host.h"
 
 namespace parareal {
 namespace {
@@ -18,45 +20,53 @@ constexpr int64_t kReservedStateCount = 4;
 // In order of dependency.
 struct Node::Components {
   Components(NodeConfig config, const StoredState& stored_state, Environment& environment)
-      : cluster(std::move(config), stored_state, environment),
-        neighbours(cluster),
-        loads(cluster),
-        blobs(cluster, stored_state),
-        exchange(cluster, blobs),
-        runs(cluster, blobs, exchange),
-        scheduler(cluster, blobs),
-        lender(cluster, neighbours, loads, scheduler),
-        thief(cluster, exchange, runs, scheduler),
-        gossip(cluster, stored_state, neighbours, loads, lender, thief),
-        copies(cluster, blobs, exchange, runs, scheduler),
-        slices({cluster, blobs, exchange, scheduler}, runs, stored_state),
-        records(cluster, blobs, runs, copies, stored_state),
-        handover(cluster, neighbours, records),
-        lister(cluster, neighbours, records),
-        clients(cluster, gossip, blobs, copies, loads, lister) {
-    scheduler.set_yield_predicate(std::bind_front(&SolveThief::has_better_solve, &thief));
-    scheduler.set_chain_delegator(std::bind_front(&SolveLender::push_chain_solve, &lender));
+      : context(std::move(config), stored_state, environment),
+        neighbours(context),
+        loads(context),
+        blobs(context, stored_state),
+        exchange(context, blobs),
+        runs(context, blobs, exchange),
+        scheduler(context, blobs),
+        delegator(context, neighbours, loads, scheduler),
+        stealer(context, exchange, runs, scheduler),
+        gossip(context, stored_state, neighbours, loads),
+        copies(context, blobs, exchange, runs, scheduler),
+        slices({context, blobs, exchange, scheduler}, runs, stored_state),
+        records(context, blobs, runs, copies, stored_state),
+        handover(context, neighbours, records),
+        lister(context, neighbours, records),
+        clients(context, gossip, blobs, copies, loads, lister) {
+    gossip.add_payload({.write =
+                            [this](pb::Heartbeat& heartbeat) {
+                              *heartbeat.mutable_offer() = delegator.get_announced_offer();
+                            },
+                        .read =
+                            [this](const std::string& name, const pb::Heartbeat& heartbeat) {
+                              stealer.record_offer(name, heartbeat.offer());
+                            }});
+    scheduler.set_yield_predicate(std::bind_front(&TaskStealer::has_better_solve, &stealer));
+    scheduler.set_chain_delegator(std::bind_front(&TaskDelegator::push_chain_solve, &delegator));
     scheduler.set_listener([this] {
-      lender.update_offer();
-      thief.request_update();
+      delegator.update_offer();
+      stealer.request_update();
     });
   }
 
   void handle_tick() {
-    const Runtime& runtime = cluster.runtime;
+    const Runtime& runtime = context.runtime;
     const Duration gap = runtime.get_time() - std::exchange(last_tick_time, runtime.get_time());
     const Duration pause = std::max(gap - 2 * runtime.get_duration(kTickPeriod), Duration(0));
-    cluster.membership.handle_tick(pause);
-    cluster.messenger.handle_tick();
-    cluster.late_nodes.handle_tick();
+    context.membership.handle_tick(pause);
+    context.messenger.handle_tick();
+    context.late_nodes.handle_tick();
     neighbours.handle_tick(pause);
     loads.record_own_load(
         static_cast<double>(scheduler.get_running_count()) / runtime.get_config().solve_slot_count,
-        scheduler.get_measured_slowness());
+        scheduler.get_measured_solve_time_ratio());
     gossip.handle_tick();
     handover.handle_tick();
     scheduler.handle_tick();
-    lender.handle_tick();
+    delegator.handle_tick();
     copies.handle_tick();
     slices.handle_tick();
     records.handle_tick();
@@ -69,57 +79,57 @@ struct Node::Components {
     runs.maintain();
     exchange.remove_abandoned_fetches();
     blobs.remove_expired_blobs();
-    if (blobs.take_pin_loss()) cluster.membership.renew_boot_id();
-    const bool was_full = cluster.membership.get_self().process().is_disk_full();
+    if (blobs.take_pin_loss()) context.membership.renew_boot_id();
+    const bool was_full = context.membership.get_self().process().is_disk_full();
     reserved_bytes = std::max(was_full ? reserved_bytes : 0,
                               kReservedStateCount * runs.get_largest_state_size_bytes());
-    cluster.membership.set_disk_full(cluster.runtime.get_environment().get_free_disk_bytes() <
+    context.membership.set_disk_full(context.runtime.get_environment().get_free_disk_bytes() <
                                      (was_full ? 2 : 1) * reserved_bytes);
   }
 
-  Cluster cluster;
+  NodeContext context;
   Neighbours neighbours;
   LoadTable loads;
   BlobTable blobs;
   BlobExchange exchange;
   RunDirectory runs;
   Scheduler scheduler;
-  SolveLender lender;
-  SolveThief thief;
+  TaskDelegator delegator;
+  TaskStealer stealer;
   Gossip gossip;
-  CopyMaker copies;
+  BlobRestorer copies;
   SliceHost slices;
-  RecordKeeper records;
+  RecordService records;
   RosterHandover handover;
   RunLister lister;
   ClientService clients;
-  Instant last_tick_time = cluster.runtime.get_time();
+  Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
   int64_t reserved_bytes = 0;
 };
 
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)
     : components_(std::make_unique<Components>(std::move(config), stored_state, environment)) {
-  components_->cluster.runtime.process_event([] {});
+  components_->context.runtime.process_event([] {});
 }
 
 Node::~Node() = default;
 
 void Node::handle_tick() {
-  components_->cluster.runtime.process_event([&] { components_->handle_tick(); });
+  components_->context.runtime.process_event([&] { components_->handle_tick(); });
 }
 
 Duration Node::get_tick_interval() const {
-  return components_->cluster.runtime.get_duration(kTickPeriod);
+  return components_->context.runtime.get_duration(kTickPeriod);
 }
 
 void Node::handle_message(std::string_view message) {
-  Cluster& cluster = components_->cluster;
-  cluster.runtime.process_event([&] { cluster.messenger.handle_message(message); });
+  NodeContext& context = components_->context;
+  context.runtime.process_event([&] { context.messenger.handle_message(message); });
 }
 
 void Node::handle_client_request(RequestId request_id, const pb::ClientRequest& request) {
-  Runtime& runtime = components_->cluster.runtime;
+  Runtime& runtime = components_->context.runtime;
   runtime.process_event([&] {
     components_->clients.handle_request(
         request, [&runtime, request_id](pb::ClientResponse response) {
@@ -129,45 +139,45 @@ void Node::handle_client_request(RequestId request_id, const pb::ClientRequest& 
 }
 
 void Node::handle_metadata_written(uint64_t batch_id) {
-  Cluster& cluster = components_->cluster;
-  cluster.runtime.process_event([&] { cluster.metadata.handle_written(batch_id); });
+  NodeContext& context = components_->context;
+  context.runtime.process_event([&] { context.metadata.handle_written(batch_id); });
 }
 
 void Node::handle_blob_added(const Digest& digest) {
-  components_->cluster.runtime.process_event([&] { components_->blobs.handle_added(digest); });
+  components_->context.runtime.process_event([&] { components_->blobs.handle_added(digest); });
 }
 
 void Node::handle_blob_uploaded(const Digest& digest) {
-  components_->cluster.runtime.process_event([&] {
+  components_->context.runtime.process_event([&] {
     components_->blobs.handle_added(digest);
     components_->blobs.touch(digest, kUploadLifetime);
   });
 }
 
 void Node::handle_blob_synced(const Digest& digest, uint64_t sync_id) {
-  components_->cluster.runtime.process_event(
+  components_->context.runtime.process_event(
       [&] { components_->blobs.handle_synced(digest, sync_id); });
 }
 
 void Node::handle_blob_lost(const Digest& digest) {
-  components_->cluster.runtime.process_event([&] { components_->blobs.handle_lost(digest); });
+  components_->context.runtime.process_event([&] { components_->blobs.handle_lost(digest); });
 }
 
 void Node::handle_task_finished(TaskId task_id, const pb::TaskResult& result) {
-  components_->cluster.runtime.process_event(
+  components_->context.runtime.process_event(
       [&] { components_->scheduler.handle_finished(task_id, result); });
 }
 
 void Node::handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message) {
-  components_->cluster.runtime.process_event(
+  components_->context.runtime.process_event(
       [&] { components_->scheduler.handle_failed(task_id, failure, message); });
 }
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 
 NodeStatistics Node::get_statistics() const {
-  const Membership& membership = components_->cluster.membership;
-  NodeStatistics statistics = components_->cluster.statistics;
+  const Membership& membership = components_->context.membership;
+  NodeStatistics statistics = components_->context.statistics;
   for (const pb::Member* member : membership.get_roster()) {
     ++statistics.member_count;
     statistics.live_member_count += membership.is_alive(member->name());

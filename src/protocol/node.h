@@ -6,30 +6,11 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/environment.h"
-#include "protocol/node_config.h"
+#include "protocol/core/environment.h"
+#include "protocol/core/node_config.h"
+#include "protocol/core/statistics.h"
 
 namespace parareal {
-
-enum class TaskFailure {
-  kWorkerDied,  // The model crashed, timed out or could not be created. Repeats fail the run.
-  kLocal,       // This node's fault, such as a full disk or a corrupt input. Always retried.
-};
-
-// Counters run from the start of the process.
-struct NodeStatistics {
-  int64_t live_member_count = 0;
-  int64_t member_count = 0;
-  int64_t active_slice_count = 0;
-  int64_t held_record_count = 0;
-  int64_t running_task_count = 0;
-  int64_t queued_task_count = 0;
-  int64_t stolen_task_total = 0;
-  int64_t hedged_task_total = 0;
-  int64_t preemption_total = 0;
-  int64_t takeover_total = 0;
-  int64_t repaired_copy_total = 0;
-};
 
 class Node {
  public:

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "common/run_id.h"
-#include "protocol/hashing.h"
+#include "protocol/core/hashing.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
 

@@ -240,7 +240,7 @@ TEST(CreationTest, VotersThatMissedTheDecisionNeitherDenyNorRecreateTheRun) {
   SimulatedCluster& cluster = scenario.get_cluster();
   // Only the holders learn of the run.
   drop_messages(cluster, [](const pb::Envelope& envelope, const std::string& /*name*/) {
-    return envelope.has_rumors() || envelope.has_slice_prompt();
+    return envelope.has_rumors() || envelope.has_resume_slice_request();
   });
   const pb::ClientRequest request = make_submit_request("hidden", scenario.get_job());
   const pb::RunStatus status = cluster.execute_request(request).run();

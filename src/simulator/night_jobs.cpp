@@ -3,8 +3,9 @@
 #include <array>
 
 #include "ocean_heat/ocean_heat.h"
-#include "scheme/model_instance.h"
-#include "scheme/problem.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/problem_completion.h"
 #include "standard_cases/standard_cases.h"
 
 namespace parareal::simulator {

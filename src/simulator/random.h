@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <random>
 
-#include "protocol/environment.h"
+#include "protocol/core/environment.h"
 
 namespace parareal::simulator {
 

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "protocol/node_config.h"
-#include "scheme/problem.h"
+#include "protocol/core/node_config.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::simulator {
 

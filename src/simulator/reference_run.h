@@ -6,7 +6,7 @@
 #include <string>
 
 #include "common/digest.h"
-#include "scheme/in_process_executor.h"
+#include "scheme/oracles/in_process_executor.h"
 
 namespace parareal::simulator {
 

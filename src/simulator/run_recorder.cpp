@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "ocean_heat/ocean_heat.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 #include "simulator/recording.pb.h"
 
 namespace parareal::simulator {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
-#include "protocol/hashing.h"
+#include "protocol/core/hashing.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {

@@ -138,13 +138,13 @@ pb::ClientResponse SimulatedCluster::wait_for_outcome(const std::string& run_id,
   return response;
 }
 
-void SimulatedCluster::wait_until_clear(const std::function<std::string()>& find_obstacle,
+void SimulatedCluster::wait_until_clear(const std::function<std::string()>& find_unmet_condition,
                                         Duration timeout) {
   const Instant deadline = loop_.get_time() + timeout;
   while (!loop_.get_violation()) {
-    const std::string obstacle = find_obstacle();
-    if (obstacle.empty()) return;
-    loop_.require(loop_.get_time() < deadline, "liveness: {}", obstacle);
+    const std::string unmet_condition = find_unmet_condition();
+    if (unmet_condition.empty()) return;
+    loop_.require(loop_.get_time() < deadline, "liveness: {}", unmet_condition);
     loop_.run_for(options_.heartbeat_interval);
   }
 }

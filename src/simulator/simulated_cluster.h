@@ -57,9 +57,9 @@ class SimulatedCluster {
   // Polls until the run has ended or has an error. A timeout is a violation.
   pb::ClientResponse wait_for_outcome(const std::string& run_id, Duration timeout);
 
-  // Runs the loop and calls `find_obstacle` once per heartbeat interval, until it returns an empty
-  // string. After `timeout`, the string is reported as a violation.
-  void wait_until_clear(const std::function<std::string()>& find_obstacle, Duration timeout);
+  // Runs the loop and calls `find_unmet_condition` once per heartbeat interval, until it returns an
+  // empty string. After `timeout`, the string is reported as a violation.
+  void wait_until_clear(const std::function<std::string()>& find_unmet_condition, Duration timeout);
 
  private:
   // Calls `send`, and runs the loop until it has called its handler.

@@ -1,6 +1,6 @@
 #include "simulator/simulated_disk.h"
 
-#include "protocol/blob_table.h"
+#include "protocol/blobs/blob_table.h"
 
 namespace parareal::simulator {
 

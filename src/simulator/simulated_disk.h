@@ -7,7 +7,7 @@
 #include <optional>
 #include <unordered_map>
 
-#include "protocol/node_config.h"
+#include "protocol/core/node_config.h"
 #include "simulator/random.h"
 
 namespace parareal::simulator {

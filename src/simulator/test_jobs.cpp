@@ -1,8 +1,8 @@
 #include "simulator/test_jobs.h"
 
-#include "scheme/problem.h"
-#include "scheme/serial.h"
-#include "scheme/state_algebra.h"
+#include "scheme/oracles/serial.h"
+#include "scheme/problem/problem.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::simulator {
 namespace {

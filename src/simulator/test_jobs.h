@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/job.pb.h"
-#include "scheme/test_model.h"
+#include "scheme/oracles/test_model.h"
 #include "simulator/random.h"
 #include "simulator/reference_run.h"
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "scheme/parameter_reader.h"
+#include "scheme/problem/parameter_reader.h"
 
 namespace parareal {
 

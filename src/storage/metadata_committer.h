@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "protocol/environment.h"
+#include "protocol/core/environment.h"
 #include "storage/metadata_database.h"
 #include "storage/space_reserve.h"
 #include "storage/sync_statistics.h"

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/environment.h"
+#include "protocol/core/environment.h"
 #include "storage/blob_store.h"
 
 namespace parareal {

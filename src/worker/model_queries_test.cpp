@@ -5,7 +5,7 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "scheme/parameter_reader.h"
+#include "scheme/problem/parameter_reader.h"
 #include "storage/test_support.h"
 
 namespace parareal {

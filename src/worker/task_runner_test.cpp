@@ -7,10 +7,10 @@
 #include <csignal>
 
 #include "common/cpu_time.h"
-#include "scheme/parameter_reader.h"
-#include "scheme/scheme_parameters.h"
-#include "scheme/state_algebra.h"
-#include "scheme/task.h"
+#include "scheme/problem/parameter_reader.h"
+#include "scheme/problem/state_algebra.h"
+#include "scheme/problem/task.h"
+#include "scheme/selection/scheme_parameters.h"
 #include "transport/test_peer.h"
 #include "worker/suspendable_timer.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {

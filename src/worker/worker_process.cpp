@@ -11,7 +11,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "protocol/environment.h"
+#include "protocol/core/environment.h"
 #include "transport/connection.h"
 
 namespace parareal {

@@ -3,7 +3,7 @@
 // The rounding bound in docs/ocean-heat.md counts the operations here and in explicit_step.h.
 #pragma once
 
-#include "ocean_heat/kernels.h"
+#include "ocean_heat/kernels/kernels.h"
 #include "ocean_heat/kernels/simd.h"
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {

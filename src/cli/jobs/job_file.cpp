@@ -11,7 +11,7 @@
 #include "cli/support/parallel.h"
 #include "cli/support/toml_file.h"
 #include "job/job_json.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {

@@ -4,7 +4,8 @@
 
 #include "job/job_json.h"
 #include "ocean_heat/ocean_heat.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/problem_completion.h"
 #include "worker/model_loader.h"
 
 namespace parareal::cli {

@@ -11,7 +11,7 @@
 #include "cli/client/remote_run.h"
 #include "common/digest.h"
 #include "protocol/job.pb.h"
-#include "scheme/model_instance.h"
+#include "scheme/model/model_instance.h"
 
 namespace parareal::cli {
 

@@ -1,7 +1,7 @@
 #include "cli/results/fetch.h"
 
 #include "cli/support/parallel.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {

@@ -6,8 +6,9 @@
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "job/certificate_json.h"
-#include "scheme/in_process_executor.h"
-#include "scheme/problem.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/problem_completion.h"
 
 namespace parareal::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/support/parallel.h"
-#include "scheme/problem.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/results/step_selection.h"
 
-#include "scheme/problem.h"
-#include "scheme/serial.h"
+#include "scheme/oracles/serial.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {

@@ -3,9 +3,9 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
-#include "scheme/certificate_chain.h"
-#include "scheme/problem.h"
-#include "scheme/state_algebra.h"
+#include "scheme/certificate/certificate_chain.h"
+#include "scheme/problem/problem.h"
+#include "scheme/problem/state_algebra.h"
 
 namespace parareal::cli {
 namespace {

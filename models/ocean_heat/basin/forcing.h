@@ -1,0 +1,48 @@
+// The time-dependent terms: surface restoring, surface heat flux and the strength of the currents.
+#pragma once
+
+#include <vector>
+
+#include "ocean_heat/basin/grid.h"
+#include "ocean_heat/support/aligned_vector.h"
+
+namespace parareal::ocean_heat {
+
+inline constexpr double kDayDurationS = 86400;
+inline constexpr double kHeatCapacityJM3K = 4.1e6;
+
+// The forcing at one time. A column's restoring target is
+//   earlier_target + later_weight * (later_target - earlier_target) + target_offset
+//   + cosine_amplitude * Forcing::weather_cosines + sine_amplitude * Forcing::weather_sines.
+struct ForcingSample {
+  const double* earlier_targets;
+  const double* later_targets;
+  double later_weight;
+  double target_offset;
+  double cosine_amplitude;
+  double sine_amplitude;
+  double heat_flux_k_m_s;  // Downward flux divided by the heat capacity.
+  double current_scale;    // In (0, 1].
+};
+
+// Fields are two-dimensional, in the block layout.
+struct Forcing {
+  // Restoring targets over a periodic year of 365 days; record k is centred at (k + 0.5) / count.
+  std::vector<AlignedVector<double>> target_records;
+  // The spatial phase of the weather systems.
+  AlignedVector<double> weather_cosines;
+  AlignedVector<double> weather_sines;
+  bool has_seasonal_heating = false;
+  bool has_seasonal_currents = false;
+  bool has_weather = false;
+
+  ForcingSample compute_sample(double time_s) const;
+  // Upper bounds over all times, up to rounding.
+  double get_max_target_deviation() const;  // From the interpolated records.
+  double get_max_heat_flux_k_m_s() const;   // In magnitude.
+};
+
+// Forcing with `target_records` and with every optional term disabled.
+Forcing make_forcing(const Grid& grid, std::vector<AlignedVector<double>> target_records);
+
+}  // namespace parareal::ocean_heat

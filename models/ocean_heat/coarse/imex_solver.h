@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "ocean_heat/coarse/algebra_cost.h"
+#include "ocean_heat/coarse/coarse_solver.h"
+
+namespace parareal::ocean_heat {
+
+// First-order IMEX steps on the full grid, at the horizontal monotonicity limit.
+class ImexSolver final : public CoarseSolver {
+ public:
+  // Wide cells have a monotonicity limit of days, which is too inaccurate for the surface terms.
+  // See journal/imex-step-limit.md.
+  static constexpr double kFullGridMinStepRatio = 1.0 / 32;
+
+  explicit ImexSolver(Integrator& integrator, double min_step_ratio = 0)
+      : integrator_(integrator), min_step_ratio_(min_step_ratio) {}
+
+  PararealCoarseSolver get_description() const override {
+    return {.name = "imex1",
+            .relative_cost = std::max(min_step_ratio_, integrator_.get_exchange_rates().horizontal *
+                                                           integrator_.get_basin().step_duration_s),
+            .reduced_value_count = 0};
+  }
+
+  int64_t advance_state(std::span<double> state, int64_t first_step_index,
+                        int64_t step_count) override {
+    integrator_.load_state(state);
+    const int64_t update_count =
+        integrator_.advance_imex(first_step_index, step_count, min_step_ratio_);
+    integrator_.store_state(state);
+    return update_count + compute_algebra_cost(kTridiagonalPassCount, update_count);
+  }
+
+ private:
+  Integrator& integrator_;
+  double min_step_ratio_;
+};
+
+}  // namespace parareal::ocean_heat

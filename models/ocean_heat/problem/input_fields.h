@@ -1,0 +1,30 @@
+// Converts input arrays on a latitude-longitude grid to the model's fields.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "ocean_heat/basin/basin.h"
+#include "ocean_heat/problem/inputs.h"
+
+namespace parareal::ocean_heat {
+
+// Faces lie midway between the centres, and the first is the surface.
+Axis make_depth_axis(std::span<const double> depths_m);
+
+// A grid on the sphere that is wet everywhere. An axis of one value spans `default_cell_size_m`.
+Grid make_spherical_grid(const Inputs& inputs, double default_cell_size_m, Axis depth_axis);
+
+// Ends each column above its first missing value of `temperatures`[nz][ny][nx].
+void apply_temperature_mask(std::span<const double> temperatures, Grid& grid);
+
+// Averages the cell-centre velocities to the open faces. Missing values count as 0.
+FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs);
+
+// The records of `temperatures`[record][ny][nx] in the block layout. A missing value is replaced by
+// the nearest one in its record.
+Result<std::vector<AlignedVector<double>>> make_target_records(
+    const Grid& grid, std::span<const double> temperatures);
+
+}  // namespace parareal::ocean_heat

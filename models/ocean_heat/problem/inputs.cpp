@@ -1,0 +1,94 @@
+#include "ocean_heat/problem/inputs.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace parareal::ocean_heat {
+namespace {
+
+constexpr int64_t kAnySize = -1;
+
+struct ValueRange {
+  double minimum;
+  double maximum;
+  const char* units;
+};
+
+// Stores input `name` in `values` if the job has it.
+Result<void> read_array(const PararealConfig& config, const char* name,
+                        std::vector<int64_t> expected_shape, const ValueRange& range,
+                        std::span<const double>& values) {
+  const PararealArray* array = config.get_input(&config, name);
+  if (array == nullptr) return {};
+  const std::span shape(array->shape, array->rank);
+  if (expected_shape[0] == kAnySize) expected_shape[0] = std::max<int64_t>(array->shape[0], 1);
+  int64_t value_count = 1;
+  for (const int64_t size : expected_shape) value_count *= size;
+  if (value_count == 0 || !std::ranges::equal(shape, expected_shape)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{} has shape {}; expected {} from the depth, latitude and "
+                      "longitude axes, each with at least 1 value",
+                      name, shape, expected_shape);
+  }
+  values = std::span(array->values, value_count);
+  for (const double value : values) {
+    if (value < range.minimum || value > range.maximum) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.inputs.{} contains {}; expected {} to {} {}", name, value,
+                        range.minimum, range.maximum, range.units);
+    }
+  }
+  return {};
+}
+
+Result<void> read_axis(const PararealConfig& config, const char* name, const ValueRange& range,
+                       std::span<const double>& values) {
+  RETURN_IF_ERROR(read_array(config, name, {kAnySize}, range, values));
+  // Smaller steps would give cells of zero width after rounding.
+  constexpr double kMinStep = 1e-6;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (std::isnan(values[index]) || (index > 0 && values[index] - values[index - 1] < kMinStep)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.inputs.{} is {} at index {}; expected values that ascend by at "
+                        "least {} {}",
+                        name, values[index], index, kMinStep, range.units);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Inputs> read_inputs(const PararealConfig& config) {
+  Inputs inputs;
+  RETURN_IF_ERROR(read_axis(config, "longitude", {-180, 540, "degrees east"}, inputs.longitudes));
+  RETURN_IF_ERROR(read_axis(config, "latitude", {-90, 90, "degrees north"}, inputs.latitudes));
+  RETURN_IF_ERROR(read_axis(config, "depth", {0, 1e5, "m"}, inputs.depths));
+  const int64_t nx = std::ssize(inputs.longitudes);
+  const int64_t ny = std::ssize(inputs.latitudes);
+  const int64_t nz = std::ssize(inputs.depths);
+  if ((nx == 0 || ny == 0) && nx + ny + nz > 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "model.inputs has {} longitudes and {} latitudes; expected at least 1 of each", nx, ny);
+  }
+  constexpr ValueRange kTemperatures{-100, 100, "degrees Celsius"};
+  constexpr ValueRange kVelocities{-20, 20, "m/s"};
+  RETURN_IF_ERROR(read_array(config, "bathymetry", {ny, nx}, {-1e5, 1e5, "m"}, inputs.bathymetry));
+  RETURN_IF_ERROR(read_array(config, "initial_temperature", {nz, ny, nx}, kTemperatures,
+                             inputs.initial_temperature));
+  RETURN_IF_ERROR(
+      read_array(config, "eastward_velocity", {nz, ny, nx}, kVelocities, inputs.eastward_velocity));
+  RETURN_IF_ERROR(read_array(config, "northward_velocity", {nz, ny, nx}, kVelocities,
+                             inputs.northward_velocity));
+  RETURN_IF_ERROR(read_array(config, "surface_temperature", {kAnySize, ny, nx}, kTemperatures,
+                             inputs.surface_temperature));
+  RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},
+                             inputs.initial_state));
+  return inputs;
+}
+
+}  // namespace parareal::ocean_heat

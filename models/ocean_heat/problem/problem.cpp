@@ -1,0 +1,108 @@
+#include "ocean_heat/problem/problem.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "ocean_heat/problem/generated_currents.h"
+#include "ocean_heat/problem/input_fields.h"
+#include "ocean_heat/support/portable_math.h"
+
+namespace parareal::ocean_heat {
+namespace {
+
+Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs,
+                       const BasinShape& shape) {
+  const bool is_planar = inputs.longitudes.empty();
+  const int64_t nx = is_planar ? parameters.grid[0] : std::ssize(inputs.longitudes);
+  const int64_t ny = is_planar ? parameters.grid[1] : std::ssize(inputs.latitudes);
+  const int64_t nz = inputs.depths.empty() ? parameters.grid[2] : std::ssize(inputs.depths);
+  RETURN_IF_ERROR(check_grid_size(nx, ny, nz));
+  Axis depth_axis = inputs.depths.empty()
+                        ? generate_depth_axis(static_cast<int>(nz), parameters.depth_m)
+                        : make_depth_axis(inputs.depths);
+  Grid grid = is_planar ? make_planar_grid(static_cast<int>(nx), static_cast<int>(ny),
+                                           parameters.dx_m, std::move(depth_axis))
+                        : make_spherical_grid(inputs, parameters.dx_m, std::move(depth_axis));
+  if (!inputs.initial_temperature.empty()) apply_temperature_mask(inputs.initial_temperature, grid);
+  if (!inputs.bathymetry.empty()) apply_bathymetry(inputs.bathymetry, grid);
+  if (inputs.initial_temperature.empty() && inputs.bathymetry.empty()) {
+    apply_bathymetry(generate_bathymetry(grid, shape, parameters.depth_m), grid);
+  }
+  if (grid.count_wet_cells() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} x {} x {} grid has no wet cell; expected a column whose bathymetry "
+                      "exceeds the first level's depth of {} m and that has an initial temperature",
+                      nx, ny, nz, grid.z.centres_m[0]);
+  }
+  return grid;
+}
+
+Mixing make_mixing(const Parameters& parameters) {
+  constexpr double kRestoredLayerThicknessM = 10;
+  return {.horizontal_diffusivity_m2_s = parameters.horizontal_diffusivity_m2_s,
+          .background_diffusivity_m2_s = parameters.vertical_diffusivity_m2_s,
+          .surface_diffusivity_m2_s = 1e-2,
+          .convective_diffusivity_m2_s = parameters.convection ? 0.05 : 0.0,
+          .piston_velocity_m_s =
+              kRestoredLayerThicknessM / (parameters.restoring_time_days * kDayDurationS)};
+}
+
+// The annual mean air temperature [ny][nx] that the generated fields use.
+std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs) {
+  if (!inputs.initial_temperature.empty()) {
+    const auto surface = inputs.initial_temperature.first(grid.get_column_count());
+    return {surface.begin(), surface.end()};
+  }
+  std::vector<double> means;
+  for (int y_index = 0; y_index < grid.ny; ++y_index) {
+    const double mean = inputs.latitudes.empty()
+                            ? 16 - 1e-5 * (grid.y.centres_m[y_index] - grid.y.faces_m.back() / 2)
+                            : 14 + 14 * compute_cosine(inputs.latitudes[y_index] / 180);
+    means.insert(means.end(), grid.nx, mean);
+  }
+  return means;
+}
+
+}  // namespace
+
+void Problem::write_initial_state(std::span<double> state) const {
+  const Grid& grid = basin.grid;
+  std::ranges::fill(state, 0.0);
+  grid.visit_wet_cells([&](int x_index, int y_index, int level) {
+    state[grid.get_state_index(x_index, y_index, level)] =
+        get_initial_temperature(x_index, y_index, level);
+  });
+}
+
+Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs) {
+  const BasinShape shape = generate_shape(parameters.seed);
+  Result<Grid> grid = make_grid(parameters, inputs, shape);
+  RETURN_IF_ERROR(grid);
+
+  const std::vector<double> surface_means = compute_surface_means(*grid, inputs);
+  const bool has_input_targets = !inputs.surface_temperature.empty();
+  const bool has_input_currents =
+      !inputs.eastward_velocity.empty() || !inputs.northward_velocity.empty();
+  auto records =
+      make_target_records(*grid, has_input_targets ? inputs.surface_temperature : surface_means);
+  RETURN_IF_ERROR(records);
+  Forcing forcing = make_forcing(*grid, *std::move(records));
+  forcing.has_seasonal_heating = !has_input_targets;
+  forcing.has_seasonal_currents = !has_input_currents;
+  forcing.has_weather = parameters.weather;
+
+  FaceVelocities velocities = has_input_currents
+                                  ? interpolate_currents(*grid, inputs)
+                                  : generate_currents(*grid, parameters.peak_current_m_s);
+  InitialTemperature initial_temperature =
+      inputs.initial_temperature.empty()
+          ? InitialTemperature(GeneratedTemperature(*grid, shape, surface_means))
+          : std::vector(inputs.initial_temperature.begin(), inputs.initial_temperature.end());
+  return Problem{.basin = Basin(*std::move(grid), make_mixing(parameters), std::move(velocities),
+                                std::move(forcing), parameters.dt_s),
+                 .initial_temperature = std::move(initial_temperature),
+                 .longitudes = {inputs.longitudes.begin(), inputs.longitudes.end()},
+                 .latitudes = {inputs.latitudes.begin(), inputs.latitudes.end()}};
+}
+
+}  // namespace parareal::ocean_heat

@@ -1,0 +1,64 @@
+// Pulls blobs from other nodes and serves their pulls.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/blobs/blob_table.h"
+
+namespace parareal {
+
+enum class FetchState {
+  kPresent,
+  kInProgress,
+  kExhausted,  // Every source is dead or has answered that it lacks the blob.
+};
+
+// The fetch functions are level-triggered: call one again, on `call` and at least once per
+// kRetryPeriod, for as long as the blob is needed.
+class BlobExchange {
+ public:
+  using RegenerationHandler = std::function<void(const pb::Envelope& request)>;
+
+  BlobExchange(NodeContext& context, BlobTable& blobs);
+
+  // Prefers the earlier of `source_names`.
+  FetchState fetch(const Digest& digest, const std::vector<std::string>& source_names,
+                   DeferredCall& call);
+  // Asks the owner of a slice, which regenerates the blob if necessary. Returns whether it is here.
+  bool fetch_from_slice(const Digest& digest, const std::string& run_id, int slice_index,
+                        const std::string& owner_name, DeferredCall& call);
+
+  void send_blob(const std::string& address, const Digest& digest);
+  // `handler` gets each request that this node's slice must regenerate a blob for.
+  void set_regeneration_handler(RegenerationHandler handler) {
+    regeneration_handler_ = std::move(handler);
+  }
+
+  void remove_abandoned_fetches();
+
+ private:
+  struct Fetch {
+    Instant needed_at = kDistantPast;
+    // By node name, run ID and slice index.
+    std::map<std::tuple<std::string, std::string, int>, Instant> request_times;
+    size_t attempt_count = 0;
+    std::map<std::string, Instant> refusal_times;
+  };
+
+  // Returns nullptr if the blob is present.
+  Fetch* renew_fetch(const Digest& digest, DeferredCall& call);
+  void request_blob(Fetch& fetch, const std::string& source_name, pb::Envelope request);
+  void handle_request(const pb::Envelope& message);
+  void handle_missing(const pb::Envelope& message);
+
+  NodeContext& context_;
+  BlobTable& blobs_;
+  std::map<Digest, Fetch> fetches_;
+  RegenerationHandler regeneration_handler_;
+};
+
+}  // namespace parareal

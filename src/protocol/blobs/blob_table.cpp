@@ -1,0 +1,149 @@
+#include "protocol/blobs/blob_table.h"
+
+#include <algorithm>
+
+namespace parareal {
+namespace {
+
+std::string get_pin_key(const std::string& run_id, const Digest& digest) {
+  return kPinKeyPrefix + run_id + "/" + format_hex(digest);
+}
+
+}  // namespace
+
+BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : context_(context) {
+  for (const Digest& digest : stored_state.blob_digests) handle_added(digest);
+  for (const auto& pin : load_messages<pb::StoredPin>(stored_state, kPinKeyPrefix)) {
+    if (contains(pin.digest()) && !context.catalog.is_deleted(pin.run_id())) {
+      blobs_[pin.digest()].pinning_run_ids.insert(pin.run_id());
+      pins_by_run_id_[pin.run_id()].insert(pin.digest());
+      expiry_times_.erase(pin.digest());
+    } else {
+      // The run's holders check every copy of a node that has restarted.
+      context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
+    }
+  }
+  context.catalog.add_listener([this](const pb::RunSummary& summary) {
+    if (summary.is_deleted()) unpin_run(summary.run_id());
+  });
+}
+
+bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const {
+  const auto blob = blobs_.find(digest);
+  return blob != blobs_.end() && blob->second.pinning_run_ids.contains(run_id);
+}
+
+void BlobTable::touch(const Digest& digest) {
+  touch(digest, context_.runtime.get_duration(kLingerTime));
+}
+
+void BlobTable::touch(const Digest& digest, Duration duration) {
+  const auto expiry = expiry_times_.find(digest);
+  if (expiry == expiry_times_.end()) return;
+  expiry->second = std::max(expiry->second, context_.runtime.get_time() + duration);
+}
+
+bool BlobTable::make_durable(const Digest& digest) {
+  const auto blob = blobs_.find(digest);
+  if (blob == blobs_.end()) return false;
+  if (blob->second.durability == Durability::kVolatile) {
+    blob->second.durability = Durability::kSyncing;
+    blob->second.sync_id = ++last_sync_id_;
+    context_.runtime.get_environment().sync_blob(
+        digest, last_sync_id_, /*was_saved=*/!blob->second.pinning_run_ids.empty());
+  }
+  return blob->second.durability == Durability::kDurable;
+}
+
+void BlobTable::pin(const std::string& run_id, const Digest& digest) {
+  if (context_.catalog.is_deleted(run_id)) return;
+  if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
+  pins_by_run_id_[run_id].insert(digest);
+  expiry_times_.erase(digest);
+  pb::StoredPin pin;
+  pin.set_run_id(run_id);
+  pin.set_digest(digest);
+  context_.metadata.put(get_pin_key(run_id, digest), pin);
+}
+
+void BlobTable::watch(const Digest& digest, DeferredCall& call) {
+  Watchers& watchers = watchers_[digest];
+  watchers.renewed_at = context_.runtime.get_time();
+  std::erase_if(watchers.callbacks, [&](const auto& entry) { return entry.first == &call; });
+  watchers.callbacks.emplace_back(&call, call.make_requester());
+}
+
+void BlobTable::notify(const Digest& digest) {
+  const auto watchers = watchers_.extract(digest);
+  if (!watchers) return;
+  for (const auto& [call, callback] : watchers.mapped().callbacks) callback();
+}
+
+void BlobTable::handle_added(const Digest& digest) {
+  const auto [blob, is_new] = blobs_.try_emplace(digest);
+  if (is_new) expiry_times_[digest] = kDistantPast;
+  // The new file may have replaced a corrupt one, whose fsync does not cover it.
+  Entry& entry = blob->second;
+  const bool was_syncing = entry.durability == Durability::kSyncing;
+  entry.durability = Durability::kVolatile;
+  if (was_syncing || !entry.pinning_run_ids.empty()) make_durable(digest);
+  touch(digest);
+  notify(digest);
+}
+
+void BlobTable::handle_synced(const Digest& digest, uint64_t sync_id) {
+  const auto blob = blobs_.find(digest);
+  if (blob == blobs_.end() || blob->second.durability != Durability::kSyncing ||
+      blob->second.sync_id != sync_id) {
+    return;
+  }
+  blob->second.durability = Durability::kDurable;
+  notify(digest);
+}
+
+void BlobTable::handle_lost(const Digest& digest) {
+  const auto blob = blobs_.find(digest);
+  if (blob == blobs_.end()) return;
+  context_.runtime.write_log(LogLevel::kWarning, "lost blob sha256={}", format_hex(digest));
+  for (const std::string& run_id : std::set(blob->second.pinning_run_ids)) {
+    unpin(run_id, digest);
+    has_lost_pin_ = true;
+  }
+  blobs_.erase(digest);
+  expiry_times_.erase(digest);
+  notify(digest);
+}
+
+void BlobTable::remove_expired_blobs() {
+  const Runtime& runtime = context_.runtime;
+  std::erase_if(expiry_times_, [&](const auto& entry) {
+    const auto& [digest, expiry_time] = entry;
+    // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
+    if (runtime.get_time() < expiry_time || blobs_.at(digest).durability == Durability::kSyncing) {
+      return false;
+    }
+    runtime.get_environment().remove_blob(digest);
+    blobs_.erase(digest);
+    return true;
+  });
+  std::erase_if(watchers_, [&](const auto& entry) {
+    return runtime.has_elapsed(entry.second.renewed_at, kLingerTime);
+  });
+}
+
+void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
+  context_.metadata.erase(get_pin_key(run_id, digest));
+  pins_by_run_id_[run_id].erase(digest);
+  std::set<std::string>& run_ids = blobs_.at(digest).pinning_run_ids;
+  run_ids.erase(run_id);
+  if (!run_ids.empty()) return;
+  expiry_times_[digest] = kDistantPast;
+  touch(digest);
+}
+
+void BlobTable::unpin_run(const std::string& run_id) {
+  for (const Digest& digest : std::set(pins_by_run_id_[run_id])) unpin(run_id, digest);
+  pins_by_run_id_.erase(run_id);
+}
+
+}  // namespace parareal

@@ -1,0 +1,70 @@
+// Which blobs this node has, which are durable, and which it must keep.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "protocol/context/node_context.h"
+
+namespace parareal {
+
+inline constexpr const char* kPinKeyPrefix = "pin/";
+
+// A blob is kept while it is pinned, and otherwise for kLingerTime after its last `touch`.
+class BlobTable {
+ public:
+  BlobTable(NodeContext& context, const StoredState& stored_state);
+
+  bool contains(const Digest& digest) const { return blobs_.contains(digest); }
+  bool is_pinned(const std::string& run_id, const Digest& digest) const;
+
+  // Keeps a blob, if present, for `duration` from now.
+  void touch(const Digest& digest);
+  void touch(const Digest& digest, Duration duration);
+  // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
+  // durable, which includes verified in this process.
+  bool make_durable(const Digest& digest);
+  // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
+  void pin(const std::string& run_id, const Digest& digest);
+
+  // Calls `call` once, after the blob is next added, synced or lost, or `notify` is called for it.
+  void watch(const Digest& digest, DeferredCall& call);
+  void notify(const Digest& digest);
+  // Returns whether a pinned blob was lost since the last call.
+  bool take_pin_loss() { return std::exchange(has_lost_pin_, false); }
+
+  void handle_added(const Digest& digest);
+  void handle_synced(const Digest& digest, uint64_t sync_id);
+  void handle_lost(const Digest& digest);
+  void remove_expired_blobs();
+
+ private:
+  enum class Durability { kVolatile, kSyncing, kDurable };
+  struct Entry {
+    Durability durability = Durability::kVolatile;
+    // Of the sync in progress. An earlier one may have covered a file that has been replaced.
+    uint64_t sync_id = 0;
+    std::set<std::string> pinning_run_ids;
+  };
+  struct Watchers {
+    Instant renewed_at;
+    // In order of arrival. The pointer only identifies the watcher.
+    std::vector<std::pair<const DeferredCall*, Callback>> callbacks;
+  };
+
+  void unpin(const std::string& run_id, const Digest& digest);
+  void unpin_run(const std::string& run_id);
+
+  NodeContext& context_;
+  std::unordered_map<Digest, Entry> blobs_;
+  // Only of unpinned blobs, so that a sweep does not visit the stored results.
+  std::map<Digest, Instant> expiry_times_;
+  std::map<std::string, std::set<Digest>> pins_by_run_id_;
+  std::unordered_map<Digest, Watchers> watchers_;
+  uint64_t last_sync_id_ = 0;
+  bool has_lost_pin_ = false;
+};
+
+}  // namespace parareal

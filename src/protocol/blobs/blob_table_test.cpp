@@ -1,0 +1,43 @@
+#include "protocol/blobs/blob_table.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/context/test_cluster.h"
+
+namespace parareal {
+namespace {
+
+// The parameter is whether the table learns of the loss before the new file arrives.
+class ReplacedBlobTest : public testing::TestWithParam<bool> {
+ protected:
+  // Replaces the file while its sync is in progress, and returns that sync's ID.
+  uint64_t replace_file_during_sync() {
+    blobs_.handle_added(digest_);
+    EXPECT_FALSE(blobs_.make_durable(digest_));
+    const uint64_t sync_id = test_.environment.last_sync_id;
+    if (GetParam()) blobs_.handle_lost(digest_);
+    blobs_.handle_added(digest_);
+    EXPECT_FALSE(blobs_.make_durable(digest_));
+    return sync_id;
+  }
+
+  TestCluster test_{1, 1};
+  BlobTable blobs_{test_.context, {}};
+  const Digest digest_ = compute_digest(std::string_view("state"));
+};
+
+TEST_P(ReplacedBlobTest, SyncOfTheOldFileDoesNotMakeItDurable) {
+  blobs_.handle_synced(digest_, replace_file_during_sync());
+  EXPECT_FALSE(blobs_.make_durable(digest_));
+}
+
+TEST_P(ReplacedBlobTest, BecomesDurableAlthoughTheSyncOfTheOldFileNeverEnds) {
+  replace_file_during_sync();
+  blobs_.handle_synced(digest_, test_.environment.last_sync_id);
+  EXPECT_TRUE(blobs_.make_durable(digest_));
+}
+
+INSTANTIATE_TEST_SUITE_P(BlobTable, ReplacedBlobTest, testing::Bool());
+
+}  // namespace
+}  // namespace parareal

@@ -1,0 +1,156 @@
+#include "protocol/client/client_service.h"
+
+#include <memory>
+
+#include "protocol/client/submission.h"
+#include "protocol/core/failure.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+namespace {
+
+std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const Digest& digest) {
+  for (const bool is_output : {true, false}) {
+    for (const pb::SavedSlice& slice : run.slices()) {
+      const pb::Certificate& certificate = slice.certificate();
+      if ((is_output ? certificate.output() : certificate.start_state()).digest() != digest)
+        continue;
+      pb::CopyRequest request = make_copy_request(slice, is_output);
+      request.set_may_replay(true);
+      return request;
+    }
+  }
+  for (const pb::ModelInput& input : run.job().problem().model().inputs()) {
+    if (input.blob().digest() != digest) continue;
+    pb::CopyRequest request;
+    request.set_digest(digest);
+    *request.mutable_source_names() = run.record_holder_names();
+    return request;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void ClientService::handle_request(const pb::ClientRequest& request, ResponseHandler handler) {
+  // The roster shows an operator why a node that has joined serves nothing else.
+  const Result<void> readiness =
+      request.has_get_cluster() ? gossip_.check_joined() : gossip_.check_seed_majority();
+  if (!readiness) return handler(make_error_response(readiness.error()));
+  switch (request.request_case()) {
+    case pb::ClientRequest::kSubmit:
+      return submit_job(context_, blobs_, loads_, request, std::move(handler));
+    case pb::ClientRequest::kGetRun:
+      return route_request(context_, request.get_run().run_id(), request, std::move(handler));
+    case pb::ClientRequest::kCancelRun:
+      return route_request(context_, request.cancel_run().run_id(), request, std::move(handler));
+    case pb::ClientRequest::kDeleteRun:
+      return delete_run(request, std::move(handler));
+    case pb::ClientRequest::kListRuns:
+      return lister_.list_runs(request.list_runs(), std::move(handler));
+    case pb::ClientRequest::kFetchBlob:
+      return fetch_blob(request.fetch_blob(), std::move(handler));
+    case pb::ClientRequest::kGetCluster:
+      return handler(describe_cluster());
+    case pb::ClientRequest::kSetNodeMode: {
+      const pb::ClientResponse response = set_node_mode(request.set_node_mode());
+      return context_.metadata.run_when_durable([handler, response] { handler(response); });
+    }
+    default:
+      return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
+  }
+}
+
+void ClientService::delete_run(const pb::ClientRequest& request, ResponseHandler handler) {
+  const std::string& run_id = request.delete_run().run_id();
+  const auto handle_response = [run_id, handler = std::move(handler)](pb::ClientResponse response) {
+    // Finding the run deleted is the success of this request, whether or not it is a retry.
+    if (response.is_run_deleted()) {
+      response.Clear();
+      response.mutable_run()->set_run_id(run_id);
+    }
+    handler(std::move(response));
+  };
+  route_request(context_, run_id, request, handle_response);
+}
+
+void ClientService::fetch_blob(const pb::ClientRequest::FetchBlob& request,
+                               ResponseHandler handler) {
+  if (blobs_.is_pinned(request.run_id(), request.digest())) {
+    handler({});
+    return;
+  }
+  pb::ClientRequest query;
+  query.mutable_get_run()->set_include_job(true);
+  query.mutable_get_run()->set_include_slices(true);
+  const auto handle_response = [this, digest = request.digest(),
+                                handler = std::move(handler)](pb::ClientResponse response) {
+    if (response.error_code() == 0) {
+      copy_blob(response.run(), digest, handler);
+    } else {
+      handler(std::move(response));
+    }
+  };
+  route_request(context_, request.run_id(), query, handle_response);
+}
+
+void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
+                              const ResponseHandler& handler) {
+  const std::optional<pb::CopyRequest> request = find_copy_request(run, digest);
+  if (!request) {
+    handler(make_error_response(make_error(ErrorCode::kNotFound, "run_id={} has no blob sha256={}",
+                                           run.run_id(), format_hex(digest))));
+    return;
+  }
+  // Answers before the attempt expires, so that the client's retry keeps a recomputation going.
+  const auto pending_handler = std::make_shared<ResponseHandler>(handler);
+  const auto answer = [pending_handler, digest](bool is_present) {
+    if (!*pending_handler) return;
+    const Error error =
+        make_error(ErrorCode::kUnavailable, "blob sha256={} is being fetched or recomputed",
+                   format_hex(digest));
+    std::exchange(*pending_handler,
+                  nullptr)(is_present ? pb::ClientResponse() : make_error_response(error));
+  };
+  copies_.make_copy(run.run_id(), *request, /*must_persist=*/false, answer);
+  context_.messenger.start_timer(kQuorumTimeout, [answer] { answer(false); });
+}
+
+pb::ClientResponse ClientService::describe_cluster() const {
+  pb::ClientResponse response;
+  response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
+  for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
+    const pb::LoadSample sample = loads_.get_sample(member);
+    pb::MemberStatus& status = *response.mutable_cluster()->add_members();
+    status.set_name(name);
+    status.set_api_url(member.process().api_url());
+    status.set_address(member.process().address());
+    status.set_failure_domain(member.process().failure_domain());
+    status.set_is_alive(context_.membership.is_alive(name));
+    status.set_mode(member.mode());
+    status.set_solve_slot_count(member.process().solve_slot_count());
+    status.set_free_disk_bytes(sample.free_disk_bytes());
+    *status.mutable_models() = member.process().models();
+    status.set_load(status.is_alive() ? sample.load() : 0);
+  }
+  return response;
+}
+
+pb::ClientResponse ClientService::set_node_mode(const pb::ClientRequest::SetNodeMode& request) {
+  const std::string& name = request.node_name();
+  const pb::Member* member = context_.membership.find(name);
+  if (!member) {
+    return make_error_response(make_error(ErrorCode::kNotFound, "node {:?} is unknown", name));
+  }
+  if (member->mode() == pb::NODE_MODE_REMOVED && request.mode() != pb::NODE_MODE_REMOVED) {
+    return make_error_response(make_error(ErrorCode::kConflict, "node {} was removed", name));
+  }
+  if (name == context_.runtime.get_name() && request.mode() == pb::NODE_MODE_REMOVED) {
+    return make_error_response(make_error(ErrorCode::kUnavailable,
+                                          "node {} cannot remove itself; ask another node", name));
+  }
+  context_.membership.set_mode(name, request.mode());
+  return describe_cluster();
+}
+
+}  // namespace parareal

@@ -1,0 +1,40 @@
+// Answers the requests of client.proto. Any node can answer any of them.
+#pragma once
+
+#include "protocol/client/run_listing.h"
+#include "protocol/gossip/gossip.h"
+#include "protocol/gossip/load_table.h"
+#include "protocol/slices/blob_restorer.h"
+
+namespace parareal {
+
+class ClientService {
+ public:
+  ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs, BlobRestorer& copies,
+                const LoadTable& loads, RunLister& lister)
+      : context_(context),
+        gossip_(gossip),
+        blobs_(blobs),
+        copies_(copies),
+        loads_(loads),
+        lister_(lister) {}
+
+  // `handler` runs once, perhaps before the function returns.
+  void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
+
+ private:
+  void delete_run(const pb::ClientRequest& request, ResponseHandler handler);
+  void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
+  void copy_blob(const pb::RunStatus& run, const Digest& digest, const ResponseHandler& handler);
+  pb::ClientResponse describe_cluster() const;
+  pb::ClientResponse set_node_mode(const pb::ClientRequest::SetNodeMode& request);
+
+  NodeContext& context_;
+  const Gossip& gossip_;
+  BlobTable& blobs_;
+  BlobRestorer& copies_;
+  const LoadTable& loads_;
+  RunLister& lister_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,229 @@
+#include "protocol/client/request_router.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
+#include "protocol/record/record_state.h"
+#include "protocol/runs/run_directory.h"
+
+namespace parareal {
+namespace {
+
+// The next holder is asked as well if one has not answered by then, since it may be paused.
+constexpr Intervals kHedgeDelay{1.5};
+constexpr Intervals kRequestTimeout{kQuorumTimeout.count + 1};
+
+pb::ClientResponse answer_for_lost_record(Catalog& catalog, pb::RunSummary summary,
+                                          const pb::ClientRequest& request) {
+  if (request.has_delete_run()) {
+    // No holder is left to disagree.
+    summary.set_is_deleted(true);
+    catalog.merge(summary, /*is_rumor=*/true);
+    return make_deleted_run_response(summary.run_id());
+  }
+  pb::ClientResponse response;
+  response.mutable_run()->set_run_id(summary.run_id());
+  response.mutable_run()->set_state(pb::RUN_STATE_FAILED);
+  *response.mutable_run()->mutable_failure() =
+      make_failure("record_lost", "every disk that had the run's record is lost");
+  return response;
+}
+
+// Asks the holders in turn, until one gives an answer other than kUnavailable.
+class Forwarding : public std::enable_shared_from_this<Forwarding> {
+ public:
+  Forwarding(NodeContext& context, pb::RunSummary summary, pb::ForwardedRequest request,
+             ResponseHandler handler)
+      : context_(context),
+        summary_(std::move(summary)),
+        message_(make_envelope(summary_.run_id())),
+        names_(get_live_holder_names(context.membership, summary_.holders())),
+        handler_(std::move(handler)),
+        started_at_(context.runtime.get_time()) {
+    *message_.mutable_forwarded_request() = std::move(request);
+    if (std::ssize(names_) < get_quorum_size(context.membership, summary_)) names_.clear();
+  }
+
+  void ask_next_holder() {
+    if (!handler_) return;
+    if (asked_count_ == names_.size() ||
+        context_.runtime.has_elapsed(started_at_, kQuorumTimeout)) {
+      if (pending_count_ == 0) end(make_unavailable_response(context_.membership, summary_));
+      return;
+    }
+    ++pending_count_;
+    const auto self = shared_from_this();
+    context_.messenger.call(names_[asked_count_++], message_,
+                            std::bind_front(&Forwarding::handle_reply, self), kRequestTimeout);
+    context_.messenger.start_timer(kHedgeDelay, [weak_self = weak_from_this()] {
+      if (const auto forwarding = weak_self.lock()) forwarding->ask_next_holder();
+    });
+  }
+
+ private:
+  void handle_reply(const pb::Envelope* reply) {
+    --pending_count_;
+    if (handler_ && reply && reply->has_client_response() &&
+        !has_error(reply->client_response(), ErrorCode::kUnavailable)) {
+      end(reply->client_response());
+    } else if (handler_ && reply && reply->has_record_missing() &&
+               reply->record_missing().version() == summary_.version() &&
+               ++lacking_count_ == count_surviving_holders(context_.membership, summary_)) {
+      end(answer_for_lost_record(context_.catalog, summary_,
+                                 message_.forwarded_request().request()));
+    }
+    ask_next_holder();
+  }
+
+  void end(pb::ClientResponse response) { std::exchange(handler_, nullptr)(std::move(response)); }
+
+  NodeContext& context_;
+  pb::RunSummary summary_;
+  pb::Envelope message_;
+  std::vector<std::string> names_;
+  ResponseHandler handler_;
+  Instant started_at_;
+  size_t asked_count_ = 0;
+  int pending_count_ = 0;
+  int lacking_count_ = 0;
+};
+
+void forward_request(NodeContext& context, const pb::RunSummary& summary,
+                     const pb::ClientRequest& request, ResponseHandler handler,
+                     const pb::Register* decided = nullptr) {
+  pb::ForwardedRequest forwarded;
+  *forwarded.mutable_request() = request;
+  if (decided) *forwarded.mutable_decided() = *decided;
+  std::make_shared<Forwarding>(context, summary, std::move(forwarded), std::move(handler))
+      ->ask_next_holder();
+}
+
+// Asks about a run that the catalog lacks: first its voters, and then the holders that are named in
+// any creation that one of those has accepted. A voter need not have learned the decision.
+class Search : public std::enable_shared_from_this<Search> {
+ public:
+  Search(NodeContext& context, const std::string& run_id, std::vector<Quorum> denials,
+         pb::ClientRequest request, ResponseHandler handler, bool is_asking_voters)
+      : context_(context),
+        summary_(make_creation_summary(run_id, denials)),
+        denials_(std::move(denials)),
+        request_(std::move(request)),
+        handler_(std::move(handler)),
+        is_asking_voters_(is_asking_voters),
+        pending_count_(summary_.holders_size()) {}
+
+  void send_queries() {
+    pb::Envelope query = make_envelope(summary_.run_id());
+    query.mutable_run_query()->set_roster_hash(context_.membership.get_roster_hash());
+    for (const pb::NodeReference& node : summary_.holders()) {
+      context_.messenger.call(node.name(), query,
+                              std::bind_front(&Search::handle_reply, shared_from_this()),
+                              context_.membership.is_alive(node) ? kCallTimeout : kTickPeriod);
+    }
+  }
+
+ private:
+  void handle_reply(const pb::Envelope* reply) {
+    if (!handler_) return;
+    if (reply && !reply->run_information().holders().empty()) {
+      *summary_.mutable_holders() = reply->run_information().holders();
+      forward_request(context_, summary_, request_, std::exchange(handler_, nullptr));
+      return;
+    }
+    if (reply && !reply->run_information().has_other_roster()) add_denial(*reply);
+    // A majority has accepted each acknowledged run, and one of them may have an old disk now.
+    if (std::ranges::all_of(denials_, &Quorum::tolerates_old_disk)) {
+      handle_denial_quorum();
+    } else if (--pending_count_ == 0) {
+      handler_(make_unavailable_response(context_.membership, summary_));
+    }
+  }
+
+  void add_denial(const pb::Envelope& reply) {
+    for (Quorum& quorum : denials_) quorum.add_answer(reply.sender(), /*is_caught_up=*/false);
+    if (is_asking_voters_ && reply.run_information().has_accepted_creation()) {
+      holder_denials_.emplace_back(context_.membership,
+                                   reply.run_information().accepted_creation());
+    }
+  }
+
+  void handle_denial_quorum() {
+    const ResponseHandler handler = std::exchange(handler_, nullptr);
+    if (holder_denials_.empty()) {
+      return handler(make_error_response(
+          make_error(ErrorCode::kNotFound, "run_id={} is unknown", summary_.run_id())));
+    }
+    std::make_shared<Search>(context_, summary_.run_id(), std::move(holder_denials_), request_,
+                             handler, /*is_asking_voters=*/false)
+        ->send_queries();
+  }
+
+  NodeContext& context_;
+  pb::RunSummary summary_;
+  std::vector<Quorum> denials_;
+  pb::ClientRequest request_;
+  ResponseHandler handler_;
+  bool is_asking_voters_;
+  int pending_count_;
+  std::vector<Quorum> holder_denials_;
+};
+
+void find_run(NodeContext& context, const std::string& run_id, const pb::ClientRequest& request,
+              ResponseHandler handler) {
+  Result<std::vector<Quorum>> quorums = context.settled_roster.make_creation_quorums(run_id);
+  if (!quorums) return handler(make_error_response(quorums.error()));
+  std::make_shared<Search>(context, run_id, std::move(*quorums), request, std::move(handler),
+                           /*is_asking_voters=*/true)
+      ->send_queries();
+}
+
+}  // namespace
+
+pb::ClientResponse make_unavailable_response(const Membership& membership,
+                                             const pb::RunSummary& summary) {
+  std::vector<std::string> names;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    const char* remark = membership.is_retired(holder) ? " (lost disk)" : " (down)";
+    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : remark));
+  }
+  return make_error_response(
+      make_error(ErrorCode::kUnavailable,
+                 "run_id={} is unavailable: too few of its {} {} answered; restart those that are "
+                 "down, or remove those that are permanently lost with `parareal cluster remove`",
+                 summary.run_id(), summary.version() == 0 ? "voters" : "record holders",
+                 fmt::join(names, ", ")));
+}
+
+void route_request(NodeContext& context, const std::string& run_id,
+                   const pb::ClientRequest& request, ResponseHandler handler) {
+  const pb::RunSummary* summary = context.catalog.find(run_id);
+  if (!is_valid_run_id(run_id)) {
+    handler(make_error_response(make_error(
+        ErrorCode::kNotFound, "run_id={:?} is unknown; expected 16 hexadecimal digits", run_id)));
+  } else if (!summary) {
+    find_run(context, run_id, request, std::move(handler));
+  } else if (summary->is_deleted()) {
+    handler(make_deleted_run_response(run_id));
+  } else if (count_surviving_holders(context.membership, *summary) > 0) {
+    forward_request(context, *summary, request, std::move(handler));
+  } else {
+    handler(answer_for_lost_record(context.catalog, *summary, request));
+  }
+}
+
+void route_request(NodeContext& context, const pb::Register& decided,
+                   const pb::ClientRequest& request, ResponseHandler handler) {
+  if (count_surviving_holders(context.membership, decided.summary()) > 0) {
+    forward_request(context, decided.summary(), request, std::move(handler), &decided);
+    return;
+  }
+  // An interrupted creation was completed, but none of the holders that it names is left.
+  context.catalog.merge(decided.summary(), /*is_rumor=*/true);
+  route_request(context, decided.summary().run_id(), request, std::move(handler));
+}
+
+}  // namespace parareal

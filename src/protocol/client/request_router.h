@@ -1,0 +1,26 @@
+// Takes a client's request about one run to a holder of that run's record.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "protocol/context/node_context.h"
+
+namespace parareal {
+
+using ResponseHandler = std::function<void(pb::ClientResponse response)>;
+
+// The error for a run of whose holders too few answer. It names them.
+pb::ClientResponse make_unavailable_response(const Membership& membership,
+                                             const pb::RunSummary& summary);
+
+// `handler` runs once, perhaps before the function returns.
+void route_request(NodeContext& context, const std::string& run_id,
+                   const pb::ClientRequest& request, ResponseHandler handler);
+
+// As route_request, for a run whose register `decided` the holders may not have learned yet.
+void route_request(NodeContext& context, const pb::Register& decided,
+                   const pb::ClientRequest& request, ResponseHandler handler);
+
+}  // namespace parareal

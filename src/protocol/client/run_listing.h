@@ -1,0 +1,26 @@
+// Lists all runs. The catalog alone may lack a run that was acknowledged a moment ago, or during a
+// partition, so every list first asks the neighbours what they know.
+#pragma once
+
+#include "protocol/client/request_router.h"
+#include "protocol/gossip/neighbours.h"
+#include "protocol/record/record_service.h"
+
+namespace parareal {
+
+class RunLister {
+ public:
+  RunLister(NodeContext& context, const Neighbours& neighbours, const RecordService& records);
+
+  // `handler` runs once, perhaps before the function returns.
+  void list_runs(const pb::ClientRequest::ListRuns& request, ResponseHandler handler);
+
+ private:
+  void handle_query(const pb::Envelope& message);
+
+  NodeContext& context_;
+  const Neighbours& neighbours_;
+  const RecordService& records_;
+};
+
+}  // namespace parareal

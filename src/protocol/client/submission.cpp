@@ -1,0 +1,199 @@
+#include "protocol/client/submission.h"
+
+#include <memory>
+
+#include "common/limits.h"
+#include "common/run_id.h"
+#include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
+#include "protocol/record/proposal.h"
+#include "protocol/runs/run_directory.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+namespace {
+
+// Each slice stores its output and its start state.
+constexpr int64_t kStoredStateCountPerSlice = 2 * kRequiredCopyCount;
+constexpr Intervals kInputCopyTimeout{kLingerTime.count};
+constexpr int kMaxProposalCount = 3;
+
+Result<void> check_failure_domains(const Membership& membership) {
+  std::set<std::string> domains;
+  std::set<std::string> eligible_domains;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (member->mode() != pb::NODE_MODE_ACTIVE || member->process().is_disk_full()) continue;
+    domains.insert(member->process().failure_domain());
+    if (membership.is_eligible(member->name())) {
+      eligible_domains.insert(member->process().failure_domain());
+    }
+  }
+  if (eligible_domains.size() >= kRequiredCopyCount) return {};
+  return make_error(
+      domains.size() < kRequiredCopyCount ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
+      "the cluster has {} failure domains that are up and have disk space; expected at least {}, "
+      "since each result is saved twice",
+      eligible_domains.size(), kRequiredCopyCount);
+}
+
+Result<void> check_capacity(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
+  int active_count = 0;
+  int64_t available_bytes = 0;
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
+    if (context.catalog.has_ended(run_id) ||
+        count_surviving_holders(context.membership, summary) == 0) {
+      continue;
+    }
+    ++active_count;
+    available_bytes -= summary.storage_bytes();
+  }
+  if (active_count >= kMaxActiveRunCount) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the cluster has {} active runs; the limit is {}", active_count,
+                      kMaxActiveRunCount);
+  }
+  for (const pb::Member* member : context.membership.get_roster()) {
+    if (context.membership.is_eligible(member->name())) {
+      available_bytes += loads.get_sample(*member).free_disk_bytes();
+    }
+  }
+  if (storage_bytes <= available_bytes) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the run needs storage_bytes={}, but the cluster has {} bytes that active runs "
+                    "have not reserved; delete runs, add nodes or use fewer slices",
+                    storage_bytes, std::max<int64_t>(available_bytes, 0));
+}
+
+// Returns version 1 of the run's register.
+Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
+                               const std::string& run_id, const pb::Job& job) {
+  RETURN_IF_ERROR(check_failure_domains(context.membership));
+  for (const pb::ModelInput& input : job.problem().model().inputs()) {
+    if (!blobs.contains(input.blob().digest())) {
+      return make_error(ErrorCode::kUnavailable,
+                        "model.inputs.{} is not on node {}; upload it again", input.name(),
+                        context.runtime.get_name());
+    }
+  }
+  pb::Register value;
+  pb::RunDefinition& definition = *value.mutable_definition();
+  *definition.mutable_job() = job;
+  definition.set_submitted_at_ms(context.runtime.get_environment().get_wall_time_ms());
+  for (std::string& name : choose_placement(context.membership, run_id, job.problem())) {
+    definition.add_placement(std::move(name));
+  }
+  if (!is_valid_definition(definition)) {
+    return make_error(ErrorCode::kUnavailable, "no live node can run {} slices of the model {}",
+                      job.problem().slice_count(), get_model_id(job.problem()));
+  }
+  pb::RunSummary& summary = *value.mutable_summary();
+  summary = choose_first_holders(context.membership, run_id);
+  summary.set_version(1);
+  summary.set_storage_bytes(kStoredStateCountPerSlice * job.problem().slice_count() *
+                            job.problem().state_size_bytes());
+  RETURN_IF_ERROR(check_capacity(context, loads, summary.storage_bytes()));
+  return value;
+}
+
+// Stores the inputs on the first holders, then decides version 1, then has a holder confirm it.
+class Creation : public std::enable_shared_from_this<Creation> {
+ public:
+  Creation(NodeContext& context, pb::Register value, pb::ClientRequest request,
+           ResponseHandler handler)
+      : context_(context),
+        value_(std::move(value)),
+        request_(std::move(request)),
+        handler_(std::move(handler)) {}
+
+  void copy_inputs() {
+    for (const pb::NodeReference& holder : value_.summary().holders()) {
+      if (!context_.membership.is_alive(holder)) continue;
+      missing_input_counts_[holder.name()] = get_inputs().size();
+      for (const pb::ModelInput& input : get_inputs()) {
+        pb::Envelope message = make_envelope(value_.summary().run_id());
+        message.mutable_copy_request()->set_digest(input.blob().digest());
+        message.mutable_copy_request()->add_source_names(context_.runtime.get_name());
+        ++pending_count_;
+        context_.messenger.call(
+            holder.name(), std::move(message),
+            std::bind_front(&Creation::handle_copy_result, shared_from_this(), holder),
+            kInputCopyTimeout);
+      }
+    }
+    check_inputs();
+  }
+
+ private:
+  const google::protobuf::RepeatedPtrField<pb::ModelInput>& get_inputs() const {
+    return value_.definition().job().problem().model().inputs();
+  }
+
+  void handle_copy_result(const pb::NodeReference& holder, const pb::Envelope* reply) {
+    --pending_count_;
+    if (reply && reply->copy_result().is_stored() && is_same_disk(reply->sender(), holder)) {
+      --missing_input_counts_[holder.name()];
+    }
+    check_inputs();
+  }
+
+  void check_inputs() {
+    if (proposal_count_ > 0) return;
+    const auto complete_count = std::ranges::count_if(
+        missing_input_counts_, [](const auto& entry) { return entry.second == 0; });
+    if (complete_count >= get_quorum_size(context_.membership, value_.summary())) {
+      propose(/*round=*/1);
+    } else if (pending_count_ == 0) {
+      handler_(make_unavailable_response(context_.membership, value_.summary()));
+    }
+  }
+
+  void propose(uint64_t round) {
+    ++proposal_count_;
+    Result<std::vector<Quorum>> quorums =
+        context_.settled_roster.make_creation_quorums(value_.summary().run_id());
+    if (!quorums) return handler_(make_error_response(quorums.error()));
+    propose_creation(context_, std::move(*quorums), value_, round,
+                     std::bind_front(&Creation::handle_outcome, shared_from_this()));
+  }
+
+  void handle_outcome(const ProposalOutcome& outcome) {
+    const std::string& run_id = value_.summary().run_id();
+    if (outcome.decided) {
+      route_request(context_, *outcome.decided, request_, handler_);
+    } else if (context_.catalog.find(run_id)) {
+      route_request(context_, run_id, request_, handler_);
+    } else if (proposal_count_ < kMaxProposalCount) {
+      propose(outcome.highest_round + 1);
+    } else {
+      handler_(make_unavailable_response(context_.membership, outcome.awaited_summary));
+    }
+  }
+
+  NodeContext& context_;
+  pb::Register value_;
+  pb::ClientRequest request_;
+  ResponseHandler handler_;
+  std::map<std::string, int> missing_input_counts_;
+  int pending_count_ = 0;
+  int proposal_count_ = 0;
+};
+
+}  // namespace
+
+void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
+                const pb::ClientRequest& request, ResponseHandler handler) {
+  const std::string run_id = compute_run_id(request.submit().request_id());
+  if (context.catalog.find(run_id)) {
+    route_request(context, run_id, request, std::move(handler));
+    return;
+  }
+  Result<pb::Register> value = admit_job(context, blobs, loads, run_id, request.submit().job());
+  if (!value) {
+    handler(make_error_response(value.error()));
+    return;
+  }
+  std::make_shared<Creation>(context, std::move(*value), request, std::move(handler))
+      ->copy_inputs();
+}
+
+}  // namespace parareal

@@ -1,0 +1,47 @@
+// The services on which all higher protocol components build.
+#pragma once
+
+#include "protocol/core/metadata_writer.h"
+#include "protocol/core/runtime.h"
+#include "protocol/core/statistics.h"
+#include "protocol/membership/catalog.h"
+#include "protocol/membership/late_nodes.h"
+#include "protocol/membership/membership.h"
+#include "protocol/membership/messenger.h"
+#include "protocol/placement/settled_roster.h"
+
+namespace parareal {
+
+// This node's view of the cluster and its means of acting on it.
+struct NodeContext {
+  NodeContext(NodeConfig config, const StoredState& stored_state, Environment& environment)
+      : runtime(std::move(config), environment),
+        metadata(runtime),
+        membership(runtime, metadata, stored_state),
+        messenger(runtime, membership),
+        late_nodes(runtime, messenger),
+        catalog(metadata, stored_state),
+        settled_roster(membership, metadata, stored_state),
+        is_caught_up(stored_state.metadata.empty()) {}
+
+  // Changes whenever the owner of any slice may have changed.
+  uint64_t get_routing_version() const {
+    return membership.get_view_version() + late_nodes.get_version();
+  }
+
+  Runtime runtime;
+  MetadataWriter metadata;
+  Membership membership;
+  Messenger messenger;
+  LateNodes late_nodes;
+  Catalog catalog;
+  SettledRoster settled_roster;
+  NodeStatistics statistics;
+  // The roster and the catalog have been merged with a peer's since this process started.
+  bool is_ready = false;
+  // The disk is new, or the node has collected the other members' runs since this process started.
+  // Until then it may have forgotten a run for which it voted.
+  bool is_caught_up;
+};
+
+}  // namespace parareal

@@ -1,0 +1,87 @@
+// The effects of a Node, which the daemon and the simulator each execute.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/digest.h"
+#include "protocol/client.pb.h"
+
+namespace parareal {
+
+using Duration = std::chrono::microseconds;
+// Monotonic time since an arbitrary origin. It advances while the process is paused.
+using Instant = std::chrono::microseconds;
+using TaskId = uint64_t;
+using RequestId = uint64_t;
+
+// No serialized message between nodes, and no metadata value, is larger.
+inline constexpr size_t kMaxMessageSizeBytes = size_t{16} << 20;
+
+struct MetadataWrite {
+  std::string key;
+  std::optional<std::string> value;  // Absent to erase the key.
+};
+
+enum class LogLevel { kDebug, kInfo, kWarning, kError };
+
+enum class TaskFailure {
+  kWorkerDied,  // The model crashed, timed out or could not be created. Repeats fail the run.
+  kLocal,       // This node's fault, such as a full disk or a corrupt input. Always retried.
+};
+
+// No function blocks, and none calls back into the Node before it returns.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual Instant get_time() const = 0;
+  // Unix time. Used for display and retention only.
+  virtual int64_t get_wall_time_ms() const = 0;
+  virtual int64_t get_free_disk_bytes() const = 0;
+  virtual void write_log(LogLevel level, std::string_view message) = 0;
+
+  // Causes Node::handle_message on the node at `address`, which is never this node. Messages may be
+  // lost, duplicated, delayed and reordered, but not altered. They do not queue behind blobs.
+  virtual void send_message(const std::string& address, std::string message) = 0;
+  // Copies a blob into the store of the node at `address`, which verifies it and gets
+  // Node::handle_blob_added. May fail silently. Ignored while the same transfer is in progress.
+  virtual void send_blob(const std::string& address, const Digest& digest) = 0;
+
+  // Applies `writes` atomically, after all earlier ones. Node::handle_metadata_written(batch_id)
+  // follows once they are fsynced. A failed write is retried and never acknowledged.
+  virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
+  // Replaces StoredState::member_addresses, which outlives the disk. May fail silently.
+  virtual void store_member_addresses(std::vector<std::string> addresses) = 0;
+  // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
+  // `sync_id`. If either fails, removes the blob; then Node::handle_blob_lost. A blob that
+  // `was_saved` has been fsynced before, so it outlives a failed fsync, which is repeated.
+  virtual void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) = 0;
+  // Takes effect before any later operation on the same digest.
+  virtual void remove_blob(const Digest& digest) = 0;
+
+  // A hint that tasks of `job` will follow. Its input blobs are in the store.
+  virtual void prepare_model(const std::shared_ptr<const pb::Job>& job) = 0;
+  // Starts at once, in a worker of its own. The inputs of the task and of the job are in the store
+  // and are verified before use. Ends with Node::handle_task_finished or handle_task_failed.
+  virtual void start_task(TaskId task_id, const std::string& run_id,
+                          const std::shared_ptr<const pb::Job>& job, const pb::Task& task) = 0;
+  // A suspended task uses no CPU, and neither its artificial cost nor its timeout elapses. The Node
+  // tolerates the end of a task that it has suspended or cancelled.
+  virtual void suspend_task(TaskId task_id) = 0;
+  virtual void resume_task(TaskId task_id) = 0;
+  virtual void cancel_task(TaskId task_id) = 0;
+
+  // Called exactly once for each Node::handle_client_request.
+  virtual void send_response(RequestId request_id, pb::ClientResponse response) = 0;
+  // The disk was retired or the node removed, or another node took its name. The Node does nothing
+  // further, and the process should exit with `reason`.
+  virtual void stop_node(const std::string& reason) = 0;
+};
+
+}  // namespace parareal

@@ -1,0 +1,54 @@
+// Batches metadata writes and tells when they are durable.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/core/runtime.h"
+
+namespace parareal {
+
+class MetadataWriter {
+ public:
+  explicit MetadataWriter(Runtime& runtime);
+
+  // The writes of one event commit together.
+  void put(std::string key, const google::protobuf::MessageLite& value);
+  void erase(std::string key);
+  // Runs `callback` once every write so far is fsynced.
+  void run_when_durable(Callback callback) {
+    run_when_durable(get_position(), std::move(callback));
+  }
+  // Runs `callback` once the writes up to `position` are fsynced.
+  void run_when_durable(uint64_t position, Callback callback);
+
+  // Identifies the writes so far, for is_durable.
+  uint64_t get_position() const { return last_batch_id_ + (writes_.empty() ? 0 : 1); }
+  bool is_durable(uint64_t position) const { return position <= durable_batch_id_; }
+
+  void handle_written(uint64_t batch_id);
+
+ private:
+  void flush();
+
+  Runtime& runtime_;
+  std::vector<MetadataWrite> writes_;
+  uint64_t last_batch_id_ = 0;
+  uint64_t durable_batch_id_ = 0;
+  std::multimap<uint64_t, Callback> callbacks_by_batch_id_;
+  DeferredCall flush_call_;
+};
+
+// Returns the stored values whose keys start with `prefix`, skipping any that does not parse.
+template <typename Message>
+std::vector<Message> load_messages(const StoredState& state, const std::string& prefix) {
+  std::vector<Message> messages;
+  for (auto entry = state.metadata.lower_bound(prefix);
+       entry != state.metadata.end() && entry->first.starts_with(prefix); ++entry) {
+    if (!messages.emplace_back().ParseFromString(entry->second)) messages.pop_back();
+  }
+  return messages;
+}
+
+}  // namespace parareal

@@ -1,0 +1,43 @@
+// The settings and the stored state with which a Node starts.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/core/environment.h"
+
+namespace parareal {
+
+struct NodeConfig {
+  std::string name;
+  std::string address;  // Where other nodes reach this one.
+  std::string api_url;
+  std::string failure_domain;
+  // A node with an empty disk waits for one of these. With none but its own address, or with its
+  // own address first, it founds the cluster if no other answers within the failure timeout,
+  // and every one of StoredState::member_addresses answers that it is in no cluster.
+  std::vector<std::string> seed_addresses;
+  int solve_slot_count = 1;
+  // Each is format_model_id(name, version).
+  std::vector<std::string> models;
+  // Every protocol timeout is a multiple of this. A silent node is replaced after 6 intervals.
+  Duration heartbeat_interval = std::chrono::seconds(1);
+  // Must differ at every start. The disk ID and boot ID derive from it.
+  uint64_t random_seed = 0;
+};
+
+struct StoredState {
+  std::map<std::string, std::string> metadata;
+  // The blobs in the store, not yet verified.
+  std::vector<Digest> blob_digests;
+  // The other members that this node, as the first seed, last knew. They are not on its disk.
+  std::vector<std::string> member_addresses = {};
+};
+
+inline std::string format_model_id(const std::string& name, const std::string& version) {
+  return name + "@" + version;
+}
+
+}  // namespace parareal

@@ -1,0 +1,32 @@
+// Protocol timeouts, in heartbeat intervals. None of them affects a result.
+#pragma once
+
+#include "protocol/core/environment.h"
+
+namespace parareal {
+
+// A duration in units of NodeConfig::heartbeat_interval.
+struct Intervals {
+  double count;
+};
+
+inline constexpr Intervals kTickPeriod{0.25};
+// Between heartbeats, and between repeats of anything that was not acknowledged.
+inline constexpr Intervals kRetryPeriod{1};
+inline constexpr Intervals kCallTimeout{3};
+// A silent neighbour is suspected, and counts as dead unless it refutes the suspicion in time.
+inline constexpr Intervals kSuspicionTimeout{3.5};
+inline constexpr Intervals kRefutationTimeout{2.5};
+inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutationTimeout.count};
+// Copies and record holders on a dead node are replaced after this, so that a restart moves
+// nothing.
+inline constexpr Intervals kRepairDelay{10};
+// How long a blob, a replayed slice or a transfer outlives its last use.
+inline constexpr Intervals kLingerTime{10};
+// How long a record holder tries to reach a majority for one request.
+inline constexpr Intervals kQuorumTimeout{5};
+
+// Earlier than any reading of the clock, with room for arithmetic.
+inline constexpr Instant kDistantPast = Instant::min() / 4;
+
+}  // namespace parareal

@@ -1,0 +1,254 @@
+#include "protocol/gossip/gossip.h"
+
+#include <algorithm>
+
+namespace parareal {
+namespace {
+
+// A member rumor reaches all but about e^-kRumorFanout of the nodes; the rest pull it.
+constexpr size_t kRumorFanout = 5;
+constexpr Intervals kSeedCheckPeriod{10};
+// Bounds the connections that a first seed with an empty disk opens in one tick.
+constexpr int kFormerMemberPullCount = 8;
+constexpr const char* kJoinKey = "join";
+
+}  // namespace
+
+Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours& neighbours,
+               LoadTable& loads)
+    : context_(context),
+      neighbours_(neighbours),
+      loads_(loads),
+      started_at_(context.runtime.get_time()),
+      stored_member_addresses_(stored_state.member_addresses),
+      unanswered_member_addresses_(stored_state.member_addresses),
+      last_seed_check_time_(started_at_),
+      rumor_call_(context.runtime, [this] { send_rumors(); }) {
+  // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
+  has_stored_roster_ =
+      stored_state.metadata.contains(kJoinKey) && context.membership.get_roster().size() > 1;
+  const NodeConfig& config = context.runtime.get_config();
+  unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
+  unanswered_seed_addresses_.erase(config.address);
+  std::erase(unanswered_member_addresses_, config.address);
+
+  Messenger& messenger = context.messenger;
+  messenger.set_handler(pb::Envelope::kHeartbeat, std::bind_front(&Gossip::handle_heartbeat, this));
+  messenger.set_handler(pb::Envelope::kTableRequest,
+                        std::bind_front(&Gossip::handle_table_request, this));
+  messenger.set_handler(pb::Envelope::kRumors, [this](const pb::Envelope& message) {
+    merge_rumors(message.rumors(), /*should_spread=*/true);
+  });
+  // Runs change rarely, and a client may ask another node next, so these rumors are not batched.
+  context.catalog.add_listener([this](const pb::RunSummary&) { rumor_call_.request(); });
+  // Nobody may learn a disk ID that a crash can still lose.
+  context.metadata.run_when_durable([this] { contact_seeds(); });
+}
+
+void Gossip::handle_tick() {
+  if (!context_.metadata.is_durable(1)) return;
+  contact_seeds();
+  store_member_addresses();
+  send_rumors();
+  if (!context_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
+  for (const std::string& name : neighbours_.get_names()) {
+    send_heartbeat(context_.membership.find(name)->process().address(), /*is_answer=*/false);
+  }
+}
+
+bool Gossip::has_completed_join() const {
+  return context_.is_ready && (context_.settled_roster.contains_self() ||
+                               context_.runtime.has_elapsed(ready_at_, kCallTimeout));
+}
+
+Result<void> Gossip::check_joined() const {
+  if (context_.is_ready) return {};
+  return make_error(ErrorCode::kUnavailable, "node {} has not joined the cluster yet",
+                    context_.runtime.get_name());
+}
+
+Result<void> Gossip::check_seed_majority() const {
+  RETURN_IF_ERROR(check_joined());
+  const size_t member_count = context_.membership.get_table().get_entries().size();
+  const size_t seed_count = context_.runtime.get_config().seed_addresses.size();
+  if (2 * member_count > seed_count) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "node {} knows {} nodes; expected more than half as many as its {} seed_addresses",
+      context_.runtime.get_name(), member_count, seed_count);
+}
+
+uint64_t Gossip::get_table_hash() const {
+  return context_.membership.get_table().get_hash() ^ context_.catalog.get_table().get_hash() ^
+         context_.settled_roster.get_value().change_count();
+}
+
+bool Gossip::is_first_seed() const {
+  const NodeConfig& config = context_.runtime.get_config();
+  return config.seed_addresses.empty() || config.seed_addresses[0] == config.address;
+}
+
+void Gossip::contact_seeds() {
+  Runtime& runtime = context_.runtime;
+  const NodeConfig& config = runtime.get_config();
+  if (context_.is_ready) {
+    // A seed outside the roster may have founded a cluster of its own during a partition.
+    if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
+    for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
+      if (unanswered_seed_addresses_.empty()) break;
+      unanswered_seed_addresses_.erase(member.process().address());
+    }
+    for (const std::string& address : unanswered_seed_addresses_) pull_tables(address);
+    return;
+  }
+
+  if (is_first_seed() && !has_stored_roster_ &&
+      (unanswered_seed_addresses_.empty() || runtime.has_elapsed(started_at_, kSuspicionTimeout))) {
+    if (unanswered_member_addresses_.empty()) return become_ready();
+    contact_former_members();
+  }
+  for (const std::string& address : config.seed_addresses) pull_tables(address);
+  const std::vector<std::string> names = neighbours_.get_names();
+  if (!names.empty()) {
+    pull_tables(
+        context_.membership.find(names[runtime.pick_index(names.size())])->process().address());
+  }
+}
+
+void Gossip::contact_former_members() {
+  Runtime& runtime = context_.runtime;
+  const std::vector<std::string>& addresses = unanswered_member_addresses_;
+  for (int count = 0; count < kFormerMemberPullCount; ++count) {
+    pull_tables(addresses[runtime.pick_index(addresses.size())]);
+  }
+  if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
+  runtime.write_log(LogLevel::kWarning,
+                    "waiting for {} former members, such as address={}; if the cluster is lost for "
+                    "good, delete the .members file beside this node's configuration and restart",
+                    addresses.size(), addresses[0]);
+}
+
+void Gossip::store_member_addresses() {
+  const Membership& membership = context_.membership;
+  if (!context_.is_ready || !is_first_seed() ||
+      std::exchange(stored_view_version_, membership.get_view_version()) ==
+          membership.get_view_version()) {
+    return;
+  }
+  std::vector<std::string> addresses;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (member != &membership.get_self()) addresses.push_back(member->process().address());
+  }
+  if (addresses == stored_member_addresses_) return;
+  stored_member_addresses_ = addresses;
+  context_.runtime.get_environment().store_member_addresses(std::move(addresses));
+}
+
+void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
+  pb::Envelope message;
+  pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_table_hash(get_table_hash());
+  heartbeat.set_is_answer(is_answer);
+  for (const HeartbeatPayload& payload : payloads_) payload.write(heartbeat);
+  loads_.add_samples(heartbeat);
+  context_.messenger.send_to_address(address, std::move(message));
+}
+
+void Gossip::send_rumors() {
+  std::vector<std::string> names = neighbours_.get_live_names();
+  if (names.empty()) return;
+  pb::Envelope message;
+  pb::Rumors& rumors = *message.mutable_rumors();
+  context_.membership.get_table().take_rumors(*rumors.mutable_members());
+  context_.catalog.get_table().take_rumors(*rumors.mutable_runs());
+  if (rumors.members().empty() && rumors.runs().empty()) return;
+  while (rumors.runs().empty() && names.size() > kRumorFanout) {
+    names.erase(names.begin() + context_.runtime.pick_index(names.size()));
+  }
+  for (const std::string& name : names) context_.messenger.send(name, message);
+}
+
+void Gossip::pull_tables(const std::string& address) {
+  if (address == context_.runtime.get_config().address) return;
+  if (!pulling_addresses_.insert(address).second) return;
+  pb::Envelope message;
+  pb::TableRequest& request = *message.mutable_table_request();
+  *request.mutable_sender() = context_.membership.get_self();
+  *request.mutable_member_bucket_hashes() = context_.membership.get_table().get_bucket_hashes();
+  *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
+  request.set_settled_change_count(context_.settled_roster.get_value().change_count());
+  const auto handle_reply = [this, address](const pb::Envelope* reply) {
+    pulling_addresses_.erase(address);
+    if (!reply) return;
+    unanswered_seed_addresses_.erase(address);
+    std::erase(unanswered_member_addresses_, address);
+    merge_rumors(reply->rumors(), /*should_spread=*/false);
+    if (!reply->rumors().has_joined()) return;
+    context_.settled_roster.adopt(reply->rumors().settled_roster());
+    become_ready();
+  };
+  // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
+  const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
+  message.set_call_id(context_.messenger.register_call(
+      handle_reply, has_just_started ? kTickPeriod : kCallTimeout));
+  context_.messenger.send_to_address(address, std::move(message));
+}
+
+void Gossip::handle_heartbeat(const pb::Envelope& message) {
+  if (!context_.metadata.is_durable(1)) return;
+  const pb::Heartbeat& heartbeat = message.heartbeat();
+  const std::string& name = message.sender().name();
+  loads_.merge_samples(heartbeat);
+  if (neighbours_.contains(name)) {
+    neighbours_.record_contact(name);
+    for (const HeartbeatPayload& payload : payloads_) payload.read(name, heartbeat);
+  } else if (!heartbeat.is_answer()) {
+    send_heartbeat(message.sender_address(), /*is_answer=*/true);
+  }
+  if (heartbeat.table_hash() != get_table_hash() &&
+      context_.runtime.restart_if_elapsed(last_pull_time_, {kRetryPeriod.count / 2})) {
+    pull_tables(message.sender_address());
+  }
+}
+
+void Gossip::handle_table_request(const pb::Envelope& message) {
+  if (!context_.metadata.is_durable(1)) return;
+  const pb::TableRequest& request = message.table_request();
+  context_.membership.merge(request.sender(), /*is_rumor=*/true);
+  store_member_addresses();
+  pb::Envelope reply;
+  pb::Rumors& rumors = *reply.mutable_rumors();
+  rumors.set_has_joined(context_.is_ready || has_stored_roster_);
+  context_.membership.get_table().collect_differences(request.member_bucket_hashes(),
+                                                      *rumors.mutable_members());
+  context_.catalog.get_table().collect_differences(request.run_bucket_hashes(),
+                                                   *rumors.mutable_runs());
+  const pb::SettledRoster& settled_roster = context_.settled_roster.get_value();
+  if (settled_roster.change_count() > request.settled_change_count()) {
+    *rumors.mutable_settled_roster() = settled_roster;
+  }
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void Gossip::merge_rumors(const pb::Rumors& rumors, bool should_spread) {
+  for (const pb::Member& member : rumors.members()) {
+    context_.membership.merge(member, should_spread);
+  }
+  for (const pb::RunSummary& summary : rumors.runs()) {
+    context_.catalog.merge(summary, should_spread);
+  }
+}
+
+void Gossip::become_ready() {
+  if (std::exchange(context_.is_ready, true)) return;
+  ready_at_ = context_.runtime.get_time();
+  context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
+                             context_.membership.get_roster().size());
+  context_.metadata.put(kJoinKey, pb::StoredJoin());
+  // Every later settled roster descends from this first one.
+  if (context_.settled_roster.get_value().entries().empty()) {
+    context_.settled_roster.settle_current_roster({});
+  }
+}
+
+}  // namespace parareal

@@ -1,0 +1,75 @@
+// Joins the cluster and keeps the roster and the catalog equal on all nodes. A change spreads as a
+// rumor; heartbeats carry a hash of both tables, and a node pulls whatever the rumors missed.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "protocol/context/node_context.h"
+#include "protocol/gossip/load_table.h"
+#include "protocol/gossip/neighbours.h"
+
+namespace parareal {
+
+// A field of every heartbeat that a higher layer writes and reads.
+struct HeartbeatPayload {
+  std::function<void(pb::Heartbeat& heartbeat)> write;
+  std::function<void(const std::string& sender_name, const pb::Heartbeat& heartbeat)> read;
+};
+
+class Gossip {
+ public:
+  Gossip(NodeContext& context, const StoredState& stored_state, Neighbours& neighbours,
+         LoadTable& loads);
+
+  void add_payload(HeartbeatPayload payload) { payloads_.push_back(std::move(payload)); }
+  void handle_tick();
+
+  // Whether the node has joined, and has waited briefly for a settled roster that contains it.
+  // Before that, the cluster tolerates no more failures than it did without this node.
+  bool has_completed_join() const;
+  // Fails with kUnavailable until the node has joined a cluster.
+  Result<void> check_joined() const;
+  // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
+  // Until then it may be in a cluster that was founded while the other seeds were unreachable.
+  Result<void> check_seed_majority() const;
+
+ private:
+  uint64_t get_table_hash() const;
+  bool is_first_seed() const;
+  void contact_seeds();
+  void contact_former_members();
+  void store_member_addresses();
+  void send_heartbeat(const std::string& address, bool is_answer);
+  void send_rumors();
+  void pull_tables(const std::string& address);
+
+  void handle_heartbeat(const pb::Envelope& message);
+  void handle_table_request(const pb::Envelope& message);
+  void merge_rumors(const pb::Rumors& rumors, bool should_spread);
+  void become_ready();
+
+  NodeContext& context_;
+  Neighbours& neighbours_;
+  LoadTable& loads_;
+  std::vector<HeartbeatPayload> payloads_;
+  // The node had joined before it was restarted, and knows other members.
+  bool has_stored_roster_ = false;
+  const Instant started_at_;
+  std::set<std::string> unanswered_seed_addresses_;
+  std::vector<std::string> stored_member_addresses_;
+  uint64_t stored_view_version_ = 0;
+  // Any of them may still be in the cluster that this node was in before it lost its disk.
+  std::vector<std::string> unanswered_member_addresses_;
+  std::set<std::string> pulling_addresses_;
+  Instant ready_at_{};
+  Instant last_heartbeat_time_ = kDistantPast;
+  Instant last_pull_time_ = kDistantPast;
+  Instant last_seed_check_time_;
+  DeferredCall rumor_call_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,107 @@
+#include "protocol/gossip/neighbours.h"
+
+#include <algorithm>
+
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+// Each join shifts the ring, and new neighbours cost TLS handshakes. A large cluster therefore
+// chooses again only when the view has settled, or at the latest after kMaxChoiceAge.
+constexpr Intervals kSettlingTime{1};
+constexpr Intervals kMaxChoiceAge{10};
+constexpr size_t kSmallNeighbourCount = 8;
+// A neighbour is late once its heartbeat is overdue by all of the following. The delays of the
+// operating system and of TCP do not scale with the heartbeat interval.
+constexpr Intervals kMinLateIntervals{0.5};
+constexpr Duration kMinLateDuration = std::chrono::milliseconds(500);
+constexpr int kHeartbeatDelayFactor = 2;
+// Each tick reduces heartbeat_delay_ by this fraction of it, which halves it in 9 intervals.
+constexpr int kHeartbeatDelayDecayDivisor = 50;
+
+}  // namespace
+
+std::vector<std::string> Neighbours::get_names() const {
+  std::vector<std::string> names;
+  names.reserve(last_contact_times_.size());
+  for (const auto& [name, time] : last_contact_times_) names.push_back(name);
+  return names;
+}
+
+std::vector<std::string> Neighbours::get_live_names() const {
+  std::vector<std::string> names = get_names();
+  std::erase_if(names, [&](const auto& name) { return !context_.membership.is_alive(name); });
+  return names;
+}
+
+void Neighbours::record_contact(const std::string& name) {
+  const auto entry = last_contact_times_.find(name);
+  if (entry == last_contact_times_.end()) return;
+  const Runtime& runtime = context_.runtime;
+  const Duration gap = runtime.get_time() - std::exchange(entry->second, runtime.get_time());
+  heartbeat_delay_ = std::max(heartbeat_delay_, gap - runtime.get_duration(kRetryPeriod));
+  context_.late_nodes.remove(name);
+}
+
+void Neighbours::handle_tick(Duration pause) {
+  const Runtime& runtime = context_.runtime;
+  Membership& membership = context_.membership;
+  if (std::exchange(observed_view_version_, membership.get_view_version()) !=
+      membership.get_view_version()) {
+    view_changed_at_ = runtime.get_time();
+  }
+  if (chosen_view_version_ != observed_view_version_ &&
+      (last_contact_times_.size() < kSmallNeighbourCount ||
+       runtime.has_elapsed(view_changed_at_, kSettlingTime) ||
+       runtime.has_elapsed(chosen_at_, kMaxChoiceAge))) {
+    choose_neighbours();
+  }
+
+  heartbeat_delay_ -= heartbeat_delay_ / kHeartbeatDelayDecayDivisor;
+  for (auto& [name, last_contact_time] : last_contact_times_) {
+    last_contact_time = std::min(last_contact_time + pause, runtime.get_time());
+    if (runtime.get_time() - last_contact_time >= get_late_timeout()) context_.late_nodes.add(name);
+    if (membership.find(name)->process().is_suspected()) {
+      // A refutation gets a whole timeout before the next suspicion.
+      last_contact_time = runtime.get_time();
+    } else if (runtime.has_elapsed(last_contact_time, kSuspicionTimeout)) {
+      runtime.write_log(LogLevel::kWarning, "suspecting node={}: no heartbeat", name);
+      membership.suspect(name);
+      pb::Envelope message;
+      *message.mutable_rumors()->add_members() = *membership.find(name);
+      context_.messenger.send(name, std::move(message));
+    }
+  }
+}
+
+Duration Neighbours::get_late_timeout() const {
+  const Runtime& runtime = context_.runtime;
+  return runtime.get_duration(kRetryPeriod) +
+         std::max({runtime.get_duration(kMinLateIntervals), kMinLateDuration,
+                   kHeartbeatDelayFactor * heartbeat_delay_});
+}
+
+void Neighbours::choose_neighbours() {
+  const Members ring = order_ring(context_.membership.get_roster());
+  const size_t own_index = std::ranges::find(ring, &context_.membership.get_self()) - ring.begin();
+  std::map<std::string, Instant> chosen;
+  for (const size_t offset : get_neighbour_offsets(ring.size())) {
+    for (const size_t direction : {size_t{1}, ring.size() - 1}) {
+      // The neighbour itself, and behind a dead one the next live node.
+      for (size_t distance = offset; distance < ring.size(); ++distance) {
+        const std::string& name = ring[(own_index + distance * direction) % ring.size()]->name();
+        const bool is_alive = context_.membership.is_alive(name);
+        if (is_alive || distance == offset) {
+          chosen[name] = contains(name) ? last_contact_times_[name] : context_.runtime.get_time();
+        }
+        if (is_alive) break;
+      }
+    }
+  }
+  last_contact_times_ = std::move(chosen);
+  chosen_view_version_ = observed_view_version_;
+  chosen_at_ = context_.runtime.get_time();
+}
+
+}  // namespace parareal

@@ -1,0 +1,40 @@
+// The summary of every run. A summary enters only once a majority of the run's holders has it.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "protocol/membership/gossip_table.h"
+#include "protocol/state.pb.h"
+
+namespace parareal {
+
+// Whether `candidate` supersedes `current`. A tombstone supersedes every other summary.
+bool is_newer_summary(const pb::RunSummary& candidate, const pb::RunSummary& current);
+
+class Catalog {
+ public:
+  using Listener = std::function<void(const pb::RunSummary& summary)>;
+
+  Catalog(MetadataWriter& metadata, const StoredState& stored_state);
+
+  GossipTable<pb::RunSummary>& get_table() { return table_; }
+  const pb::RunSummary* find(const std::string& run_id) const { return table_.find(run_id); }
+  // Both are false for an unknown run.
+  bool has_ended(const std::string& run_id) const;
+  bool is_deleted(const std::string& run_id) const;
+
+  // `listener` is called after each change.
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+  void merge(const pb::RunSummary& summary, bool is_rumor);
+
+ private:
+  GossipTable<pb::RunSummary> table_;
+  std::vector<Listener> listeners_;
+};
+
+bool is_holder(const pb::RunSummary& summary, const pb::NodeReference& node);
+// Does nothing if `node` is a holder already.
+void add_holder(pb::RunSummary& summary, const pb::NodeReference& node);
+
+}  // namespace parareal

@@ -1,0 +1,84 @@
+// A persistent table that every node replicates whole.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "protocol/core/hashing.h"
+#include "protocol/core/metadata_writer.h"
+
+namespace parareal {
+
+// Keeps a hash of each bucket of keys, so that two nodes can find their differences cheaply.
+template <typename Entry>
+class GossipTable {
+ public:
+  using Entries = google::protobuf::RepeatedPtrField<Entry>;
+  using BucketHashes = google::protobuf::RepeatedField<uint64_t>;
+
+  GossipTable(std::string key_prefix, MetadataWriter& metadata)
+      : key_prefix_(std::move(key_prefix)), metadata_(metadata) {}
+
+  const std::string& get_key_prefix() const { return key_prefix_; }
+  const std::map<std::string, Entry>& get_entries() const { return entries_; }
+  const Entry* find(const std::string& key) const {
+    const auto entry = entries_by_key_.find(key);
+    return entry == entries_by_key_.end() ? nullptr : entry->second;
+  }
+
+  // Sets an entry that is stored already. Returns whether it changed.
+  bool restore(const std::string& key, const Entry& entry) {
+    const Entry* previous = find(key);
+    const uint64_t change = (previous ? hash_entry(*previous) : 0) ^ hash_entry(entry);
+    if (change == 0) return false;
+    bucket_hashes_[get_bucket_index(key)] ^= change;
+    hash_ ^= change;
+    entries_by_key_[key] = &(entries_[key] = entry);
+    return true;
+  }
+
+  // Sets and stores an entry. Returns whether it changed.
+  bool put(const std::string& key, const Entry& entry, bool is_rumor) {
+    if (!restore(key, entry)) return false;
+    metadata_.put(key_prefix_ + key, entry);
+    if (is_rumor) rumor_keys_.insert(key);
+    return true;
+  }
+
+  // Moves the entries that were put as rumors since the last call to `output`.
+  void take_rumors(Entries& output) {
+    for (const std::string& key : std::exchange(rumor_keys_, {})) *output.Add() = entries_.at(key);
+  }
+
+  uint64_t get_hash() const { return hash_; }
+  BucketHashes get_bucket_hashes() const { return {bucket_hashes_.begin(), bucket_hashes_.end()}; }
+
+  // Appends the entries of every bucket whose hash differs from the peer's.
+  void collect_differences(const BucketHashes& peer_hashes, Entries& output) const {
+    if (peer_hashes.size() != kBucketCount) return;
+    for (const auto& [key, entry] : entries_) {
+      const int index = get_bucket_index(key);
+      if (bucket_hashes_[index] != peer_hashes[index]) *output.Add() = entry;
+    }
+  }
+
+ private:
+  static constexpr int kBucketCount = 128;
+
+  static uint64_t hash_entry(const Entry& entry) { return compute_hash(entry.SerializeAsString()); }
+  static int get_bucket_index(const std::string& key) { return compute_hash(key) % kBucketCount; }
+
+  std::string key_prefix_;
+  MetadataWriter& metadata_;
+  std::map<std::string, Entry> entries_;
+  // Nearly every message causes a lookup, and a tree of 1,000 strings takes ten cache misses.
+  std::unordered_map<std::string, const Entry*> entries_by_key_;
+  std::array<uint64_t, kBucketCount> bucket_hashes_{};
+  uint64_t hash_ = 0;
+  std::set<std::string> rumor_keys_;
+};
+
+}  // namespace parareal

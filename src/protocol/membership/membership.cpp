@@ -1,0 +1,247 @@
+#include "protocol/membership/membership.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/limits.h"
+
+namespace parareal {
+namespace {
+
+constexpr const char* kIdentityKey = "identity";
+
+using DiskIds = google::protobuf::RepeatedField<uint64_t>;
+
+bool contains_id(const DiskIds& ids, uint64_t id) { return std::ranges::count(ids, id) > 0; }
+
+void insert_id(DiskIds& ids, uint64_t id) {
+  if (contains_id(ids, id)) return;
+  ids.Add(id);
+  std::sort(ids.begin(), ids.end());
+}
+
+auto get_process_order(const pb::Member::Process& process) {
+  return std::tuple(process.incarnation(), process.is_suspected(), process.boot_id());
+}
+
+uint64_t hash_roster_entry(const pb::Member& member) {
+  if (member.mode() == pb::NODE_MODE_REMOVED) return 0;
+  return compute_hash(member.name(),
+                      compute_hash(member.process().failure_domain(), member.process().disk_id()));
+}
+
+auto get_mode_order(const pb::Member& member) {
+  return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
+}
+
+}  // namespace
+
+pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
+  pb::Member merged = first;
+  if (get_process_order(second.process()) > get_process_order(first.process())) {
+    *merged.mutable_process() = second.process();
+  }
+  if (get_mode_order(second) > get_mode_order(first)) {
+    merged.set_mode(second.mode());
+    merged.set_mode_version(second.mode_version());
+  }
+  for (const uint64_t id : second.known_disk_ids()) insert_id(*merged.mutable_known_disk_ids(), id);
+  for (const uint64_t id : second.retired_disk_ids()) {
+    insert_id(*merged.mutable_retired_disk_ids(), id);
+  }
+  return merged;
+}
+
+Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state)
+    : runtime_(runtime), table_("member/", metadata) {
+  const NodeConfig& config = runtime.get_config();
+  const auto identities = load_messages<pb::NodeReference>(stored_state, kIdentityKey);
+  self_reference_.set_name(config.name);
+  self_reference_.set_disk_id(identities.empty() ? runtime.generate_id() : identities[0].disk_id());
+  self_reference_.set_boot_id(runtime.generate_id());
+  if (identities.empty()) metadata.put(kIdentityKey, self_reference_);
+
+  own_process_.set_disk_id(self_reference_.disk_id());
+  own_process_.set_boot_id(self_reference_.boot_id());
+  own_process_.set_address(config.address);
+  own_process_.set_api_url(config.api_url);
+  own_process_.set_failure_domain(config.failure_domain);
+  own_process_.set_solve_slot_count(config.solve_slot_count);
+  own_process_.mutable_models()->Add(config.models.begin(), config.models.end());
+
+  for (const auto& member : load_messages<pb::Member>(stored_state, table_.get_key_prefix())) {
+    table_.restore(member.name(), member);
+    roster_hash_ ^= hash_roster_entry(member);
+    if (member.process().is_suspected()) suspicions_[member.name()] = {runtime.get_time()};
+  }
+  pb::Member self = find(config.name) ? get_self() : pb::Member();
+  self.set_name(config.name);
+  insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
+  publish_self(std::move(self), /*is_disk_full=*/false);
+  handle_own_entry(get_self());
+  if (!identities.empty() && identities[0].name() != config.name) {
+    runtime.stop(fmt::format("name={} differs from the data directory's node name {}", config.name,
+                             identities[0].name()));
+  }
+}
+
+std::vector<const pb::Member*> Membership::get_roster() const {
+  std::vector<const pb::Member*> roster;
+  for (const auto& [name, member] : table_.get_entries()) {
+    if (member.mode() != pb::NODE_MODE_REMOVED) roster.push_back(&member);
+  }
+  return roster;
+}
+
+uint64_t Membership::count_roster_changes() const {
+  uint64_t count = 0;
+  for (const auto& [name, member] : table_.get_entries()) {
+    count += member.known_disk_ids_size() + (member.mode() == pb::NODE_MODE_REMOVED);
+  }
+  return count;
+}
+
+bool Membership::is_alive(const std::string& name) const {
+  const pb::Member* member = find(name);
+  if (!member || member->mode() == pb::NODE_MODE_REMOVED) return false;
+  return !member->process().is_suspected() || !suspicions_.at(name).is_dead;
+}
+
+bool Membership::is_alive(const pb::NodeReference& node) const {
+  return is_alive(node.name()) && find(node.name())->process().disk_id() == node.disk_id();
+}
+
+bool Membership::is_eligible(const std::string& name) const {
+  if (!is_alive(name)) return false;
+  const pb::Member& member = *find(name);
+  return member.mode() == pb::NODE_MODE_ACTIVE && !member.process().is_disk_full();
+}
+
+bool Membership::can_compute(const std::string& name, const std::string& model_id) const {
+  return is_eligible(name) && std::ranges::count(find(name)->process().models(), model_id) > 0;
+}
+
+bool Membership::is_retired(const pb::NodeReference& node) const {
+  const pb::Member* member = find(node.name());
+  return member && (member->mode() == pb::NODE_MODE_REMOVED ||
+                    contains_id(member->retired_disk_ids(), node.disk_id()));
+}
+
+bool Membership::needs_replacement(const pb::NodeReference& node) const {
+  const pb::Member* member = find(node.name());
+  if (!member) return false;
+  if (member->mode() != pb::NODE_MODE_ACTIVE || is_retired(node)) return true;
+  return !is_alive(node.name()) &&
+         runtime_.has_elapsed(suspicions_.at(node.name()).since, kRepairDelay);
+}
+
+const std::string& Membership::get_failure_domain(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return (member ? *member : pb::Member::default_instance()).process().failure_domain();
+}
+
+uint64_t Membership::get_boot_id(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return member ? member->process().boot_id() : 0;
+}
+
+void Membership::merge(const pb::Member& member, bool is_rumor) {
+  const pb::Member* known = find(member.name());
+  if (!known && (member.name().empty() || table_.get_entries().size() >= 4 * kMaxNodeCount)) return;
+  pb::Member merged = known ? merge_members(*known, member) : member;
+  if (member.name() == runtime_.get_name()) {
+    handle_own_entry(std::move(merged));
+  } else {
+    store(merged, is_rumor);
+  }
+}
+
+void Membership::suspect(const std::string& name) {
+  pb::Member member = *find(name);
+  member.mutable_process()->set_is_suspected(true);
+  store(member, /*is_rumor=*/true);
+}
+
+void Membership::set_mode(const std::string& name, pb::NodeMode mode) {
+  pb::Member member = *find(name);
+  member.set_mode(mode);
+  // The wall time lets this change supersede an earlier one that has not reached this node yet.
+  const int64_t now_ms = std::max<int64_t>(runtime_.get_environment().get_wall_time_ms(), 0);
+  member.set_mode_version(std::max<uint64_t>(member.mode_version() + 1, now_ms));
+  merge(member, /*is_rumor=*/true);
+}
+
+void Membership::set_disk_full(bool is_disk_full) {
+  if (is_disk_full == own_process_.is_disk_full()) return;
+  runtime_.write_log(LogLevel::kWarning, "is_disk_full={}", is_disk_full);
+  publish_self(get_self(), is_disk_full);
+}
+
+void Membership::renew_boot_id() {
+  self_reference_.set_boot_id(runtime_.generate_id());
+  own_process_.set_boot_id(self_reference_.boot_id());
+  publish_self(get_self(), own_process_.is_disk_full());
+}
+
+void Membership::handle_tick(Duration pause) {
+  for (auto& [name, suspicion] : suspicions_) {
+    if (suspicion.is_dead) {
+      // needs_replacement changes with time alone.
+      const auto age = runtime_.get_time() - suspicion.since - runtime_.get_duration(kRepairDelay);
+      if (age >= Duration(0) && age <= pause + runtime_.get_duration(kRetryPeriod)) ++view_version_;
+      continue;
+    }
+    suspicion.since += pause;
+    if (!runtime_.has_elapsed(suspicion.since, kRefutationTimeout)) continue;
+    suspicion.is_dead = true;
+    ++view_version_;
+  }
+}
+
+void Membership::publish_self(pb::Member self, bool is_disk_full) {
+  own_process_.set_incarnation(self.process().incarnation() + 1);
+  own_process_.set_is_disk_full(is_disk_full);
+  own_process_.set_initial_free_disk_bytes(runtime_.get_environment().get_free_disk_bytes());
+  *self.mutable_process() = own_process_;
+  store(self, /*is_rumor=*/true);
+}
+
+void Membership::handle_own_entry(pb::Member self) {
+  if (self.mode() == pb::NODE_MODE_REMOVED) {
+    runtime_.stop(fmt::format(
+        "node {} was removed from the cluster; join with a new name and an empty data directory",
+        self.name()));
+    return;
+  }
+  if (contains_id(self.retired_disk_ids(), self_reference_.disk_id())) {
+    runtime_.stop(fmt::format(
+        "node {} has joined with another data directory since this one was last used; check that "
+        "node names are unique, then empty this data directory",
+        self.name()));
+    return;
+  }
+  for (const uint64_t id : self.known_disk_ids()) {
+    if (id != self_reference_.disk_id()) insert_id(*self.mutable_retired_disk_ids(), id);
+  }
+  if (get_process_order(self.process()) == get_process_order(own_process_)) {
+    store(self, /*is_rumor=*/true);
+  } else {
+    publish_self(std::move(self), own_process_.is_disk_full());
+  }
+}
+
+void Membership::store(const pb::Member& member, bool is_rumor) {
+  const pb::Member* known = find(member.name());
+  const uint64_t hash_change = (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
+  if (!table_.put(member.name(), member, is_rumor)) return;
+  ++view_version_;
+  roster_hash_ ^= hash_change;
+  if (hash_change != 0 && roster_listener_) roster_listener_();
+  if (member.process().is_suspected()) {
+    suspicions_.try_emplace(member.name(), Suspicion{runtime_.get_time()});
+  } else {
+    suspicions_.erase(member.name());
+  }
+}
+
+}  // namespace parareal

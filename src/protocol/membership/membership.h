@@ -1,0 +1,82 @@
+// The roster, and this node's view of who is alive.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/membership/gossip_table.h"
+#include "protocol/state.pb.h"
+
+namespace parareal {
+
+// The join of two entries of one name: commutative, associative and idempotent.
+pb::Member merge_members(const pb::Member& first, const pb::Member& second);
+
+class Membership {
+ public:
+  Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
+
+  GossipTable<pb::Member>& get_table() { return table_; }
+  const pb::Member* find(const std::string& name) const { return table_.find(name); }
+  const pb::Member& get_self() const { return *find(runtime_.get_name()); }
+  const pb::NodeReference& get_self_reference() const { return self_reference_; }
+  // Every member that is not removed, dead ones included, in order of name.
+  std::vector<const pb::Member*> get_roster() const;
+  // Of the roster's names, disks and failure domains, which determine a run's voters.
+  uint64_t get_roster_hash() const { return roster_hash_; }
+  // The number of joins, replaced disks and removals so far.
+  uint64_t count_roster_changes() const;
+  // `listener` is called after each change of the roster's hash.
+  void set_roster_listener(Callback listener) { roster_listener_ = std::move(listener); }
+
+  // Changes whenever any of the answers below may have changed.
+  uint64_t get_view_version() const { return view_version_; }
+  bool is_alive(const std::string& name) const;
+  // Whether that very disk is alive.
+  bool is_alive(const pb::NodeReference& node) const;
+  // Whether the node may be given new work and data.
+  bool is_eligible(const std::string& name) const;
+  bool can_compute(const std::string& name, const std::string& model_id) const;
+  // A retired disk never answers again: it was wiped, or its node was removed.
+  bool is_retired(const pb::NodeReference& node) const;
+  // Whether what that disk holds must move: it is retired, draining, or dead for kRepairDelay.
+  bool needs_replacement(const pb::NodeReference& node) const;
+  // Both are empty or 0 for an unknown name.
+  const std::string& get_failure_domain(const std::string& name) const;
+  uint64_t get_boot_id(const std::string& name) const;
+
+  void merge(const pb::Member& member, bool is_rumor);
+  void suspect(const std::string& name);
+  void set_mode(const std::string& name, pb::NodeMode mode);
+  void set_disk_full(bool is_disk_full);
+  // Makes the record holders check every copy on this node again, as they do after a restart.
+  void renew_boot_id();
+  // Turns old suspicions into deaths. `pause` is time for which this node did not run.
+  void handle_tick(Duration pause);
+
+ private:
+  struct Suspicion {
+    Instant since;
+    bool is_dead = false;
+  };
+
+  void publish_self(pb::Member self, bool is_disk_full);
+  void handle_own_entry(pb::Member self);
+  void store(const pb::Member& member, bool is_rumor);
+
+  Runtime& runtime_;
+  GossipTable<pb::Member> table_;
+  pb::NodeReference self_reference_;
+  pb::Member::Process own_process_;
+  std::unordered_map<std::string, Suspicion> suspicions_;
+  uint64_t view_version_ = 1;
+  uint64_t roster_hash_ = 0;
+  Callback roster_listener_;
+};
+
+inline bool is_same_disk(const pb::NodeReference& first, const pb::NodeReference& second) {
+  return first.disk_id() == second.disk_id() && first.name() == second.name();
+}
+
+}  // namespace parareal

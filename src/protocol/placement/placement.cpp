@@ -1,0 +1,149 @@
+#include "protocol/placement/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <tuple>
+
+#include "protocol/placement/placement_cycle.h"
+#include "protocol/placement/quorum.h"
+
+namespace parareal {
+
+Members order_ring(Members roster) {
+  std::map<std::string, Members> members_by_domain;
+  for (const pb::Member* member : roster) {
+    members_by_domain[member->process().failure_domain()].push_back(member);
+  }
+  std::map<std::tuple<double, uint64_t, std::string>, const pb::Member*> members_by_position;
+  for (const auto& [domain, members] : members_by_domain) {
+    for (size_t index = 0; index < members.size(); ++index) {
+      members_by_position[{(index + 0.5) / members.size(), compute_hash(domain), domain}] =
+          members[index];
+    }
+  }
+  roster.clear();
+  for (const auto& [position, member] : members_by_position) roster.push_back(member);
+  return roster;
+}
+
+std::vector<size_t> get_neighbour_offsets(size_t ring_size) {
+  std::vector<size_t> offsets;
+  const bool is_full_mesh = ring_size <= kMaxFullMeshSize;
+  // A geometric series up to 0.4 of the ring keeps the diameter logarithmic. The seventh root is
+  // found by bisection, because std::pow differs between processors.
+  double ratio = 1;
+  for (double step = 2; step > 1e-3; step /= 2) {
+    const double square = (ratio + step) * (ratio + step);
+    if (square * square * square * (ratio + step) <= 0.4 * ring_size) ratio += step;
+  }
+  double target = 1;
+  for (size_t offset = 1; offset <= ring_size / 2 && offsets.size() < kMaxNeighbourOffsetCount;
+       ++offset) {
+    if (!is_full_mesh && (offset < target || std::gcd(offset, ring_size) != 1)) continue;
+    offsets.push_back(offset);
+    target *= ratio;
+  }
+  return offsets;
+}
+
+std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
+                                          const pb::Problem& problem) {
+  const Members ring = order_ring(membership.get_roster());
+  std::vector<size_t> strides;
+  for (const size_t offset : get_neighbour_offsets(ring.size())) {
+    if (std::gcd(offset, ring.size()) != 1) continue;
+    strides.insert(strides.end(), {offset, ring.size() - offset});
+  }
+  if (strides.empty()) strides.push_back(1);
+  std::ranges::rotate(strides, strides.begin() + compute_hash(run_id, 1) % strides.size());
+
+  const std::string model_id = get_model_id(problem);
+  std::vector<bool> can_compute;
+  for (const pb::Member* member : ring) {
+    can_compute.push_back(membership.can_compute(member->name(), model_id));
+  }
+  const size_t start = compute_hash(run_id) % ring.size();
+  PlacementCycle best(ring, can_compute, start, strides.front());
+  for (const size_t stride : strides) {
+    PlacementCycle cycle(ring, can_compute, start, stride);
+    if (cycle.count_same_domain_links() < best.count_same_domain_links()) best = std::move(cycle);
+  }
+  best.shuffle_nodes(compute_hash(run_id, 2));
+  return best.get_names(problem.slice_count());
+}
+
+const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index) {
+  const int size = definition.placement_size();
+  return definition.placement((slice_index + 2 * size) % size);
+}
+
+std::string find_substitute(const Membership& membership, const std::string& run_id,
+                            const pb::RunDefinition& definition, int slice_index) {
+  const std::string model_id = get_model_id(definition.job().problem());
+  const std::string key = fmt::format("{}/{}", run_id, slice_index);
+  const std::set<std::string> adjacent_domains = {
+      membership.get_failure_domain(get_placed_name(definition, slice_index - 1)),
+      membership.get_failure_domain(get_placed_name(definition, slice_index + 1))};
+  for (const auto& excluded_domains : {adjacent_domains, std::set<std::string>()}) {
+    for (std::string& name : rank_eligible_nodes(membership, key, excluded_domains)) {
+      if (name != get_placed_name(definition, slice_index) &&
+          membership.can_compute(name, model_id))
+        return std::move(name);
+    }
+  }
+  return {};
+}
+
+std::string find_slice_owner(const Membership& membership, const std::string& run_id,
+                             const pb::RunDefinition& definition, int slice_index) {
+  const std::string& name = get_placed_name(definition, slice_index);
+  return membership.can_compute(name, get_model_id(definition.job().problem()))
+             ? name
+             : find_substitute(membership, run_id, definition, slice_index);
+}
+
+std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
+                                             const std::set<std::string>& excluded_domains) {
+  std::vector<std::string> names;
+  Members members = membership.get_roster();
+  sort_by_rendezvous_hash(members, key,
+                          [](const pb::Member* member) -> const auto& { return member->name(); });
+  for (const pb::Member* member : members) {
+    if (!excluded_domains.contains(member->process().failure_domain()) &&
+        membership.is_eligible(member->name())) {
+      names.push_back(member->name());
+    }
+  }
+  return names;
+}
+
+pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id) {
+  std::vector<Quorum::Voter> members;
+  for (const pb::Member* member : membership.get_roster()) {
+    members.push_back({make_reference(*member), member->process().failure_domain()});
+  }
+  Quorum group(membership, std::move(members), kMaxCreationVoterCount);
+  group.select_voters(run_id);
+  std::vector<Quorum::Voter> voters = group.get_voters();
+  std::ranges::stable_sort(voters, std::greater(), [&](const Quorum::Voter& voter) {
+    return std::pair(membership.is_eligible(voter.node.name()), membership.is_alive(voter.node));
+  });
+  pb::RunSummary summary;
+  summary.set_run_id(run_id);
+  for (const Quorum::Voter& voter : voters) {
+    if (summary.holders_size() < kMaxRecordHolderCount) *summary.add_holders() = voter.node;
+  }
+  return summary;
+}
+
+pb::NodeReference make_reference(const pb::Member& member) {
+  pb::NodeReference reference;
+  reference.set_name(member.name());
+  reference.set_disk_id(member.process().disk_id());
+  return reference;
+}
+
+}  // namespace parareal

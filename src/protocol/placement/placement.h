@@ -1,0 +1,56 @@
+// Which node neighbours, owns or holds what. Pure functions of the roster and the live view.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/limits.h"
+#include "protocol/membership/membership.h"
+
+namespace parareal {
+
+using Members = std::vector<const pb::Member*>;
+
+inline constexpr size_t kMaxNeighbourOffsetCount = 8;
+// Up to this size of the roster, all nodes are neighbours.
+inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;
+
+// Orders `roster` as a ring in which each failure domain is spread evenly.
+Members order_ring(Members roster);
+
+// The ring distances at which a node has neighbours, on both sides: at most 8.
+std::vector<size_t> get_neighbour_offsets(size_t ring_size);
+
+// The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends
+// on the run. Chains therefore use existing links, and none follows another from node to node.
+std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
+                                          const pb::Problem& problem);
+
+// The node that the run's placement names for the slice. `slice_index` is at least -1.
+const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index);
+
+// Another node than the placed one. It depends on the slice, so that a failed node's slices
+// scatter. Empty if no other node can compute.
+std::string find_substitute(const Membership& membership, const std::string& run_id,
+                            const pb::RunDefinition& definition, int slice_index);
+
+// The placed node if it can compute, else its substitute.
+std::string find_slice_owner(const Membership& membership, const std::string& run_id,
+                             const pb::RunDefinition& definition, int slice_index);
+
+// The eligible nodes outside `excluded_domains`, in an order that depends on `key` alone.
+std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
+                                             const std::set<std::string>& excluded_domains);
+
+// The holders of version 1 of a run. They are its first five voters, live ones before dead ones.
+// Quorum::is_met relies on a group of up to five voters being the holders.
+pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id);
+
+pb::NodeReference make_reference(const pb::Member& member);
+
+inline std::string get_model_id(const pb::Problem& problem) {
+  return format_model_id(problem.model().name(), problem.model().version());
+}
+
+}  // namespace parareal

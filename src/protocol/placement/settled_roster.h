@@ -1,0 +1,45 @@
+// The latest roster whose members are known to have heard of all runs that were created under
+// earlier ones. A run that the catalog lacks can only have been created under a later roster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "protocol/placement/quorum.h"
+
+namespace parareal {
+
+class SettledRoster {
+ public:
+  SettledRoster(const Membership& membership, MetadataWriter& metadata,
+                const StoredState& stored_state);
+
+  // Empty until the node has joined.
+  const pb::SettledRoster& get_value() const { return value_; }
+  bool is_current() const { return value_.roster_hash() == membership_.get_roster_hash(); }
+  bool contains_self() const { return contains_self_; }
+
+  // Takes a peer's value if it is later. That peer's roster and catalog are merged already.
+  void adopt(const pb::SettledRoster& value);
+  void settle_current_roster(const std::vector<pb::RunSummary>& unpublished_runs);
+
+  // The members of the settled and of the current roster.
+  std::vector<Quorum::Voter> get_voters() const;
+  // Each must be met to create the run, or to call it unknown. The first has the run's voters under
+  // every roster from the settled to the current one. Fails with kUnavailable if they are too many.
+  Result<std::vector<Quorum>> make_creation_quorums(const std::string& run_id) const;
+
+ private:
+  void set_value(pb::SettledRoster value);
+
+  const Membership& membership_;
+  MetadataWriter& metadata_;
+  pb::SettledRoster value_;
+  bool contains_self_ = false;
+};
+
+// Version 0 of a run. Its holders are the voters of `quorums`.
+pb::RunSummary make_creation_summary(const std::string& run_id, const std::vector<Quorum>& quorums);
+
+}  // namespace parareal

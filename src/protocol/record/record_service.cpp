@@ -1,0 +1,264 @@
+#include "protocol/record/record_service.h"
+
+#include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
+#include "protocol/record/register_changes.h"
+#include "protocol/record/run_status.h"
+
+namespace parareal {
+namespace {
+
+constexpr Intervals kActivityTimeout{1};
+
+}  // namespace
+
+RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs,
+                             BlobRestorer& copies, const StoredState& stored_state)
+    : context_(context), blobs_(blobs), copies_(copies) {
+  for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
+    const std::string run_id = stored.decided().summary().run_id();
+    if (!is_valid_register(stored.decided(), run_id)) continue;
+    replicas_[run_id] = std::make_unique<RecordReplica>(
+        context, blobs, copies, RecordState(context.metadata, std::move(stored), stored_state),
+        /*is_caught_up=*/false);
+  }
+  const auto set_handler = [&](pb::Envelope::BodyCase body_case, auto method) {
+    context.messenger.set_run_handler(body_case, [this, method](const pb::Envelope& message) {
+      // Until the catalog is merged, a run may exist or be deleted without this node knowing.
+      if (context_.is_ready) {
+        (this->*method)(message);
+      } else {
+        context_.messenger.reply(Caller(message), {});
+      }
+    });
+  };
+  set_handler(pb::Envelope::kRecordSync, &RecordService::handle_sync);
+  set_handler(pb::Envelope::kVoteRequest, &RecordService::handle_vote_request);
+  set_handler(pb::Envelope::kRecordReport, &RecordService::handle_report);
+  set_handler(pb::Envelope::kForwardedRequest, &RecordService::handle_forwarded_request);
+  runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
+}
+
+std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
+  std::vector<pb::RunSummary> runs;
+  for (const auto& [run_id, replica] : replicas_) {
+    if (context_.catalog.find(run_id)) continue;
+    const RecordState& state = replica->get_state();
+    if (state.get_summary().version() > 0) {
+      runs.push_back(state.get_summary());
+    } else if (state.get_acceptor().has_accepted_value()) {
+      runs.emplace_back(state.get_acceptor().accepted_value().summary()).set_version(0);
+    }
+  }
+  return runs;
+}
+
+std::vector<std::string> RecordService::get_unpublished_run_ids() const {
+  std::vector<std::string> run_ids;
+  for (const pb::RunSummary& summary : get_unpublished_runs()) {
+    if (summary.version() > 0) run_ids.push_back(summary.run_id());
+  }
+  return run_ids;
+}
+
+void RecordService::recover_votes(const pb::RunSummary& summary) {
+  pb::Register base;
+  *base.mutable_summary() = summary;
+  if (RecordReplica* replica = open_replica(summary.run_id(), base)) replica->restart_catch_up();
+}
+
+void RecordService::handle_tick() {
+  std::erase_if(replicas_, [](const auto& entry) {
+    RecordReplica& replica = *entry.second;
+    if (!replica.has_expired()) return false;
+    replica.erase();
+    return true;
+  });
+  for (const auto& [run_id, replica] : replicas_) replica->handle_tick();
+}
+
+RecordReplica* RecordService::find_replica(const std::string& run_id) {
+  const auto replica = replicas_.find(run_id);
+  return replica == replicas_.end() ? nullptr : replica->second.get();
+}
+
+RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::Register& decided) {
+  if (RecordReplica* replica = find_replica(run_id)) return replica;
+  const pb::RunSummary* published = context_.catalog.find(run_id);
+  if (!is_valid_register(decided, run_id) ||
+      !is_holder(decided.summary(), context_.membership.get_self_reference()) ||
+      (published && is_newer_summary(*published, decided.summary()) &&
+       (decided.summary().version() == 0 || published->is_deleted() ||
+        !is_holder(*published, context_.membership.get_self_reference())))) {
+    return nullptr;
+  }
+  // Before version 1 there is nothing to catch up with.
+  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_,
+                                                 RecordState(context_.metadata, decided),
+                                                 decided.summary().version() == 0);
+  return (replicas_[run_id] = std::move(replica)).get();
+}
+
+bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) {
+  const RecordReplica* replica = find_replica(query.run_id());
+  if (!replica) return false;
+  const RecordState& state = replica->get_state();
+  pb::RunInformation& information = *reply.mutable_run_information();
+  if (state.get_summary().version() == 0) {
+    if (state.get_acceptor().has_accepted_value()) {
+      *information.mutable_accepted_creation() = state.get_acceptor().accepted_value().summary();
+    }
+    return false;
+  }
+  // A slice that is told that it is saved never reports again, so a majority must have it.
+  reply.mutable_progress()->set_saved_count(replica->get_confirmed_count());
+  *information.mutable_holders() = state.get_summary().holders();
+  if (query.run_query().include_definition()) {
+    *information.mutable_definition() = state.get_register().definition();
+  }
+  return true;
+}
+
+void RecordService::handle_sync(const pb::Envelope& message) {
+  if (RecordReplica* replica = open_replica(message.run_id(), message.record_sync().decided())) {
+    replica->handle_sync(message);
+    return;
+  }
+  // Version 0 makes the caller send its register. A caller that has sent one is out of date, and
+  // this node may have dropped what it once had, so that caller gets no answer to count.
+  pb::Envelope reply;
+  if (!message.record_sync().has_decided() &&
+      (message.record_sync().version() > 0 || !context_.catalog.find(message.run_id()))) {
+    reply.mutable_record_sync();
+  }
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void RecordService::handle_vote_request(const pb::Envelope& message) {
+  const pb::Register& base = message.vote_request().base();
+  RecordReplica* replica = open_replica(message.run_id(), base);
+  const pb::RunSummary* published = context_.catalog.find(message.run_id());
+  const bool is_current = !published || !is_newer_summary(*published, base.summary());
+  if (replica && is_valid_register(base, message.run_id()) &&
+      (is_current || is_newer_summary(replica->get_state().get_summary(), base.summary()))) {
+    replica->handle_vote_request(message);
+    return;
+  }
+  pb::Envelope reply;
+  if (published) *reply.mutable_rumors()->add_runs() = *published;
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void RecordService::handle_report(const pb::Envelope& message) {
+  if (RecordReplica* replica = find_replica(message.run_id())) {
+    replica->handle_report(message);
+  } else {
+    context_.messenger.reply(Caller(message), {});
+  }
+}
+
+void RecordService::handle_forwarded_request(const pb::Envelope& message) {
+  const Caller caller(message);
+  const pb::ClientRequest& request = message.forwarded_request().request();
+  if (context_.catalog.is_deleted(message.run_id())) {
+    send_response(caller, make_deleted_run_response(message.run_id()));
+    return;
+  }
+  RecordReplica* replica = open_replica(message.run_id(), message.forwarded_request().decided());
+  if (replica) replica->adopt_register(message.forwarded_request().decided());
+  if (!replica || replica->get_state().get_summary().version() == 0) {
+    send_missing_record(caller, message.run_id());
+    return;
+  }
+
+  // A replica outlives its confirmations and decisions.
+  const auto answer = [this, replica, caller, request](std::optional<int> saved_count) {
+    const pb::RunSummary* published = context_.catalog.find(replica->get_state().get_run_id());
+    if (published && is_newer_summary(*published, replica->get_state().get_summary())) {
+      send_missing_record(caller, published->run_id());
+      return;
+    }
+    pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
+    if (request.get_run().include_activity() && response.has_run() &&
+        response.run().state() == pb::RUN_STATE_RUNNING &&
+        *saved_count < response.run().slice_count()) {
+      add_activity(replica->get_state(), caller, std::move(response));
+    } else {
+      send_response(caller, std::move(response));
+    }
+  };
+  const int64_t now_ms = context_.runtime.get_environment().get_wall_time_ms();
+  if (request.has_cancel_run()) {
+    replica->decide(
+        [now_ms](pb::Register& value) {
+          return set_outcome(value, pb::RUN_STATE_CANCELLED, now_ms);
+        },
+        answer);
+  } else if (request.has_delete_run()) {
+    replica->decide([now_ms](pb::Register& value) { return set_deleted(value, now_ms); }, answer);
+  } else {
+    replica->confirm(answer);
+  }
+}
+
+pb::ClientResponse RecordService::answer_request(const RecordState& state,
+                                                 std::optional<int> saved_count,
+                                                 const pb::ClientRequest& request) const {
+  if (!saved_count) {
+    return make_error_response(make_error(ErrorCode::kUnavailable, "no majority answered"));
+  }
+  if (state.get_summary().is_deleted()) {
+    return make_deleted_run_response(state.get_run_id());
+  }
+  if (request.has_submit() &&
+      request.submit().job().SerializeAsString() != state.get_job().SerializeAsString()) {
+    return make_error_response(make_error(
+        ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job",
+        request.submit().request_id(), state.get_run_id()));
+  }
+  pb::ClientResponse response;
+  *response.mutable_run() =
+      make_run_status(context_.membership, state, *saved_count, request.get_run());
+  return response;
+}
+
+void RecordService::add_activity(const RecordState& state, const Caller& caller,
+                                 pb::ClientResponse response) {
+  pb::SliceActivity frontier;
+  frontier.set_slice_index(response.run().accepted_count());
+  frontier.set_node_name(find_slice_owner(context_.membership, state.get_run_id(),
+                                          state.get_register().definition(),
+                                          frontier.slice_index()));
+  frontier.set_phase(pb::SliceActivity::PHASE_UNREACHABLE);
+  auto handle_reply = [this, caller, frontier,
+                       response = std::move(response)](const pb::Envelope* reply) mutable {
+    if (reply) {
+      *response.mutable_run()->mutable_activity() = reply->activity_query().slices();
+    } else {
+      *response.mutable_run()->add_activity() = frontier;
+    }
+    send_response(caller, std::move(response));
+  };
+  pb::Envelope message = make_envelope(state.get_run_id(), frontier.slice_index());
+  message.mutable_activity_query()->set_origin_address(context_.runtime.get_config().address);
+  message.mutable_activity_query()->set_origin_call_id(
+      context_.messenger.register_call(std::move(handle_reply), kActivityTimeout));
+  context_.messenger.send(frontier.node_name(), std::move(message));
+}
+
+void RecordService::send_missing_record(const Caller& caller, const std::string& run_id) {
+  pb::Envelope reply;
+  const pb::RunSummary* published = context_.catalog.find(run_id);
+  if (published && is_holder(*published, context_.membership.get_self_reference())) {
+    reply.mutable_record_missing()->set_version(published->version());
+  }
+  context_.messenger.reply(caller, std::move(reply));
+}
+
+void RecordService::send_response(const Caller& caller, pb::ClientResponse response) {
+  pb::Envelope reply;
+  *reply.mutable_client_response() = std::move(response);
+  context_.messenger.reply(caller, std::move(reply));
+}
+
+}  // namespace parareal

@@ -1,0 +1,51 @@
+// The run records that this node holds, and the requests that other nodes make of them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "protocol/record/record_replica.h"
+
+namespace parareal {
+
+class RecordService {
+ public:
+  RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs, BlobRestorer& copies,
+                const StoredState& stored_state);
+
+  size_t get_record_count() const { return replicas_.size(); }
+  // The runs that the catalog lacks, and of which this node holds a record or has accepted the
+  // creation. The latter have version 0.
+  std::vector<pb::RunSummary> get_unpublished_runs() const;
+  // The IDs of those above version 0.
+  std::vector<std::string> get_unpublished_run_ids() const;
+  // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
+  // nothing if this node has no replica of it and is none of its holders.
+  void recover_votes(const pb::RunSummary& summary);
+  void handle_tick();
+
+ private:
+  RecordReplica* find_replica(const std::string& run_id);
+  // Creates the replica from `decided` if this node has none and should have one.
+  RecordReplica* open_replica(const std::string& run_id, const pb::Register& decided);
+
+  bool read_record(const pb::Envelope& query, pb::Envelope& reply);
+  void handle_sync(const pb::Envelope& message);
+  void handle_vote_request(const pb::Envelope& message);
+  void handle_report(const pb::Envelope& message);
+  void handle_forwarded_request(const pb::Envelope& message);
+  pb::ClientResponse answer_request(const RecordState& state, std::optional<int> saved_count,
+                                    const pb::ClientRequest& request) const;
+  void add_activity(const RecordState& state, const Caller& caller, pb::ClientResponse response);
+  void send_missing_record(const Caller& caller, const std::string& run_id);
+  void send_response(const Caller& caller, pb::ClientResponse response);
+
+  NodeContext& context_;
+  BlobTable& blobs_;
+  BlobRestorer& copies_;
+  std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,121 @@
+#include "protocol/record/record_state.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "protocol/runs/run_directory.h"
+
+namespace parareal {
+
+bool is_valid_register(const pb::Register& value, const std::string& run_id) {
+  return value.summary().run_id() == run_id && !value.summary().holders().empty() &&
+         (value.summary().version() == 0 || is_valid_definition(value.definition()));
+}
+
+bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {
+  return std::tuple(first.roster_change_count(), first.round(), first.proposal_id()) <
+         std::tuple(second.roster_change_count(), second.round(), second.proposal_id());
+}
+
+int get_quorum_size(const Membership& membership, const pb::RunSummary& summary) {
+  return std::clamp(count_surviving_holders(membership, summary), 1,
+                    summary.holders_size() / 2 + 1);
+}
+
+int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary) {
+  return std::ranges::count_if(summary.holders(),
+                               [&](const auto& holder) { return !membership.is_retired(holder); });
+}
+
+RecordState::RecordState(MetadataWriter& metadata, pb::Register decided) : metadata_(metadata) {
+  *stored_.mutable_decided() = std::move(decided);
+  update_definition();
+  store(kRecordKeyPrefix + get_run_id(), stored_);
+}
+
+RecordState::RecordState(MetadataWriter& metadata, pb::StoredRecord stored,
+                         const StoredState& stored_state)
+    : metadata_(metadata), stored_(std::move(stored)) {
+  update_definition();
+  for (const auto& slice : load_messages<pb::SavedSlice>(stored_state, get_slice_key_prefix())) {
+    set_slice(slice);
+  }
+}
+
+void RecordState::adopt_register(const pb::Register& decided) {
+  if (!is_valid_register(decided, get_run_id()) ||
+      !is_newer_summary(decided.summary(), get_summary())) {
+    return;
+  }
+  *stored_.mutable_decided() = decided;
+  stored_.clear_acceptor();
+  update_definition();
+  store(kRecordKeyPrefix + get_run_id(), stored_);
+}
+
+void RecordState::merge_acceptor(const pb::AcceptorState& acceptor) {
+  const bool has_higher_promise = is_lower_ballot(get_acceptor().promised(), acceptor.promised());
+  const bool has_later_value = is_lower_ballot(get_acceptor().accepted(), acceptor.accepted());
+  if (has_higher_promise) *stored_.mutable_acceptor()->mutable_promised() = acceptor.promised();
+  if (has_later_value) {
+    *stored_.mutable_acceptor()->mutable_accepted() = acceptor.accepted();
+    *stored_.mutable_acceptor()->mutable_accepted_value() = acceptor.accepted_value();
+  }
+  if (has_higher_promise || has_later_value) store(kRecordKeyPrefix + get_run_id(), stored_);
+}
+
+void RecordState::merge_slice(const pb::SavedSlice& slice) {
+  if (!set_slice(slice)) return;
+  store(get_slice_key_prefix() + std::to_string(slice.certificate().slice_index()), slice);
+}
+
+void RecordState::erase() {
+  metadata_.erase(kRecordKeyPrefix + get_run_id());
+  erase_slices();
+}
+
+void RecordState::update_definition() {
+  if (get_summary().version() == 0) return;
+  const uint64_t hash = compute_definition_hash(get_register().definition());
+  if (std::exchange(definition_hash_, hash) == hash) return;
+  erase_slices();
+  slices_.assign(get_job().problem().slice_count(), {});
+  saved_count_ = 0;
+}
+
+void RecordState::erase_slices() {
+  for (size_t index = 0; index < slices_.size(); ++index) {
+    if (slices_[index].revision()) metadata_.erase(get_slice_key_prefix() + std::to_string(index));
+  }
+}
+
+std::string RecordState::get_slice_key_prefix() const { return "saved/" + get_run_id() + "/"; }
+
+bool RecordState::set_slice(const pb::SavedSlice& slice) {
+  const int index = slice.certificate().slice_index();
+  if (index < 0 || index >= std::ssize(slices_)) return false;
+  pb::SavedSlice& known = slices_[index];
+  if (known.revision() > 0 &&
+      known.certificate().SerializeAsString() != slice.certificate().SerializeAsString()) {
+    conflict_index_ = index;
+    return false;
+  }
+  if (slice.revision() <= known.revision()) return false;
+  known = slice;
+  for (; saved_count_ < std::ssize(slices_) && slices_[saved_count_].revision(); ++saved_count_) {
+    if (saved_count_ > 0 && slices_[saved_count_].certificate().predecessor_output_digest() !=
+                                slices_[saved_count_ - 1].certificate().output().digest()) {
+      conflict_index_ = saved_count_;
+      break;
+    }
+  }
+  return true;
+}
+
+void RecordState::store(const std::string& key, const google::protobuf::MessageLite& value) {
+  metadata_.put(key, value);
+  write_position_ = metadata_.get_position();
+  ++change_count_;
+}
+
+}  // namespace parareal

@@ -1,0 +1,264 @@
+#include "protocol/record/record_sync.h"
+
+#include <algorithm>
+
+#include "protocol/runs/run_directory.h"
+
+namespace parareal {
+
+RecordSync::RecordSync(NodeContext& context, const BlobTable& blobs, RecordState& state,
+                       bool is_caught_up, DeferredCall& advance_call)
+    : context_(context),
+      blobs_(blobs),
+      state_(state),
+      advance_call_(advance_call),
+      is_caught_up_(is_caught_up),
+      may_have_lost_record_(!context.is_caught_up) {}
+
+bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
+  return has_quorum(context_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
+                    [&](const Peer& peer) { return peer.wall_time_ms >= wall_time_ms; });
+}
+
+bool RecordSync::has_inputs_on_quorum() const {
+  return has_quorum(has_inputs(), [](const Peer& peer) { return peer.has_inputs; });
+}
+
+bool RecordSync::has_inputs_on_any_holder() const {
+  return has_inputs() ||
+         std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
+           const auto peer = peers_by_disk_id_.find(holder.disk_id());
+           return peer != peers_by_disk_id_.end() && peer->second.has_inputs &&
+                  !context_.membership.is_retired(holder);
+         });
+}
+
+bool RecordSync::has_inputs() const {
+  return std::ranges::all_of(state_.get_job().problem().model().inputs(), [&](const auto& input) {
+    return blobs_.is_pinned(state_.get_run_id(), input.blob().digest());
+  });
+}
+
+void RecordSync::adopt_register(const pb::Register& decided) {
+  const pb::RunSummary& summary = state_.get_summary();
+  const uint64_t old_version = summary.version();
+  const pb::RunState old_state = summary.state();
+  const bool has_record = is_holder(summary, context_.membership.get_self_reference()) &&
+                          (old_version > 0 || !may_have_lost_record_);
+  state_.adopt_register(decided);
+  // Under a version that it skips, this node may have been no holder. The version that decides the
+  // outcome keeps the holders.
+  const bool has_new_outcome = state_.get_summary().state() != old_state;
+  const uint64_t covered_version_count = has_record ? 1 + has_new_outcome : 0;
+  if (state_.get_summary().version() > old_version + covered_version_count) restart_catch_up();
+}
+
+void RecordSync::restart_catch_up() {
+  is_caught_up_ = false;
+  first_catch_up_call_number_ = call_count_ + 1;
+}
+
+void RecordSync::confirm(ConfirmationHandler handler) {
+  confirmations_.push_back({.handler = std::move(handler),
+                            .requested_at = context_.runtime.get_time(),
+                            .first_call_number = call_count_ + 1,
+                            .saved_count = {}});
+  advance_call_.request();
+}
+
+void RecordSync::handle_request(const pb::Envelope& message) {
+  const pb::RecordSync& request = message.record_sync();
+  merge(request);
+  pb::Envelope reply;
+  pb::RecordSync& sync = *reply.mutable_record_sync();
+  sync = describe_state(request.version(),
+                        {request.revisions().data(), static_cast<size_t>(request.revisions_size())},
+                        /*include_slices=*/true);
+  *sync.mutable_acceptor() = state_.get_acceptor();
+  sync.set_is_caught_up(is_caught_up_);
+  sync.set_has_inputs(has_inputs());
+  sync.set_wall_time_ms(context_.runtime.get_environment().get_wall_time_ms());
+  reply_when_durable(Caller(message), std::move(reply));
+}
+
+void RecordSync::reply_when_durable(Caller caller, pb::Envelope reply) {
+  context_.metadata.run_when_durable(
+      state_.get_write_position(), [&messenger = context_.messenger, caller = std::move(caller),
+                                    reply = std::move(reply)] { messenger.reply(caller, reply); });
+  advance_call_.request();
+}
+
+void RecordSync::advance(bool should_update_peers) {
+  check_catch_up();
+  std::erase_if(confirmations_, std::bind_front(&RecordSync::advance_confirmation, this));
+  uint64_t required_call_number = is_caught_up_ ? 0 : first_catch_up_call_number_;
+  for (const Confirmation& confirmation : confirmations_) {
+    if (confirmation.saved_count) continue;
+    required_call_number = std::max(required_call_number, confirmation.first_call_number);
+  }
+
+  is_idle_ = is_caught_up_ && confirmations_.empty();
+  const Membership& membership = context_.membership;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    if (is_same_disk(holder, membership.get_self_reference()) || !membership.is_alive(holder)) {
+      continue;
+    }
+    Peer& peer = peers_by_disk_id_[holder.disk_id()];
+    const bool is_behind = peer.synced_change_count != state_.get_change_count() ||
+                           peer.boot_id != membership.get_boot_id(holder.name()) ||
+                           !peer.is_caught_up;
+    if (peer.call_number >= required_call_number &&
+        !(is_behind && (should_update_peers || !confirmations_.empty()))) {
+      continue;
+    }
+    is_idle_ = false;
+    if (!peer.is_calling && context_.runtime.has_elapsed(peer.failed_at, kTickPeriod)) {
+      call_peer(holder, peer);
+    }
+  }
+}
+
+pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
+                                          std::span<const uint32_t> peer_revisions,
+                                          bool include_slices) const {
+  pb::RecordSync sync;
+  sync.set_version(state_.get_summary().version());
+  sync.set_definition_hash(state_.get_definition_hash());
+  if (peer_version != sync.version()) *sync.mutable_decided() = state_.get_register();
+  const std::vector<pb::SavedSlice>& slices = state_.get_slices();
+  for (size_t index = 0; index < slices.size(); ++index) {
+    const uint32_t revision = slices[index].revision();
+    sync.add_revisions(revision);
+    if (include_slices && revision > (index < peer_revisions.size() ? peer_revisions[index] : 0)) {
+      *sync.add_slices() = slices[index];
+    }
+  }
+  return sync;
+}
+
+void RecordSync::merge(const pb::RecordSync& sync) {
+  adopt_register(sync.decided());
+  if (are_different_definitions(sync.definition_hash(), state_.get_definition_hash())) return;
+  for (const pb::SavedSlice& slice : sync.slices()) state_.merge_slice(slice);
+}
+
+void RecordSync::call_peer(const pb::NodeReference& holder, Peer& peer) {
+  pb::Envelope message = make_envelope(state_.get_run_id());
+  // The first call only learns what the peer has.
+  *message.mutable_record_sync() =
+      describe_state(peer.version, peer.revisions, peer.call_number > 0);
+  peer.is_calling = true;
+  const auto handler = [this, holder, &peer,
+                        call_number = ++call_count_](const pb::Envelope* reply) {
+    peer.is_calling = false;
+    if (reply && reply->has_record_sync() && is_same_disk(reply->sender(), holder)) {
+      handle_reply(peer, call_number, *reply);
+    } else {
+      peer.failed_at = context_.runtime.get_time();
+    }
+    advance_call_.request();
+  };
+  context_.messenger.call(holder.name(), std::move(message), guard_.wrap(handler));
+}
+
+void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelope& reply) {
+  const pb::RecordSync& sync = reply.record_sync();
+  merge(sync);
+  if (!is_caught_up_ && sync.version() == state_.get_summary().version()) {
+    state_.merge_acceptor(sync.acceptor());
+  }
+  const bool is_unchanged = peer.call_number > 0 && peer.version == sync.version() &&
+                            std::ranges::equal(peer.revisions, sync.revisions());
+  peer.boot_id = reply.sender().boot_id();
+  peer.call_number = call_number;
+  peer.version = sync.version();
+  peer.revisions.assign(sync.revisions().begin(), sync.revisions().end());
+  peer.saved_count = std::ranges::find(peer.revisions, 0) - peer.revisions.begin();
+  peer.is_caught_up = sync.is_caught_up();
+  peer.wall_time_ms = sync.wall_time_ms();
+  peer.has_inputs = sync.has_inputs();
+
+  const bool is_equal =
+      peer.version == state_.get_summary().version() &&
+      std::ranges::equal(peer.revisions, state_.get_slices(), {}, {}, &pb::SavedSlice::revision);
+  peer.synced_change_count = is_equal ? std::optional(state_.get_change_count()) : std::nullopt;
+  // A call that can make no progress yet is not repeated at once.
+  const bool is_in_roster = peer.boot_id == context_.membership.get_boot_id(reply.sender().name());
+  if (is_unchanged && (!peer.is_caught_up || !is_in_roster || state_.get_conflict_index())) {
+    peer.failed_at = context_.runtime.get_time();
+  }
+}
+
+void RecordSync::check_catch_up() {
+  // The node's catch-up has published every run that it may have held.
+  if (context_.is_caught_up && !context_.catalog.find(state_.get_run_id())) {
+    may_have_lost_record_ = false;
+  }
+  if (is_caught_up_ || !context_.is_ready) return;
+  const pb::RunSummary& summary = state_.get_summary();
+  // A majority that included this node has holder_count / 2 other members. At least one of them has
+  // answered if fewer than that many holders are missing.
+  int missing_count = 0;
+  int silent_count = 0;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (is_same_disk(holder, context_.membership.get_self_reference())) continue;
+    const auto peer = peers_by_disk_id_.find(holder.disk_id());
+    if (peer != peers_by_disk_id_.end() && peer->second.call_number >= first_catch_up_call_number_)
+      continue;
+    ++missing_count;
+    silent_count += !context_.membership.is_retired(holder);
+  }
+  is_caught_up_ = missing_count < summary.holders_size() / 2 || silent_count == 0;
+}
+
+bool RecordSync::advance_confirmation(Confirmation& confirmation) {
+  const uint64_t version = state_.get_summary().version();
+  if (std::exchange(confirmation.version, version) != version) confirmation.saved_count.reset();
+  const auto has_answered = [&](const Peer& peer) {
+    return peer.call_number >= confirmation.first_call_number;
+  };
+  if (!confirmation.saved_count && has_quorum(true, has_answered)) {
+    confirmation.saved_count = state_.get_saved_count();
+    confirmation.write_position = state_.get_write_position();
+  }
+
+  std::optional<int> result;
+  if (confirmation.saved_count) {
+    const bool is_durable = context_.metadata.is_durable(confirmation.write_position);
+    if (has_quorum(is_durable, [&](const Peer& peer) {
+          return peer.saved_count >= *confirmation.saved_count;
+        })) {
+      result = confirmation.saved_count;
+    } else if (!is_durable) {
+      context_.metadata.run_when_durable(confirmation.write_position,
+                                         advance_call_.make_requester());
+    }
+  }
+  if (!result && !context_.runtime.has_elapsed(confirmation.requested_at, kQuorumTimeout)) {
+    return false;
+  }
+  if (result) {
+    confirmed_count_ = std::max(confirmed_count_, *result);
+    context_.catalog.merge(state_.get_summary(), /*is_rumor=*/true);
+  }
+  // Not deferred: the handler reads the register at the confirmed version.
+  confirmation.handler(result);
+  return true;
+}
+
+bool RecordSync::has_quorum(bool includes_self,
+                            const std::function<bool(const Peer&)>& predicate) const {
+  const pb::RunSummary& summary = state_.get_summary();
+  const auto count = std::ranges::count_if(summary.holders(), [&](const pb::NodeReference& holder) {
+    if (is_same_disk(holder, context_.membership.get_self_reference())) {
+      return includes_self && is_caught_up_;
+    }
+    const auto peer = peers_by_disk_id_.find(holder.disk_id());
+    return peer != peers_by_disk_id_.end() && !context_.membership.is_retired(holder) &&
+           peer->second.is_caught_up && peer->second.version == summary.version() &&
+           predicate(peer->second);
+  });
+  return count >= get_quorum_size(context_.membership, summary);
+}
+
+}  // namespace parareal

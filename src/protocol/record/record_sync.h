@@ -1,0 +1,110 @@
+// Keeps the replicas of one record equal, and tells when a majority has this replica's content.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/blobs/blob_table.h"
+#include "protocol/record/record_state.h"
+
+namespace parareal {
+
+class RecordSync {
+ public:
+  // `saved_count` slices and the current register are on a majority, and no answer given before
+  // the request was newer. Absent if no majority answered in time.
+  using ConfirmationHandler = std::function<void(std::optional<int> saved_count)>;
+
+  // `advance_call` is requested whenever `advance` should be called.
+  RecordSync(NodeContext& context, const BlobTable& blobs, RecordState& state, bool is_caught_up,
+             DeferredCall& advance_call);
+
+  // A replica that is new or has restarted may lack something that a majority including this node
+  // once had. It counts in no quorum until it has merged a member of every such majority.
+  bool is_caught_up() const { return is_caught_up_; }
+  // The largest saved count that was confirmed here.
+  int get_confirmed_count() const { return confirmed_count_; }
+  // Whether a majority's clocks have passed `wall_time_ms`, as of their last replies.
+  bool have_clocks_passed(int64_t wall_time_ms) const;
+
+  // Whether a quorum has stored the job's inputs, as of their last replies.
+  bool has_inputs_on_quorum() const;
+  // The same for at least one holder that is not retired.
+  bool has_inputs_on_any_holder() const;
+
+  // Does nothing unless `decided` is newer. A replica that may have missed certificates
+  // while it was no holder, or lost them with an old disk, catches up again.
+  void adopt_register(const pb::Register& decided);
+  void restart_catch_up();
+  // A linearizable read: merges a majority, and then writes the result back to a majority.
+  void confirm(ConfirmationHandler handler);
+  void handle_request(const pb::Envelope& message);
+  // Sends `reply` once the replica's changes so far are fsynced.
+  void reply_when_durable(Caller caller, pb::Envelope reply);
+  // With `should_update_peers`, also brings every live holder up to date.
+  void advance(bool should_update_peers);
+  // Whether the last `advance` left nothing to do.
+  bool is_idle() const { return is_idle_; }
+  bool has_no_confirmations() const { return confirmations_.empty(); }
+
+ private:
+  // What a holder's last reply said.
+  struct Peer {
+    uint64_t boot_id = 0;
+    uint64_t call_number = 0;
+    // The replica's change count at which the peer lacked nothing.
+    std::optional<uint64_t> synced_change_count;
+    uint64_t version = 0;
+    int saved_count = 0;
+    std::vector<uint32_t> revisions;
+    bool is_caught_up = false;
+    int64_t wall_time_ms = 0;
+    bool has_inputs = false;
+    bool is_calling = false;
+    Instant failed_at = kDistantPast;
+  };
+  struct Confirmation {
+    ConfirmationHandler handler;
+    Instant requested_at;
+    uint64_t first_call_number;
+    uint64_t version = 0;
+    // Set once a majority is merged.
+    std::optional<int> saved_count;
+    uint64_t write_position = 0;
+  };
+
+  pb::RecordSync describe_state(uint64_t peer_version, std::span<const uint32_t> peer_revisions,
+                                bool include_slices) const;
+  bool has_inputs() const;
+  void merge(const pb::RecordSync& sync);
+  void call_peer(const pb::NodeReference& holder, Peer& peer);
+  void handle_reply(Peer& peer, uint64_t call_number, const pb::Envelope& reply);
+  void check_catch_up();
+  // Returns whether the confirmation has ended.
+  bool advance_confirmation(Confirmation& confirmation);
+  // Whether the caught-up holders at this version that satisfy `predicate` are a quorum.
+  bool has_quorum(bool includes_self, const std::function<bool(const Peer&)>& predicate) const;
+
+  NodeContext& context_;
+  const BlobTable& blobs_;
+  RecordState& state_;
+  DeferredCall& advance_call_;
+  bool is_caught_up_;
+  // A replica at version 0 may replace a later one that an old disk lacks.
+  bool may_have_lost_record_;
+  // Replies to earlier calls do not count in the catch-up.
+  uint64_t first_catch_up_call_number_ = 1;
+  bool is_idle_ = false;
+  int confirmed_count_ = 0;
+  uint64_t call_count_ = 0;
+  std::map<uint64_t, Peer> peers_by_disk_id_;
+  std::list<Confirmation> confirmations_;
+  CallbackGuard guard_;
+};
+
+}  // namespace parareal

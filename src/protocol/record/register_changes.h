@@ -1,0 +1,19 @@
+// The transitions of a run's register. Each returns whether it changed `value`.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/membership/membership.h"
+
+namespace parareal {
+
+// A run has one outcome, so this changes only a running one.
+bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
+                 const pb::Failure& failure = {});
+
+bool set_deleted(pb::Register& value, int64_t wall_time_ms);
+
+// Replaces, adds or removes one holder, towards five in different failure domains.
+bool reconfigure_replicas(pb::Register& value, const Membership& membership);
+
+}  // namespace parareal

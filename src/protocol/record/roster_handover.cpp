@@ -1,0 +1,190 @@
+#include "protocol/record/roster_handover.h"
+
+#include <algorithm>
+
+namespace parareal {
+namespace {
+
+// The values in Handover.answers.
+constexpr char kNoAnswer = 0;
+constexpr char kAnswered = 1;
+constexpr char kAnsweredCaughtUp = 2;
+
+// While too many members are down for the handover to end.
+constexpr Intervals kStalledRetryPeriod{5};
+
+}  // namespace
+
+RosterHandover::RosterHandover(NodeContext& context, const Neighbours& neighbours,
+                               RecordService& records)
+    : context_(context),
+      neighbours_(neighbours),
+      records_(records),
+      query_call_(context.runtime, [this] { query_members(/*should_repeat=*/false); }) {
+  context.messenger.set_handler(pb::Envelope::kHandoverQuery,
+                                std::bind_front(&RosterHandover::handle_query, this));
+  context.membership.set_roster_listener([this] {
+    if (is_full_mesh()) query_call_.request();
+  });
+}
+
+void RosterHandover::handle_tick() {
+  if (!is_needed()) return;
+  follow_roster();
+  if (!context_.runtime.has_elapsed(progress_time_, kCallTimeout) ||
+      context_.runtime.restart_if_elapsed(last_retry_time_, kStalledRetryPeriod)) {
+    query_members(/*should_repeat=*/!context_.settled_roster.is_current());
+    check_catch_up();
+  }
+}
+
+bool RosterHandover::is_needed() const {
+  return context_.is_ready && !(context_.settled_roster.is_current() && context_.is_caught_up);
+}
+
+bool RosterHandover::is_queried(const std::string& name) const {
+  return is_full_mesh() || name == context_.runtime.get_name() || neighbours_.contains(name);
+}
+
+void RosterHandover::follow_roster() {
+  const uint64_t roster_hash = context_.membership.get_roster_hash();
+  if (std::exchange(roster_hash_, roster_hash) == roster_hash) return;
+  roster_ = context_.membership.get_roster();
+  answers_.assign(roster_.size(), kNoAnswer);
+  direct_senders_by_name_.clear();
+  collected_runs_by_content_.clear();
+  progress_time_ = context_.runtime.get_time();
+}
+
+void RosterHandover::query_members(bool should_repeat) {
+  if (!is_needed()) return;
+  follow_roster();
+  // While nodes keep joining a large cluster, the answers would be discarded.
+  if (!is_full_mesh() && !neighbours_.is_current()) return;
+  pb::Envelope message;
+  message.mutable_handover_query()->set_roster_hash(roster_hash_);
+  *message.mutable_handover_query()->mutable_run_bucket_hashes() =
+      context_.catalog.get_table().get_bucket_hashes();
+  for (const pb::Member* member : roster_) {
+    const std::string& name = member->name();
+    if (!is_queried(name) || !context_.membership.is_alive(name) ||
+        (!should_repeat && direct_senders_by_name_.contains(name)) ||
+        !pending_names_.insert(name).second) {
+      continue;
+    }
+    context_.messenger.call(name, message, [this, name](const pb::Envelope* reply) {
+      pending_names_.erase(name);
+      if (reply) handle_reply(*reply);
+    });
+  }
+}
+
+void RosterHandover::handle_query(const pb::Envelope& message) {
+  const pb::HandoverQuery& query = message.handover_query();
+  if (!context_.is_ready || query.roster_hash() != context_.membership.get_roster_hash()) {
+    context_.messenger.reply(Caller(message), {});
+    return;
+  }
+  follow_roster();
+  pb::Envelope reply;
+  pb::Handover& handover = *reply.mutable_handover();
+  handover.set_roster_hash(roster_hash_);
+  handover.set_answers(answers_);
+  const auto own_entry = std::ranges::find(roster_, &context_.membership.get_self());
+  handover.mutable_answers()->at(own_entry - roster_.begin()) =
+      context_.is_caught_up ? kAnsweredCaughtUp : kAnswered;
+  context_.catalog.get_table().collect_differences(query.run_bucket_hashes(),
+                                                   *handover.mutable_runs());
+  *handover.mutable_unpublished_runs() = context_.settled_roster.get_value().unpublished_runs();
+  for (const auto& runs : {records_.get_unpublished_runs(), get_unpublished_runs()}) {
+    handover.mutable_unpublished_runs()->Add(runs.begin(), runs.end());
+  }
+  // The reply promises that this node never again votes under an earlier roster.
+  context_.metadata.run_when_durable([this, caller = Caller(message), reply = std::move(reply)] {
+    context_.messenger.reply(caller, reply);
+  });
+  // The sender has this roster now, and may have refused an earlier query.
+  if (is_full_mesh() && !direct_senders_by_name_.contains(message.sender().name())) {
+    query_call_.request();
+  }
+}
+
+void RosterHandover::handle_reply(const pb::Envelope& reply) {
+  const pb::Handover& handover = reply.handover();
+  follow_roster();
+  if (handover.roster_hash() != roster_hash_ || handover.answers().size() != answers_.size())
+    return;
+  for (const pb::RunSummary& summary : handover.runs()) {
+    context_.catalog.merge(summary, /*is_rumor=*/false);
+  }
+  for (const pb::RunSummary& summary : handover.unpublished_runs()) {
+    collected_runs_by_content_[summary.SerializeAsString()] = summary;
+  }
+  bool has_new_answer = false;
+  for (size_t index = 0; index < answers_.size(); ++index) {
+    has_new_answer |= handover.answers()[index] > answers_[index];
+    answers_[index] = std::max(answers_[index], handover.answers()[index]);
+  }
+  if (direct_senders_by_name_.emplace(reply.sender().name(), reply.sender()).second) {
+    check_catch_up();
+  }
+  if (!has_new_answer) return;
+  progress_time_ = context_.runtime.get_time();
+  check_settlement();
+}
+
+void RosterHandover::check_settlement() {
+  if (context_.settled_roster.is_current()) return;
+  std::map<std::string_view, size_t> indexes_by_name;
+  for (size_t index = 0; index < roster_.size(); ++index) {
+    indexes_by_name.emplace_hint(indexes_by_name.end(), roster_[index]->name(), index);
+  }
+  std::vector<Quorum::Voter> voters = context_.settled_roster.get_voters();
+  for (Quorum::Voter& voter : voters) {
+    const auto entry = indexes_by_name.find(voter.node.name());
+    if (entry == indexes_by_name.end()) continue;
+    const size_t index = entry->second;
+    if (roster_[index]->process().disk_id() != voter.node.disk_id()) continue;
+    voter.has_answered = answers_[index] >= kAnswered;
+    voter.is_caught_up = answers_[index] == kAnsweredCaughtUp;
+  }
+  if (Quorum(context_.membership, std::move(voters), kMaxCreationVoterCount).is_met()) {
+    context_.settled_roster.settle_current_roster(get_unpublished_runs());
+  }
+}
+
+// Relayed answers may be older than the vote that this node forgot, so only direct ones count. The
+// neighbours stand for the other members that are not suspected.
+void RosterHandover::check_catch_up() {
+  if (context_.is_caught_up || (!is_full_mesh() && !neighbours_.is_current())) return;
+  const Membership& membership = context_.membership;
+  std::vector<Quorum::Voter> voters = context_.settled_roster.get_voters();
+  for (Quorum::Voter& voter : voters) {
+    const std::string& name = voter.node.name();
+    voter.has_answered = !is_queried(name) && membership.is_alive(voter.node) &&
+                         !membership.find(name)->process().is_suspected();
+  }
+  // An acknowledged run is decided on a majority of its holders. Its other voters may not know.
+  Quorum quorum(membership, std::move(voters), kMaxRecordHolderCount);
+  for (const auto& [name, sender] : direct_senders_by_name_) {
+    quorum.add_answer(sender, /*is_caught_up=*/false);
+  }
+  // A decided run is published soon. An interrupted creation may never be.
+  const std::vector<pb::RunSummary> runs = get_unpublished_runs();
+  if (!quorum.tolerates_old_disk() ||
+      std::ranges::any_of(runs, [](const auto& run) { return run.version() > 0; })) {
+    return;
+  }
+  context_.is_caught_up = true;
+  for (const pb::RunSummary& run : runs) records_.recover_votes(run);
+}
+
+std::vector<pb::RunSummary> RosterHandover::get_unpublished_runs() const {
+  std::vector<pb::RunSummary> runs;
+  for (const auto& [content, summary] : collected_runs_by_content_) {
+    if (!context_.catalog.find(summary.run_id())) runs.push_back(summary);
+  }
+  return runs;
+}
+
+}  // namespace parareal

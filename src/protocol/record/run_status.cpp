@@ -1,0 +1,94 @@
+#include "protocol/record/run_status.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/core/failure.h"
+#include "protocol/slices/slice_replicator.h"
+#include "scheme/problem/problem.h"
+
+namespace parareal {
+namespace {
+
+int count_references(const Copies& copies, const std::string& name) {
+  return name.empty() ? 0 : std::ranges::count(copies, name, &pb::NodeReference::name);
+}
+
+// Clients try the copies in order, so those that can answer go first, and retired ones are omitted.
+// So are the dead ones once they have been replaced.
+void order_copies(const Membership& membership, Copies& copies) {
+  copies.erase(std::remove_if(copies.begin(), copies.end(),
+                              [&](const auto& copy) { return membership.is_retired(copy); }),
+               copies.end());
+  const auto first_dead = std::stable_partition(
+      copies.begin(), copies.end(), [&](const auto& copy) { return membership.is_alive(copy); });
+  if (std::cmp_greater_equal(first_dead - copies.begin(), kRequiredCopyCount)) {
+    copies.erase(first_dead, copies.end());
+  }
+}
+
+bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
+  const size_t count = std::ranges::count_if(slice.output_copies(), [&](const auto& copy) {
+    return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
+  });
+  return count < kRequiredCopyCount;
+}
+
+void describe_register(const pb::Register& value, pb::RunStatus& status) {
+  const pb::Job& job = value.definition().job();
+  status.set_run_id(value.summary().run_id());
+  status.set_name(job.name());
+  status.set_owner(job.owner());
+  status.set_priority(job.priority());
+  status.set_state(value.summary().state());
+  if (value.has_failure()) *status.mutable_failure() = value.failure();
+  status.set_submitted_at_ms(value.definition().submitted_at_ms());
+  status.set_finished_at_ms(value.finished_at_ms());
+  status.set_slice_count(job.problem().slice_count());
+  status.set_step_count(job.problem().step_count());
+  status.set_tolerance(job.problem().tolerance());
+  status.set_problem_digest(compute_problem_digest(job.problem()));
+  for (const auto& holder : value.summary().holders())
+    status.add_record_holder_names(holder.name());
+}
+
+}  // namespace
+
+pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
+                              int saved_count, const pb::ClientRequest::GetRun& request) {
+  pb::RunStatus status;
+  describe_register(state.get_register(), status);
+  if (request.include_job()) *status.mutable_job() = state.get_job();
+  status.set_accepted_count(saved_count);
+  if (status.state() == pb::RUN_STATE_COMPLETE && saved_count < status.slice_count()) {
+    status.set_state(pb::RUN_STATE_FAILED);
+    *status.mutable_failure() =
+        make_failure("record_lost", "every disk that had some of the run's certificates is lost");
+  }
+
+  const std::string& node_name = request.referenced_node_name();
+  int reference_count = count_references(state.get_summary().holders(), node_name);
+  double work = 0;
+  int64_t step_count = 0;
+  for (int index = 0; index < std::ssize(state.get_slices()); ++index) {
+    const pb::SavedSlice& slice = state.get_slices()[index];
+    reference_count += count_references(slice.output_copies(), node_name) +
+                       count_references(slice.start_state_copies(), node_name);
+    if (index >= saved_count) continue;
+    work += slice.certificate().work();
+    step_count += get_step_range(state.get_job().problem(), index).step_count;
+    status.set_error_bound(std::max(status.error_bound(), slice.certificate().error_bound()));
+    status.set_last_saved_at_ms(std::max(status.last_saved_at_ms(), slice.saved_at_ms()));
+    status.set_degraded_slice_count(status.degraded_slice_count() + is_degraded(membership, slice));
+    if (request.include_slices() && index >= request.first_slice_index()) {
+      pb::SavedSlice& listed = *status.add_slices() = slice;
+      order_copies(membership, *listed.mutable_output_copies());
+      order_copies(membership, *listed.mutable_start_state_copies());
+    }
+  }
+  status.set_node_reference_count(reference_count);
+  if (step_count > 0) status.set_work_ratio(work / step_count);
+  return status;
+}
+
+}  // namespace parareal

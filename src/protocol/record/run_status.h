@@ -1,0 +1,12 @@
+// What a client is told about a run.
+#pragma once
+
+#include "protocol/record/record_state.h"
+
+namespace parareal {
+
+// Describes the register and the first `saved_count` slices of `state`, without the activity.
+pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
+                              int saved_count, const pb::ClientRequest::GetRun& request);
+
+}  // namespace parareal

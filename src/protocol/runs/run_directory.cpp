@@ -1,0 +1,246 @@
+#include "protocol/runs/run_directory.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+// A slice's log is kept until this many slices from it on are saved. If the frontier and its
+// predecessor fail together, the slice before them can then still supply its messages.
+constexpr int kRetirementDistance = 3;
+constexpr Intervals kRunCacheTime{600};
+// The time that a bypass saves. If the late node is alive, each of its slices wastes up to a solve.
+constexpr Intervals kMaxBypassSolveTime{kFailureTimeout.count - 1.5};
+
+}  // namespace
+
+bool is_valid_definition(const pb::RunDefinition& definition) {
+  const pb::Problem& problem = definition.job().problem();
+  return !definition.placement().empty() && problem.slice_count() >= 1 &&
+         problem.slice_count() <= kMaxSliceCount && problem.step_count() >= problem.slice_count() &&
+         problem.step_count() <= kMaxStepCount;
+}
+
+uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
+  return compute_hash(definition.SerializeAsString()) | 1;
+}
+
+std::vector<std::string> get_live_holder_names(
+    const Membership& membership,
+    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders) {
+  std::vector<std::string> names;
+  for (const bool is_leaving : {false, true}) {
+    for (const pb::NodeReference& holder : holders) {
+      if (membership.is_alive(holder) && membership.needs_replacement(holder) == is_leaving) {
+        names.push_back(holder.name());
+      }
+    }
+  }
+  return names;
+}
+
+Run::Run(NodeContext& context, BlobExchange& exchange, std::string run_id)
+    : context_(context), exchange_(exchange), run_id_(std::move(run_id)) {}
+
+const std::string& Run::get_owner_name(int slice_index) {
+  const uint64_t version = context_.get_routing_version();
+  if (std::exchange(owner_routing_version_, version) != version) owner_names_.clear();
+  const auto [entry, is_new] = owner_names_.try_emplace(slice_index);
+  std::string& name = entry->second;
+  if (!is_new) return name;
+  if (should_bypass(get_placed_name(slice_index))) {
+    name = find_substitute(context_.membership, run_id_, *definition_, slice_index);
+  }
+  if (name.empty())
+    name = find_slice_owner(context_.membership, run_id_, *definition_, slice_index);
+  return name;
+}
+
+const std::string& Run::get_placed_name(int slice_index) const {
+  return parareal::get_placed_name(*definition_, slice_index);
+}
+
+double Run::estimate_fine_solve_us() const {
+  const pb::Problem& problem = get_problem();
+  return std::max<double>(
+      progress_.fastest_solve_us(),
+      definition_->job().step_cost_us() * problem.step_count() / problem.slice_count());
+}
+
+bool Run::should_bypass(const std::string& name) const {
+  const double solve_us = estimate_fine_solve_us();
+  return context_.late_nodes.contains(name) && solve_us > 0 &&
+         solve_us < context_.runtime.get_duration(kMaxBypassSolveTime).count();
+}
+
+bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
+  if (!source_name.empty()) source_name_ = source_name;
+  const auto get_source_names = [&] {
+    std::vector<std::string> names = get_holder_names();
+    if (context_.membership.is_alive(source_name_)) names.insert(names.begin(), source_name_);
+    return names;
+  };
+  if (!definition_) {
+    definition_waiters_.push_back(call.make_requester());
+    const std::vector<std::string> names = get_source_names();
+    if (!names.empty() && context_.runtime.has_elapsed(queried_at_, kTickPeriod)) {
+      query(names[failed_call_count_ % names.size()]);
+    }
+    return false;
+  }
+  bool has_inputs = true;
+  for (const pb::ModelInput& input : get_problem().model().inputs()) {
+    has_inputs &=
+        exchange_.fetch(input.blob().digest(), get_source_names(), call) == FetchState::kPresent;
+  }
+  return has_inputs;
+}
+
+void Run::merge_progress(const pb::RunProgress& progress) {
+  merge_definition_hash(progress.definition_hash());
+  progress_.set_saved_count(std::max(progress_.saved_count(), progress.saved_count()));
+  const int64_t known_us = progress_.fastest_solve_us();
+  if (progress.fastest_solve_us() > 0 &&
+      (known_us == 0 || progress.fastest_solve_us() < known_us)) {
+    progress_.set_fastest_solve_us(progress.fastest_solve_us());
+  }
+}
+
+void Run::merge_definition_hash(uint64_t hash) {
+  is_duplicate_ |= are_different_definitions(progress_.definition_hash(), hash);
+  if (progress_.definition_hash() == 0) progress_.set_definition_hash(hash);
+}
+
+pb::Envelope Run::make_envelope(int slice_index) const {
+  pb::Envelope envelope = parareal::make_envelope(run_id_, slice_index);
+  *envelope.mutable_progress() = progress_;
+  return envelope;
+}
+
+bool Run::is_slice_retired(int slice_index) const {
+  return slice_index + kRetirementDistance <= progress_.saved_count() ||
+         context_.catalog.has_ended(run_id_);
+}
+
+void Run::poll_progress(Intervals period) {
+  if (!context_.runtime.has_elapsed(queried_at_, period)) return;
+  const std::vector<std::string> names = get_holder_names();
+  if (!names.empty()) query(names[failed_call_count_ % names.size()]);
+}
+
+void Run::report(const pb::RecordReport& report, std::function<void(bool)> handler) {
+  const std::vector<std::string> names = get_holder_names();
+  if (names.empty()) {
+    context_.runtime.defer([handler = std::move(handler)] { handler(false); });
+    return;
+  }
+  pb::Envelope message = make_envelope(0);
+  *message.mutable_record_report() = report;
+  const auto handle_reply = [this, handler = std::move(handler)](const pb::Envelope* reply) {
+    const bool is_recorded = reply && reply->has_record_report();
+    if (is_recorded) merge_progress(reply->progress());
+    failed_call_count_ += !is_recorded;
+    handler(is_recorded);
+  };
+  context_.messenger.call(names[failed_call_count_ % names.size()], std::move(message),
+                          guard_.wrap(handle_reply));
+}
+
+std::vector<std::string> Run::get_holder_names() const {
+  const pb::RunSummary* summary = context_.catalog.find(run_id_);
+  return get_live_holder_names(context_.membership, summary ? summary->holders() : holders_);
+}
+
+void Run::query(const std::string& name) {
+  if (std::exchange(is_querying_, true)) return;
+  queried_at_ = context_.runtime.get_time();
+  pb::Envelope message = make_envelope(0);
+  message.mutable_run_query()->set_include_definition(!definition_);
+  context_.messenger.call(name, std::move(message), guard_.wrap([this](const pb::Envelope* reply) {
+    is_querying_ = false;
+    if (reply) {
+      merge_progress(reply->progress());
+      adopt_information(reply->run_information());
+    }
+    failed_call_count_ += !reply || !definition_;
+    // Waiters ask again at their next tick.
+    definition_waiters_.clear();
+  }));
+}
+
+void Run::adopt_information(const pb::RunInformation& information) {
+  if (!information.holders().empty()) holders_ = information.holders();
+  if (definition_ || !is_valid_definition(information.definition())) return;
+  definition_ = std::make_shared<pb::RunDefinition>(information.definition());
+  const uint64_t hash = compute_definition_hash(*definition_);
+  merge_definition_hash(hash);
+  progress_.set_definition_hash(hash);
+  failed_call_count_ = 0;
+  for (const Callback& waiter : definition_waiters_) waiter();
+}
+
+RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange& exchange)
+    : context_(context), blobs_(blobs), exchange_(exchange) {
+  context.messenger.set_run_handler(pb::Envelope::kRunQuery,
+                                    std::bind_front(&RunDirectory::handle_query, this));
+}
+
+std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
+  std::shared_ptr<Run>& run = runs_[run_id];
+  if (!run) run = std::make_shared<Run>(context_, exchange_, run_id);
+  run->used_at_ = context_.runtime.get_time();
+  return run;
+}
+
+int64_t RunDirectory::get_largest_state_size_bytes() const {
+  int64_t size_bytes = 0;
+  for (const auto& [run_id, run] : runs_) {
+    if (run->definition_) size_bytes = std::max(size_bytes, run->get_problem().state_size_bytes());
+  }
+  return size_bytes;
+}
+
+void RunDirectory::maintain() {
+  std::erase_if(runs_, [&](const auto& entry) {
+    Run& run = *entry.second;
+    if (entry.second.use_count() > 1) {
+      run.used_at_ = context_.runtime.get_time();
+    } else if (context_.runtime.has_elapsed(run.used_at_, context_.catalog.has_ended(run.run_id_)
+                                                              ? kRetryPeriod
+                                                              : kRunCacheTime)) {
+      return true;
+    }
+    if (run.definition_) {
+      for (const auto& input : run.get_problem().model().inputs()) {
+        blobs_.touch(input.blob().digest());
+      }
+    }
+    return false;
+  });
+}
+
+void RunDirectory::handle_query(const pb::Envelope& message) {
+  if (!context_.is_ready) return;
+  pb::Envelope reply;
+  pb::RunInformation& information = *reply.mutable_run_information();
+  const pb::RunQuery& query = message.run_query();
+  information.set_has_other_roster(query.has_roster_hash() &&
+                                   query.roster_hash() != context_.membership.get_roster_hash());
+  const auto run = runs_.find(message.run_id());
+  if (!record_reader_(message, reply) && run != runs_.end() && run->second->definition_) {
+    *reply.mutable_progress() = run->second->progress_;
+    *information.mutable_holders() = run->second->holders_;
+    if (query.include_definition()) {
+      *information.mutable_definition() = *run->second->definition_;
+    }
+  }
+  if (const pb::RunSummary* summary = context_.catalog.find(message.run_id())) {
+    *information.mutable_holders() = summary->holders();
+  }
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+}  // namespace parareal

@@ -1,0 +1,118 @@
+// The runs for which this node works: their definitions, inputs and progress.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/blobs/blob_exchange.h"
+
+namespace parareal {
+
+bool is_valid_definition(const pb::RunDefinition& definition);
+uint64_t compute_definition_hash(const pb::RunDefinition& definition);
+// Whether both hashes are known and differ: the run was created twice, and the values of the two
+// must never be mixed.
+inline bool are_different_definitions(uint64_t first_hash, uint64_t second_hash) {
+  return first_hash != 0 && second_hash != 0 && first_hash != second_hash;
+}
+
+// The names of a run's live holders, in the order in which they should be asked.
+std::vector<std::string> get_live_holder_names(
+    const Membership& membership,
+    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders);
+
+class Run {
+ public:
+  Run(NodeContext& context, BlobExchange& exchange, std::string run_id);
+
+  const std::string& get_id() const { return run_id_; }
+  // The next functions, up to should_bypass, need has_definition.
+  bool has_definition() const { return definition_ != nullptr; }
+  std::shared_ptr<const pb::Job> get_job() const { return {definition_, &definition_->job()}; }
+  const pb::Problem& get_problem() const { return definition_->job().problem(); }
+  const std::string& get_owner_name(int slice_index);
+  const std::string& get_placed_name(int slice_index) const;
+  // Whether the slice's owner stands in for the node that the run's placement names.
+  bool is_substitute(int slice_index) {
+    return get_owner_name(slice_index) != get_placed_name(slice_index);
+  }
+  // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
+  double estimate_fine_solve_us() const;
+  // Whether the node is late, and repeating its solves costs less than waiting for its death.
+  bool should_bypass(const std::string& name) const;
+
+  // Level-triggered, like BlobExchange::fetch. Returns whether the definition and the job's inputs
+  // are here. `source_name`, if not empty, is a node that probably has them.
+  bool fetch_job(const std::string& source_name, DeferredCall& call);
+
+  const pb::RunProgress& get_progress() const { return progress_; }
+  void merge_progress(const pb::RunProgress& progress);
+  // Whether some node works with another definition of this run.
+  bool is_duplicate() const { return is_duplicate_; }
+  // An envelope that carries the run's ID and progress.
+  pb::Envelope make_envelope(int slice_index) const;
+  // Whether nothing needs the slice unless something else is lost.
+  bool is_slice_retired(int slice_index) const;
+
+  // Asks a holder for the progress, at most once per `period`.
+  void poll_progress(Intervals period);
+  // Calls a holder, and after a failure the next one. `handler` learns whether a majority has it.
+  void report(const pb::RecordReport& report, std::function<void(bool is_recorded)> handler);
+
+ private:
+  friend class RunDirectory;
+
+  std::vector<std::string> get_holder_names() const;
+  void query(const std::string& name);
+  void merge_definition_hash(uint64_t hash);
+  void adopt_information(const pb::RunInformation& information);
+
+  NodeContext& context_;
+  BlobExchange& exchange_;
+  std::string run_id_;
+  std::shared_ptr<const pb::RunDefinition> definition_;
+  pb::RunProgress progress_;
+  // For the time until the catalog has the run.
+  google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;
+  std::vector<Callback> definition_waiters_;
+  std::string source_name_;
+  std::map<int, std::string> owner_names_;
+  uint64_t owner_routing_version_ = 0;
+  size_t failed_call_count_ = 0;
+  bool is_querying_ = false;
+  bool is_duplicate_ = false;
+  Instant queried_at_ = kDistantPast;
+  Instant used_at_ = kDistantPast;
+  CallbackGuard guard_;
+};
+
+class RunDirectory {
+ public:
+  // Fills a reply from this node's replica of the run's record. Returns whether there is one.
+  using RecordReader = std::function<bool(const pb::Envelope& query, pb::Envelope& reply)>;
+
+  RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange& exchange);
+
+  // The run is cached while the pointer is held, and for a while after.
+  std::shared_ptr<Run> get_run(const std::string& run_id);
+  void set_record_reader(RecordReader reader) { record_reader_ = std::move(reader); }
+  // The largest state of any cached run.
+  int64_t get_largest_state_size_bytes() const;
+
+  // Keeps the inputs of the cached runs, and forgets unused runs.
+  void maintain();
+
+ private:
+  void handle_query(const pb::Envelope& message);
+
+  NodeContext& context_;
+  BlobTable& blobs_;
+  BlobExchange& exchange_;
+  std::map<std::string, std::shared_ptr<Run>> runs_;
+  RecordReader record_reader_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,252 @@
+#include "protocol/scheduling/task_delegator.h"
+
+#include <algorithm>
+
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+using State = ScheduledTask::State;
+
+// A solve that has taken this many times its expected duration is expected to take as long again.
+constexpr double kOverdueFactor = 2;
+// What a solve loses by running elsewhere: a worker's start, and the transfer of two states. Both
+// are above the measured values, so that a marginal solve stays where it is.
+constexpr Duration kDelegationLatency = std::chrono::milliseconds(30);
+constexpr double kDelegationBytesPerS = 16e6;
+// A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
+// this many times the delegation cost.
+constexpr double kLongChainSolveFactor = 10;
+
+Duration estimate_delegation_cost(const ScheduledTask& task) {
+  const std::chrono::duration<double> transfer_time(task.job->problem().state_size_bytes() /
+                                                    kDelegationBytesPerS);
+  return kDelegationLatency + std::chrono::duration_cast<Duration>(transfer_time);
+}
+
+// Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
+bool delays_solves(const ScheduledTask& task) {
+  return !task.is_chain ||
+         (task.is_chain_solve() && task.estimate_chain_solve_time() >
+                                       kLongChainSolveFactor * estimate_delegation_cost(task));
+}
+
+pb::Offer make_offer(const ScheduledTask& task, TaskClass task_class) {
+  pb::Offer offer;
+  offer.set_model_id(get_model_id(task.job->problem()));
+  offer.set_task_class(static_cast<int>(task_class));
+  offer.set_owner(task.job->owner());
+  offer.set_urgency(task.urgency);
+  return offer;
+}
+
+}  // namespace
+
+TaskDelegator::TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
+                             Scheduler& scheduler)
+    : context_(context), neighbours_(neighbours), loads_(loads), scheduler_(scheduler) {
+  context.messenger.set_handler(pb::Envelope::kStealRequest,
+                                std::bind_front(&TaskDelegator::handle_steal_request, this));
+  context.messenger.set_handler(pb::Envelope::kSolveReport,
+                                std::bind_front(&TaskDelegator::handle_solve_report, this));
+}
+
+void TaskDelegator::update_offer() {
+  Candidate candidate = find_candidate();
+  const bool has_changed = candidate.task_id != announced_task_id_ ||
+                           candidate.offer.task_class() != announced_offer_.task_class();
+  announced_task_id_ = candidate.task_id;
+  announced_offer_ = std::move(candidate.offer);
+  if (!has_changed) return;
+  pb::Envelope message;
+  *message.mutable_offer() = announced_offer_;
+  for (const std::string& name : neighbours_.get_live_names()) {
+    context_.messenger.send(name, message);
+  }
+}
+
+bool TaskDelegator::push_chain_solve(TaskId task_id, Duration queue_delay) {
+  const ScheduledTask& task = *scheduler_.find_task(task_id);
+  const pb::Offer offer = make_offer(task, task.task_class);
+  const Duration solve_time = task.estimate_chain_solve_time();
+  const auto local_time = queue_delay + scheduler_.get_solve_time_ratio() * solve_time;
+  std::vector<std::string> names = neighbours_.get_live_names();
+  std::erase_if(names, [&](const std::string& name) {
+    const auto remote_time = get_neighbour_solve_time_ratio(name) * solve_time;
+    return local_time <=
+               std::max(kHedgeMargin * remote_time, remote_time + estimate_delegation_cost(task)) ||
+           !context_.membership.can_compute(name, offer.model_id()) ||
+           context_.late_nodes.contains(name);
+  });
+  if (names.empty()) return false;
+  // The fastest neighbour would be the choice of many nodes at once.
+  const std::string& name = names[context_.runtime.pick_index(names.size())];
+  pb::Envelope message = grant_solve(task_id, offer, name, get_neighbour_solve_time_ratio(name));
+  const auto handler =
+      std::bind_front(&TaskDelegator::handle_push_reply, this, message.solve_grant().grant_id());
+  context_.messenger.call(name, std::move(message), handler, kTickPeriod);
+  return true;
+}
+
+void TaskDelegator::handle_tick() {
+  for (auto grant = grants_.begin(); grant != grants_.end();) {
+    const auto [grant_id, value] = *grant++;
+    const ScheduledTask* task = scheduler_.find_task(value.task_id);
+    if (!task || task->run->should_bypass(value.thief_name) ||
+        context_.runtime.has_elapsed(value.renewed_at, kSuspicionTimeout)) {
+      revoke_grant(grant_id);
+    }
+  }
+}
+
+TaskDelegator::Candidate TaskDelegator::find_surplus_solve() const {
+  std::vector<std::pair<TaskId, const ScheduledTask*>> solves;
+  for (const auto& [task_id, task] : scheduler_.get_tasks()) {
+    if (delays_solves(task) && task.state != State::kDelegated) solves.emplace_back(task_id, &task);
+  }
+  const size_t slot_count = context_.runtime.get_config().solve_slot_count;
+  if (solves.size() <= slot_count) return {};
+  const auto has_precedence = [&](const auto& first, const auto& second) {
+    return scheduler_.has_precedence(*first.second, *second.second);
+  };
+  std::ranges::nth_element(solves, solves.begin() + slot_count, has_precedence);
+  solves.erase(solves.begin(), solves.begin() + slot_count);
+  std::erase_if(solves, [](const auto& entry) {
+    return entry.second->is_chain || entry.second->has_started() || !entry.second->is_stealable;
+  });
+  if (solves.empty()) return {};
+  // Thieves apply their own fair shares. This node's would hide a solve for which a chain waits
+  // from all of them (journal/scheduling.md).
+  const auto [task_id, task] = *std::ranges::min_element(solves, {}, [](const auto& entry) {
+    return std::pair(entry.second->task_class, -entry.second->urgency);
+  });
+  return {task_id, make_offer(*task, task->task_class)};
+}
+
+TaskDelegator::Candidate TaskDelegator::find_late_solve() const {
+  Candidate latest;
+  for (const auto& [task_id, task] : scheduler_.get_tasks()) {
+    if (task.is_chain || !task.is_stealable || task.state == State::kQueued) continue;
+    const double ratio = estimate_remaining_ratio(task_id, task);
+    if (ratio <= std::max(kHedgeMargin, latest.offer.remaining_ratio())) continue;
+    latest = {task_id, make_offer(task, TaskClass::kSpare)};
+    latest.offer.set_remaining_ratio(ratio);
+  }
+  return latest;
+}
+
+TaskDelegator::Candidate TaskDelegator::find_candidate() const {
+  Candidate candidate = find_surplus_solve();
+  return candidate.task_id ? std::move(candidate) : find_late_solve();
+}
+
+// Returns 0 for a solve that must not be hedged.
+double TaskDelegator::estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const {
+  const Instant now = context_.runtime.get_time();
+  int copy_count = task.has_started();
+  double solve_time_ratio = scheduler_.get_solve_time_ratio();
+  Duration age = now - task.started_at;
+  Duration active_time = task.get_active_time(now);
+  for (const auto& [grant_id, grant] : grants_) {
+    if (grant.task_id != task_id) continue;
+    ++copy_count;
+    solve_time_ratio = grant.solve_time_ratio;
+    age = active_time = now - grant.granted_at;
+  }
+  const double fastest_us = task.run->get_progress().fastest_solve_us();
+  if (copy_count != 1 || fastest_us == 0) return 0;
+
+  const double retry_period_us = context_.runtime.get_duration(kRetryPeriod).count();
+  if (age.count() > kOverdueFactor * solve_time_ratio * fastest_us + retry_period_us) {
+    return age.count() / fastest_us;
+  }
+  // Only fine solves are timed, and timings much shorter than a heartbeat are noise.
+  if (task.task.kind() != pb::TASK_KIND_FINE || fastest_us < retry_period_us / 4) return 0;
+  return solve_time_ratio - active_time.count() / fastest_us;
+}
+
+// A neighbour is assumed to be as fast as this node until both have timed a solve.
+double TaskDelegator::get_neighbour_solve_time_ratio(const std::string& name) const {
+  const double solve_time_ratio =
+      loads_.get_sample(*context_.membership.find(name)).solve_time_ratio();
+  return solve_time_ratio >= 1 && scheduler_.get_measured_solve_time_ratio() > 0
+             ? solve_time_ratio
+             : scheduler_.get_solve_time_ratio();
+}
+
+pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
+                                        const std::string& thief_name,
+                                        double thief_solve_time_ratio) {
+  const ScheduledTask& task = *scheduler_.find_task(task_id);
+  pb::Envelope message = task.run->make_envelope(task.task.slice_index());
+  pb::SolveGrant& grant = *message.mutable_solve_grant();
+  grant.set_grant_id(context_.runtime.generate_id());
+  *grant.mutable_task() = task.task;
+  grant.set_is_hedge(offer.remaining_ratio() > 0);
+  grant.set_task_class(offer.task_class());
+  if (task.is_chain) grant.set_sequential_work(task.sequential_work);
+  const Instant now = context_.runtime.get_time();
+  grants_[grant.grant_id()] = {task_id, thief_name, thief_solve_time_ratio, now, now};
+  scheduler_.set_delegated(task_id, true);
+  return message;
+}
+
+void TaskDelegator::handle_push_reply(uint64_t grant_id, const pb::Envelope* reply) {
+  const auto grant = grants_.find(grant_id);
+  if (grant == grants_.end() || (reply && !reply->solve_report().is_abandoned())) return;
+  // After a timeout the chain has waited long enough.
+  if (!reply && scheduler_.find_task(grant->second.task_id)) {
+    scheduler_.forbid_stealing(grant->second.task_id);
+  }
+  revoke_grant(grant_id);
+}
+
+void TaskDelegator::revoke_grant(uint64_t grant_id) {
+  const TaskId task_id = grants_.extract(grant_id).mapped().task_id;
+  const bool has_other_grant = std::ranges::any_of(
+      grants_, [&](const auto& entry) { return entry.second.task_id == task_id; });
+  if (scheduler_.find_task(task_id) && !has_other_grant) scheduler_.set_delegated(task_id, false);
+}
+
+void TaskDelegator::handle_steal_request(const pb::Envelope& message) {
+  const pb::StealRequest& request = message.steal_request();
+  const Candidate candidate = find_candidate();
+  const bool is_hedge = candidate.offer.remaining_ratio() > 0;
+  pb::Envelope reply;
+  if (candidate.task_id && candidate.offer.task_class() <= request.worst_task_class() &&
+      context_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
+      (!is_hedge ||
+       kHedgeMargin * request.solve_time_ratio() < candidate.offer.remaining_ratio())) {
+    reply = grant_solve(candidate.task_id, candidate.offer, message.sender().name(),
+                        request.solve_time_ratio());
+  }
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void TaskDelegator::handle_solve_report(const pb::Envelope& message) {
+  const pb::SolveReport& report = message.solve_report();
+  const auto grant = grants_.find(report.grant_id());
+  const ScheduledTask* task =
+      grant == grants_.end() ? nullptr : scheduler_.find_task(grant->second.task_id);
+  pb::Envelope reply;
+  if (task) {
+    const TaskId task_id = grant->second.task_id;
+    task->run->merge_progress(message.progress());
+    if (report.has_result()) {
+      scheduler_.finish(
+          task_id,
+          {.result = report.result(), .thief_name = message.sender().name(), .message = {}});
+    } else if (report.is_abandoned()) {
+      // Worker failures are counted where the slice is.
+      if (report.has_failed()) scheduler_.forbid_stealing(task_id);
+      revoke_grant(report.grant_id());
+    } else {
+      grant->second.renewed_at = context_.runtime.get_time();
+      reply.mutable_solve_report_result()->set_is_needed(true);
+    }
+  }
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+}  // namespace parareal

@@ -1,0 +1,65 @@
+// The owner's side of work stealing: offers or pushes solves, grants them and takes them back.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/gossip/load_table.h"
+#include "protocol/gossip/neighbours.h"
+#include "protocol/scheduling/scheduler.h"
+
+namespace parareal {
+
+// A hedge or a pushed chain solve goes only to a node that would finish this many times sooner.
+inline constexpr double kHedgeMargin = 1.25;
+
+class TaskDelegator {
+ public:
+  TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
+                Scheduler& scheduler);
+
+  const pb::Offer& get_announced_offer() const { return announced_offer_; }
+  // Tells the neighbours if another solve, or none, is on offer now.
+  void update_offer();
+  // Grants a queued chain solve to a neighbour that should finish it sooner than this node, where
+  // it would start after `queue_delay`. Returns whether there is one.
+  bool push_chain_solve(TaskId task_id, Duration queue_delay);
+  // Takes back the solves of silent thieves.
+  void handle_tick();
+
+ private:
+  struct Grant {
+    TaskId task_id;
+    std::string thief_name;
+    double solve_time_ratio;
+    Instant granted_at;
+    Instant renewed_at;
+  };
+  struct Candidate {
+    TaskId task_id = 0;
+    pb::Offer offer;
+  };
+
+  Candidate find_surplus_solve() const;
+  Candidate find_late_solve() const;
+  Candidate find_candidate() const;
+  double estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const;
+  double get_neighbour_solve_time_ratio(const std::string& name) const;
+  pb::Envelope grant_solve(TaskId task_id, const pb::Offer& offer, const std::string& thief_name,
+                           double thief_solve_time_ratio);
+  void handle_push_reply(uint64_t grant_id, const pb::Envelope* reply);
+  void revoke_grant(uint64_t grant_id);
+  void handle_steal_request(const pb::Envelope& message);
+  void handle_solve_report(const pb::Envelope& message);
+
+  NodeContext& context_;
+  Neighbours& neighbours_;
+  const LoadTable& loads_;
+  Scheduler& scheduler_;
+  std::map<uint64_t, Grant> grants_;
+  TaskId announced_task_id_ = 0;
+  pb::Offer announced_offer_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,220 @@
+#include "protocol/scheduling/task_stealer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "protocol/scheduling/task_delegator.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kFirstSolveClass = static_cast<int>(TaskClass::kUrgentSolve);
+constexpr int kSpareClass = static_cast<int>(TaskClass::kSpare);
+// A silent lender idles this node, so the wait is short. A late grant expires at the lender.
+constexpr Intervals kStealTimeout{1};
+// A neighbour's solve goes before one queued here if it is this many times more urgent. A smaller
+// margin costs more transfers and gains nothing (journal/scheduling.md).
+constexpr double kUrgencyMargin = 1.1;
+
+}  // namespace
+
+TaskStealer::TaskStealer(NodeContext& context, BlobExchange& exchange, RunDirectory& runs,
+                         Scheduler& scheduler)
+    : context_(context),
+      exchange_(exchange),
+      runs_(runs),
+      scheduler_(scheduler),
+      update_call_(context.runtime, [this] { update(); }) {
+  context.messenger.set_handler(pb::Envelope::kOffer, [this](const pb::Envelope& message) {
+    record_offer(message.sender().name(), message.offer());
+  });
+  context.messenger.set_run_handler(pb::Envelope::kSolveGrant,
+                                    std::bind_front(&TaskStealer::handle_pushed_grant, this));
+}
+
+void TaskStealer::record_offer(const std::string& name, const pb::Offer& offer) {
+  if (offer.task_class() < kFirstSolveClass || offer.task_class() > kSpareClass) {
+    offers_.erase(name);
+    return;
+  }
+  offers_[name] = {offer, context_.runtime.get_time()};
+  scheduler_.get_shares().record_demand(offer.owner());
+  request_update();
+}
+
+void TaskStealer::update() {
+  for (auto solve = solves_.begin(); solve != solves_.end();) {
+    if (advance_solve(solve->second)) {
+      ++solve;
+    } else {
+      scheduler_.cancel(solve->second.task_id);
+      solve = solves_.erase(solve);
+    }
+  }
+  std::erase_if(offers_, [&](const auto& entry) {
+    return context_.runtime.has_elapsed(entry.second.received_at, kCallTimeout);
+  });
+  if (!offers_.empty()) steal_best_offer(find_worst_acceptable_class(), std::nullopt);
+}
+
+bool TaskStealer::has_better_solve(const ScheduledTask& task) {
+  const bool is_fetching =
+      std::ranges::any_of(solves_, [](const auto& entry) { return entry.second.is_fetching(); });
+  if (!is_fetching && task.is_stealable) {
+    steal_best_offer(
+        static_cast<int>(task.task_class),
+        scheduler_.get_rank(task.task_class, task.job->owner(), kUrgencyMargin * task.urgency));
+  }
+  return (is_stealing_ || is_fetching) && !context_.runtime.has_elapsed(stole_at_, kStealTimeout);
+}
+
+bool TaskStealer::advance_solve(StolenSolve& solve) {
+  if (context_.runtime.has_elapsed(solve.confirmed_at, kQuorumTimeout)) return false;
+  if (solve.is_fetching()) submit_when_fetched(solve);
+  if (solve.grant.is_hedge() && is_behind_solve(solve.task_id)) end_solve(solve);
+  if (context_.runtime.restart_if_elapsed(solve.reported_at, kRetryPeriod)) send_report(solve);
+  return true;
+}
+
+bool TaskStealer::is_behind_solve(TaskId task_id) const {
+  const ScheduledTask* task = scheduler_.find_task(task_id);
+  if (!task || task->state == ScheduledTask::State::kRunning) return false;
+  const auto solve_count = std::ranges::count_if(scheduler_.get_tasks(), [](const auto& entry) {
+    const ScheduledTask& other = entry.second;
+    return !other.is_chain && !other.is_hedge && other.has_started();
+  });
+  return solve_count >= context_.runtime.get_config().solve_slot_count;
+}
+
+void TaskStealer::submit_when_fetched(StolenSolve& solve) {
+  bool has_inputs = solve.run->fetch_job(solve.lender_name, update_call_);
+  for (const pb::Blob& input : solve.grant.task().inputs()) {
+    const FetchState state = exchange_.fetch(input.digest(), {solve.lender_name}, update_call_);
+    if (state == FetchState::kExhausted) {
+      solve.report.set_has_failed(true);
+      end_solve(solve);
+      return;
+    }
+    has_inputs &= state == FetchState::kPresent;
+  }
+  if (!has_inputs) return;
+
+  ScheduledTask task;
+  task.run = solve.run;
+  task.task = solve.grant.task();
+  task.is_stealable = false;
+  task.is_hedge = solve.grant.is_hedge();
+  task.sequential_work = solve.grant.sequential_work();
+  // The solve cancels its task before it is erased.
+  task.handler = [this, &solve](const TaskOutcome& outcome) {
+    if (outcome.result) *solve.report.mutable_result() = *outcome.result;
+    solve.report.set_has_failed(!outcome.result);
+    end_solve(solve);
+  };
+  solve.task_id = scheduler_.submit(std::move(task));
+}
+
+void TaskStealer::end_solve(StolenSolve& solve) {
+  solve.report.set_is_abandoned(!solve.report.has_result());
+  scheduler_.cancel(solve.task_id);
+  solve.reported_at = context_.runtime.get_time();
+  send_report(solve);
+}
+
+void TaskStealer::send_report(const StolenSolve& solve) {
+  pb::Envelope message = solve.run->make_envelope(solve.grant.task().slice_index());
+  *message.mutable_solve_report() = solve.report;
+  const auto handle_reply = [this, grant_id = solve.grant.grant_id()](const pb::Envelope* reply) {
+    const auto entry = solves_.find(grant_id);
+    if (!reply || entry == solves_.end()) return;
+    const bool is_needed = reply->solve_report_result().is_needed();
+    entry->second.confirmed_at = is_needed ? context_.runtime.get_time() : kDistantPast;
+    if (!is_needed) request_update();
+  };
+  context_.messenger.call(solve.lender_name, std::move(message), handle_reply);
+}
+
+int TaskStealer::find_worst_acceptable_class() const {
+  std::array<int, kSpareClass + 1> counts{};
+  for (const auto& [task_id, task] : scheduler_.get_tasks()) {
+    counts[static_cast<int>(task.task_class)] += task.state != ScheduledTask::State::kDelegated;
+  }
+  for (const auto& [grant_id, solve] : solves_) {
+    counts[std::clamp(solve.grant.task_class(), 0, kSpareClass)] += solve.is_fetching();
+  }
+  int free_slot_count = context_.runtime.get_config().solve_slot_count;
+  for (int task_class = 0; task_class <= kSpareClass; ++task_class) {
+    free_slot_count -= counts[task_class];
+    if (free_slot_count <= 0) return task_class - 1;
+  }
+  return kSpareClass;
+}
+
+void TaskStealer::steal_best_offer(int worst_class,
+                                   const std::optional<Scheduler::Rank>& rank_limit) {
+  if (is_stealing_ || !context_.is_ready) return;
+  const auto get_rank = [&](const pb::Offer& offer) {
+    return scheduler_.get_rank(TaskClass(offer.task_class()), offer.owner(), offer.urgency());
+  };
+  auto best = offers_.end();
+  for (auto entry = offers_.begin(); entry != offers_.end(); ++entry) {
+    const pb::Offer& offer = entry->second.offer;
+    if (offer.task_class() > worst_class ||
+        (offer.remaining_ratio() > 0 &&
+         kHedgeMargin * scheduler_.get_solve_time_ratio() >= offer.remaining_ratio()) ||
+        !context_.membership.can_compute(context_.runtime.get_name(), offer.model_id())) {
+      continue;
+    }
+    if (best == offers_.end() || get_rank(offer) < get_rank(best->second.offer)) best = entry;
+  }
+  if (best == offers_.end() || (rank_limit && get_rank(best->second.offer) >= *rank_limit)) return;
+
+  // The lender announces its next offer by itself.
+  const auto chosen = offers_.extract(best);
+  pb::Envelope message;
+  message.mutable_steal_request()->set_worst_task_class(worst_class);
+  message.mutable_steal_request()->set_solve_time_ratio(scheduler_.get_solve_time_ratio());
+  const auto handle_reply = [this](const pb::Envelope* reply) {
+    is_stealing_ = false;
+    if (reply) accept_grant(*reply);
+    scheduler_.request_schedule();
+  };
+  is_stealing_ = true;
+  stole_at_ = context_.runtime.get_time();
+  context_.messenger.call(chosen.key(), std::move(message), handle_reply, kStealTimeout);
+}
+
+void TaskStealer::handle_pushed_grant(const pb::Envelope& message) {
+  const pb::SolveGrant& grant = message.solve_grant();
+  if (context_.is_ready && grant.task_class() <= find_worst_acceptable_class()) {
+    accept_grant(message);
+    request_update();
+  }
+  pb::Envelope reply;
+  reply.mutable_solve_report()->set_is_abandoned(!solves_.contains(grant.grant_id()));
+  context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void TaskStealer::accept_grant(const pb::Envelope& message) {
+  const std::string& lender_name = message.sender().name();
+  const pb::SolveGrant& grant = message.solve_grant();
+  if (grant.grant_id() == 0 || solves_.contains(grant.grant_id()) ||
+      !is_valid_run_id(message.run_id())) {
+    return;
+  }
+  StolenSolve& solve = solves_[grant.grant_id()];
+  solve.lender_name = lender_name;
+  solve.run = runs_.get_run(message.run_id());
+  solve.run->merge_progress(message.progress());
+  solve.grant = grant;
+  solve.report.set_grant_id(grant.grant_id());
+  solve.reported_at = solve.confirmed_at = context_.runtime.get_time();
+  ++(grant.is_hedge() ? context_.statistics.hedged_task_total
+                      : context_.statistics.stolen_task_total);
+  // The model is set up while the input is in transit.
+  if (solve.run->fetch_job(lender_name, update_call_)) {
+    context_.runtime.get_environment().prepare_model(solve.run->get_job());
+  }
+}
+
+}  // namespace parareal

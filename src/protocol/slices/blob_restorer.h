@@ -1,0 +1,40 @@
+// Brings a saved blob to this node: from a copy, else by one fine solve, else by replaying its
+// slice.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/scheduling/scheduler.h"
+
+namespace parareal {
+
+class BlobRestorer {
+ public:
+  using Handler = std::function<void(bool is_present)>;
+
+  BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange& exchange, RunDirectory& runs,
+               Scheduler& scheduler);
+  ~BlobRestorer();
+
+  // With `must_persist`, success means fsynced and pinned. The attempt fails kLingerTime after the
+  // last request for the blob, so repeat the request during a long recomputation.
+  void make_copy(const std::string& run_id, const pb::CopyRequest& request, bool must_persist,
+                 Handler handler);
+  void handle_tick();
+
+ private:
+  class Attempt;
+
+  NodeContext& context_;
+  BlobTable& blobs_;
+  BlobExchange& exchange_;
+  RunDirectory& runs_;
+  Scheduler& scheduler_;
+  std::map<std::pair<std::string, Digest>, std::unique_ptr<Attempt>> attempts_;
+};
+
+}  // namespace parareal

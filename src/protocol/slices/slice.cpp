@@ -1,0 +1,248 @@
+#include "protocol/slices/slice.h"
+
+#include <algorithm>
+
+#include "protocol/core/failure.h"
+
+namespace parareal {
+namespace {
+
+// Both ends of a link keep the blobs of this many latest messages. Older ones are recomputed if
+// recovery needs them, which a throughput run's few messages per link never do.
+constexpr size_t kRetainedMessageCount = 6;
+// An accepted slice asks a holder how far the run is saved, in order to retire.
+constexpr Intervals kAcceptedPollPeriod{2};
+constexpr Intervals kPollPeriod{20};
+
+size_t find_first_retained_index(size_t message_count, size_t consumed_count) {
+  return std::min(consumed_count, message_count - std::min(message_count, kRetainedMessageCount));
+}
+
+}  // namespace
+
+bool is_demand(const pb::Envelope& message, const Run& run) {
+  if (!message.has_slice_pull())
+    return message.has_resume_slice_request() || message.has_blob_request();
+  // A successor that does not know yet that it is retired must not start a replay.
+  const pb::SlicePull& pull = message.slice_pull();
+  return pull.is_waiting() &&
+         (pull.is_replay() || !run.is_slice_retired(message.slice_index() + 1));
+}
+
+Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::StoredSlice stored)
+    : services_(services),
+      context_(services.context),
+      run_(std::move(run)),
+      slice_index_(stored.slice_index()),
+      log_(std::move(stored)),
+      stored_log_size_(log_.get_size()),
+      advance_call_(context_.runtime, [this] { advance(); }),
+      predecessor_link_(context_, *run_, log_),
+      successor_link_(context_, *run_, log_),
+      owned_at_(context_.runtime.get_time()) {}
+
+void Slice::handle_message(const pb::Envelope& message) {
+  const Instant now = context_.runtime.get_time();
+  job_source_name_ = message.sender().name();
+  if (is_demand(message, *run_)) {
+    const bool is_regeneration = message.has_blob_request() || message.slice_pull().is_replay();
+    (is_regeneration ? regeneration_demanded_at_ : progress_demanded_at_) = now;
+  }
+  switch (message.body_case()) {
+    case pb::Envelope::kSlicePush:
+      predecessor_link_.handle_push(message.slice_push());
+      must_prepare_model_ = true;
+      break;
+    case pb::Envelope::kSlicePull:
+      successor_link_.handle_pull(message.slice_pull());
+      break;
+    case pb::Envelope::kSliceBackup:
+      for (const pb::TaskRecord& record : message.slice_backup().results()) log_.add_result(record);
+      backup_source_names_.push_back(message.sender().name());
+      break;
+    case pb::Envelope::kResumeSliceRequest:
+      prompted_at_ = now;
+      break;
+    default:
+      blob_request_times_[{message.blob_request().digest(), message.sender_address()}] = now;
+  }
+  advance_call_.request();
+}
+
+void Slice::handle_tick() {
+  advance();
+  retain_blobs();
+  if (!computation_) return;
+  run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
+}
+
+bool Slice::has_expired() const {
+  if (context_.catalog.is_deleted(run_->get_id())) return true;
+  if (run_->is_slice_retired(slice_index_) && !is_demanded()) return true;
+  if (!run_->has_definition()) return false;
+  if (slice_index_ >= run_->get_problem().slice_count()) return true;
+  return computation_ && context_.runtime.has_elapsed(owned_at_, kLingerTime);
+}
+
+const pb::StoredSlice* Slice::take_changed_log() {
+  const bool has_changed = std::exchange(stored_log_size_, log_.get_size()) != log_.get_size();
+  return has_changed ? &log_.get_stored() : nullptr;
+}
+
+pb::SliceActivity Slice::get_activity() const {
+  pb::SliceActivity activity;
+  activity.set_slice_index(slice_index_);
+  activity.set_node_name(context_.runtime.get_name());
+  activity.set_phase(computation_ ? computation_->get_phase() : pb::SliceActivity::PHASE_FETCHING);
+  if (computation_)
+    activity.set_consumed_input_count(computation_->get_output().consumed_input_count);
+  activity.set_fine_solve_count(
+      std::ranges::count(log_.get_stored().results(), pb::TASK_KIND_FINE,
+                         [](const pb::TaskRecord& record) { return record.task().kind(); }));
+  return activity;
+}
+
+void Slice::advance() {
+  if (!context_.is_ready || (run_->is_slice_retired(slice_index_) && !is_demanded())) return;
+  const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
+  if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
+  if (!computation_) computation_.emplace(services_, run_, log_, advance_call_);
+  for (const std::string& name : std::exchange(backup_source_names_, {})) {
+    computation_->add_source(name);
+  }
+
+  const std::string& owner_name = run_->get_owner_name(slice_index_);
+  const bool is_owner = owner_name == context_.runtime.get_name();
+  if (is_owner || owner_name.empty() || computation_->has_tasks()) {
+    owned_at_ = context_.runtime.get_time();
+  }
+  if (is_owner && !std::exchange(has_been_owner_, true) && run_->is_substitute(slice_index_)) {
+    ++context_.statistics.takeover_total;
+  }
+  if (const std::optional<pb::Failure> failure = find_failure()) {
+    pb::RecordReport report;
+    *report.mutable_failure() = *failure;
+    send_report(report);
+    return;
+  }
+
+  computation_->begin_pass(is_owner && has_job);
+  const SliceOutput& output = computation_->get_output();
+  if (is_owner) {
+    successor_link_.advance(output.messages);
+    predecessor_link_.advance(output.consumed_input_count);
+    if (output.certificate) {
+      save(*output.certificate);
+    } else {
+      computation_->prefetch_blobs();
+    }
+  } else {
+    hand_over();
+  }
+  serve_blob_requests();
+  computation_->end_pass();
+
+  // The model is set up while the next input is computed or in transit.
+  if (is_owner && has_job && !output.certificate && std::exchange(must_prepare_model_, false)) {
+    context_.runtime.get_environment().prepare_model(run_->get_job());
+  }
+  if (output.failure) advance_call_.request();
+}
+
+bool Slice::is_demanded() const {
+  const Runtime& runtime = context_.runtime;
+  return !runtime.has_elapsed(regeneration_demanded_at_, kLingerTime) ||
+         (!runtime.has_elapsed(progress_demanded_at_, kLingerTime) &&
+          !context_.catalog.has_ended(run_->get_id()));
+}
+
+void Slice::serve_blob_requests() {
+  std::erase_if(blob_request_times_, [&](const auto& entry) {
+    const auto& [digest, address] = entry.first;
+    if (!computation_->require_blob(digest)) {
+      return context_.runtime.has_elapsed(entry.second, kLingerTime);
+    }
+    services_.exchange.send_blob(address, digest);
+    return true;
+  });
+}
+
+void Slice::retain_blobs() {
+  BlobTable& blobs = services_.blobs;
+  const auto retain_messages = [&](const auto& messages, size_t consumed_count) {
+    const size_t count = messages.size();
+    for (size_t index = find_first_retained_index(count, consumed_count); index < count; ++index) {
+      for (const pb::Blob& blob : messages[index].blobs()) {
+        blobs.touch(blob.digest());
+        // Without these, a power loss on the whole cluster would replay the run from its start.
+        blobs.make_durable(blob.digest());
+      }
+    }
+  };
+  if (!computation_) {
+    retain_messages(log_.get_stored().inputs(), 0);
+    for (const pb::TaskRecord& record : log_.get_stored().results()) {
+      for (const pb::Blob& blob : record.result().outputs()) blobs.touch(blob.digest());
+    }
+    return;
+  }
+  const SliceOutput& output = computation_->get_output();
+  retain_messages(log_.get_stored().inputs(), output.consumed_input_count);
+  retain_messages(output.messages, successor_link_.get_consumed_count());
+  for (const pb::Blob& blob : computation_->get_live_blobs()) blobs.touch(blob.digest());
+}
+
+void Slice::hand_over() {
+  const TaskRecords& results = log_.get_stored().results();
+  const bool is_new_owner = next_owner_.follow_owner(context_, *run_, slice_index_);
+  if (std::exchange(handed_over_result_count_, results.size()) != results.size() || is_new_owner) {
+    send_backup(context_, *run_, slice_index_, results);
+  }
+}
+
+void Slice::save(const pb::Certificate& certificate) {
+  // A prompt overrides the known progress, which is too high if the record has lost certificates.
+  const bool is_prompted = !context_.runtime.has_elapsed(prompted_at_, kCallTimeout);
+  const bool is_saved = slice_index_ < run_->get_progress().saved_count() ||
+                        recorded_at_ != kDistantPast || context_.catalog.has_ended(run_->get_id());
+  if (is_saved && !(is_prompted && context_.runtime.has_elapsed(recorded_at_, kCallTimeout)))
+    return;
+
+  const bool has_output = computation_->require_blob(certificate.output().digest());
+  if (!computation_->require_blob(certificate.start_state().digest()) || !has_output) return;
+  if (!replicator_) {
+    pb::SavedSlice slice;
+    *slice.mutable_certificate() = certificate;
+    replicator_.emplace(context_, run_->get_id(), std::move(slice), advance_call_);
+  }
+  // The successor needs the output anyway, and the predecessor has sent the start state.
+  const std::string& own_name = context_.runtime.get_name();
+  if (!replicator_->advance(
+          {.output_names = {own_name, run_->get_owner_name(slice_index_ + 1)},
+           .start_state_names = {own_name, run_->get_owner_name(slice_index_ - 1)}})) {
+    return;
+  }
+  pb::RecordReport report;
+  *report.mutable_saved_slice() = replicator_->get_slice();
+  send_report(report);
+}
+
+std::optional<pb::Failure> Slice::find_failure() const {
+  if (run_->is_duplicate()) return make_duplicate_run_failure();
+  if (!log_.has_conflict()) {
+    return computation_->get_failure() ? computation_->get_failure()
+                                       : computation_->get_output().failure;
+  }
+  return make_nondeterminism_failure(slice_index_);
+}
+
+void Slice::send_report(const pb::RecordReport& report) {
+  if (is_reporting_ || !context_.runtime.restart_if_elapsed(reported_at_, kTickPeriod)) return;
+  is_reporting_ = true;
+  run_->report(report, guard_.wrap([this](bool is_recorded) {
+    is_reporting_ = false;
+    if (is_recorded) recorded_at_ = context_.runtime.get_time();
+  }));
+}
+
+}  // namespace parareal

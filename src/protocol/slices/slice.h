@@ -1,0 +1,80 @@
+// One slice on one node. Any number of nodes may run a slice, since all produce the same bytes.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/slices/slice_computation.h"
+#include "protocol/slices/slice_links.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+
+// Whether `message` needs its slice to run even if the slice is retired.
+bool is_demand(const pb::Envelope& message, const Run& run);
+
+class Slice {
+ public:
+  Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::StoredSlice stored);
+
+  // A SlicePush, SlicePull, SliceBackup, ResumeSliceRequest or BlobRequest.
+  void handle_message(const pb::Envelope& message);
+  // Retries whatever is outstanding, and keeps the blobs that recovery may need.
+  void handle_tick();
+
+  // Whether the slice can be dropped, with its stored log.
+  bool has_expired() const;
+  // Returns the log if it has changed since the last call.
+  const pb::StoredSlice* take_changed_log();
+  pb::SliceActivity get_activity() const;
+  bool has_sent_message() const {
+    return computation_ && !computation_->get_output().messages.empty();
+  }
+
+ private:
+  void advance();
+  bool is_demanded() const;
+  void serve_blob_requests();
+  void retain_blobs();
+  // Sends the results to the slice's owner, which is another node.
+  void hand_over();
+  void save(const pb::Certificate& certificate);
+  std::optional<pb::Failure> find_failure() const;
+  void send_report(const pb::RecordReport& report);
+
+  SliceServices services_;
+  NodeContext& context_;
+  std::shared_ptr<Run> run_;
+  const int slice_index_;
+  SliceLog log_;
+  int stored_log_size_;
+  DeferredCall advance_call_;
+  // Absent until the run's definition is here.
+  std::optional<SliceComputation> computation_;
+  PredecessorLink predecessor_link_;
+  SuccessorLink successor_link_;
+  std::optional<SliceReplicator> replicator_;
+
+  std::string job_source_name_;
+  std::vector<std::string> backup_source_names_;
+  // By digest and requester's address.
+  std::map<std::pair<Digest, std::string>, Instant> blob_request_times_;
+  bool must_prepare_model_ = true;
+  bool has_been_owner_ = false;
+  // When the slice last belonged here or had a task here.
+  Instant owned_at_;
+  // The latest demands: for the run's progress, and to regenerate something that was lost.
+  Instant progress_demanded_at_ = kDistantPast;
+  Instant regeneration_demanded_at_ = kDistantPast;
+  Instant prompted_at_ = kDistantPast;
+  LinkPeer next_owner_;
+  int handed_over_result_count_ = 0;
+  bool is_reporting_ = false;
+  Instant reported_at_ = kDistantPast;
+  Instant recorded_at_ = kDistantPast;
+  CallbackGuard guard_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,163 @@
+#include "protocol/slices/slice_computation.h"
+
+#include <algorithm>
+
+#include "protocol/core/failure.h"
+
+namespace parareal {
+namespace {
+
+// Of one task on one node.
+constexpr int kMaxWorkerDeathCount = 4;
+
+}  // namespace
+
+SliceComputation::SliceComputation(const SliceServices& services, std::shared_ptr<Run> run,
+                                   SliceLog& log, DeferredCall& advance_call)
+    : services_(services),
+      run_(std::move(run)),
+      log_(log),
+      advance_call_(advance_call),
+      slice_index_(log.get_stored().slice_index()),
+      machine_(create_slice_machine(run_->get_problem(), slice_index_)) {}
+
+SliceComputation::~SliceComputation() {
+  for (const auto& [key, task_id] : task_ids_) services_.scheduler.cancel(task_id);
+}
+
+void SliceComputation::begin_pass(bool may_start) {
+  may_start_ = may_start && !get_failure();
+  is_fetching_ = false;
+  required_task_keys_.clear();
+  const auto& inputs = log_.get_stored().inputs();
+  for (; added_input_count_ < inputs.size(); ++added_input_count_) {
+    for (const pb::Blob& blob : inputs[added_input_count_].blobs()) {
+      producers_.try_emplace(blob.digest());
+    }
+    machine_->add_input(inputs[added_input_count_]);
+  }
+  machine_->advance(*this);
+  for (const pb::Task& task : std::exchange(requested_tasks_, {})) require_task(task);
+}
+
+bool SliceComputation::require_blob(const Digest& digest) {
+  if (services_.blobs.contains(digest)) {
+    services_.blobs.touch(digest);
+    regenerated_digests_.erase(digest);
+    return true;
+  }
+  const auto producer = producers_.find(digest);
+  if (producer == producers_.end()) return false;
+  const std::optional<pb::Task>& task = producer->second;
+  if (task && task_ids_.contains(get_task_key(*task))) {
+    require_task(*task);
+    return false;
+  }
+  if (!may_start_) return false;
+  is_fetching_ = true;
+  if (!task) {
+    return services_.exchange.fetch_from_slice(digest, run_->get_id(), slice_index_ - 1,
+                                               run_->get_owner_name(slice_index_ - 1),
+                                               advance_call_);
+  }
+  if (services_.exchange.fetch(digest, source_names_, advance_call_) == FetchState::kExhausted) {
+    regenerated_digests_.insert(digest);
+  }
+  if (regenerated_digests_.contains(digest)) require_task(*task);
+  return false;
+}
+
+void SliceComputation::prefetch_blobs() {
+  const auto& inputs = log_.get_stored().inputs();
+  for (int index = get_output().consumed_input_count; index < inputs.size(); ++index) {
+    for (const pb::Blob& blob : inputs[index].blobs()) require_blob(blob.digest());
+  }
+  for (const pb::Blob& blob : get_live_blobs()) require_blob(blob.digest());
+}
+
+void SliceComputation::end_pass() {
+  std::erase_if(task_ids_, [&](const auto& entry) {
+    if (required_task_keys_.contains(entry.first)) return false;
+    services_.scheduler.cancel(entry.second);
+    return true;
+  });
+}
+
+void SliceComputation::add_source(const std::string& name) {
+  std::erase(source_names_, name);
+  source_names_.insert(source_names_.begin(), name);
+}
+
+std::optional<pb::Failure> SliceComputation::get_failure() const {
+  if (services_.context.runtime.has_elapsed(task_failed_at_, kLingerTime)) return std::nullopt;
+  return failure_;
+}
+
+pb::SliceActivity::Phase SliceComputation::get_phase() const {
+  if (get_output().certificate) return pb::SliceActivity::PHASE_SAVING;
+  pb::SliceActivity::Phase phase = is_fetching_ ? pb::SliceActivity::PHASE_FETCHING
+                                                : pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR;
+  for (const auto& [key, task_id] : task_ids_) {
+    const ScheduledTask& task = *services_.scheduler.find_task(task_id);
+    if (task.state == ScheduledTask::State::kQueued) {
+      phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
+    } else if (task.is_chain) {
+      return pb::SliceActivity::PHASE_CORRECTING;
+    } else {
+      phase = pb::SliceActivity::PHASE_SOLVING;
+    }
+  }
+  return phase;
+}
+
+const pb::TaskResult* SliceComputation::request_task(const pb::Task& task) {
+  const pb::TaskResult* result = log_.find_result(get_task_key(task));
+  if (!result) {
+    requested_tasks_.push_back(task);
+    return nullptr;
+  }
+  for (const pb::Blob& output : result->outputs()) producers_.try_emplace(output.digest(), task);
+  return result;
+}
+
+void SliceComputation::require_task(const pb::Task& task) {
+  std::string key = get_task_key(task);
+  if (!required_task_keys_.insert(key).second || task_ids_.contains(key)) return;
+  bool is_runnable =
+      may_start_ && services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod);
+  for (const pb::Blob& input : task.inputs()) is_runnable &= require_blob(input.digest());
+  if (!is_runnable) return;
+
+  ScheduledTask scheduled;
+  scheduled.run = run_;
+  scheduled.task = task;
+  scheduled.sequential_work = log_.find_chain_work();
+  // The destructor cancels the task.
+  scheduled.handler = std::bind_front(&SliceComputation::handle_outcome, this, task);
+  task_ids_[std::move(key)] = services_.scheduler.submit(std::move(scheduled));
+}
+
+void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& outcome) {
+  const std::string key = get_task_key(task);
+  task_ids_.erase(key);
+  advance_call_.request();
+  if (outcome.result) {
+    pb::TaskRecord record;
+    *record.mutable_task() = task;
+    *record.mutable_result() = *outcome.result;
+    log_.add_result(record);
+    if (!outcome.thief_name.empty()) add_source(outcome.thief_name);
+    return;
+  }
+  task_failed_at_ = services_.context.runtime.get_time();
+  failure_.reset();
+  if (outcome.failure == TaskFailure::kWorkerDied &&
+      ++worker_death_counts_[key] >= kMaxWorkerDeathCount) {
+    failure_ = make_failure(
+        "worker_failure",
+        fmt::format("a task of slice_index={} failed {} times on node {}: {}", slice_index_,
+                    kMaxWorkerDeathCount, services_.context.runtime.get_name(), outcome.message));
+  }
+}
+
+}  // namespace parareal

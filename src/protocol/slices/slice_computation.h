@@ -1,0 +1,82 @@
+// Runs a slice's SliceMachine: executes its tasks, and fetches or recomputes the blobs they need.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/scheduling/scheduler.h"
+#include "protocol/slices/slice_log.h"
+#include "scheme/machines/slice_machine.h"
+
+namespace parareal {
+
+struct SliceServices {
+  NodeContext& context;
+  BlobTable& blobs;
+  BlobExchange& exchange;
+  Scheduler& scheduler;
+};
+
+// One pass is `begin_pass`, any number of `require_blob`, then `end_pass`. Whatever a pass does
+// not require is abandoned.
+class SliceComputation : private TaskSource {
+ public:
+  // `run` has its definition. `advance_call` is requested when another pass should follow.
+  SliceComputation(const SliceServices& services, std::shared_ptr<Run> run, SliceLog& log,
+                   DeferredCall& advance_call);
+  ~SliceComputation() override;
+
+  // Without `may_start`, tasks in progress continue but nothing new is fetched or computed.
+  void begin_pass(bool may_start);
+  // Returns whether the blob is here.
+  bool require_blob(const Digest& digest);
+  // Requires the blobs that the slice will need later.
+  void prefetch_blobs();
+  void end_pass();
+
+  // Names a node that may have outputs of this slice's tasks.
+  void add_source(const std::string& name);
+
+  const SliceOutput& get_output() const { return machine_->get_output(); }
+  std::vector<pb::Blob> get_live_blobs() const { return machine_->get_live_blobs(); }
+  // Set for a while after repeated worker deaths. It expires because it cannot end a run that has
+  // ended already, whose replay must still succeed.
+  std::optional<pb::Failure> get_failure() const;
+  bool has_tasks() const { return !task_ids_.empty(); }
+  pb::SliceActivity::Phase get_phase() const;
+
+ private:
+  const pb::TaskResult* request_task(const pb::Task& task) override;
+  void require_task(const pb::Task& task);
+  void handle_outcome(const pb::Task& task, const TaskOutcome& outcome);
+
+  SliceServices services_;
+  std::shared_ptr<Run> run_;
+  SliceLog& log_;
+  DeferredCall& advance_call_;
+  const int slice_index_;
+  std::unique_ptr<SliceMachine> machine_;
+  int added_input_count_ = 0;
+
+  // The first task that gave each blob, or none for a blob from the predecessor. A blob is named
+  // before it is used, so following these never cycles.
+  std::map<Digest, std::optional<pb::Task>> producers_;
+  std::vector<std::string> source_names_;
+  // No source had these. They stay required while the sources are asked again.
+  std::set<Digest> regenerated_digests_;
+  std::map<std::string, TaskId> task_ids_;
+  std::map<std::string, int> worker_death_counts_;
+  Instant task_failed_at_ = kDistantPast;
+  std::optional<pb::Failure> failure_;
+
+  bool may_start_ = false;
+  bool is_fetching_ = false;
+  std::vector<pb::Task> requested_tasks_;
+  std::set<std::string> required_task_keys_;
+};
+
+}  // namespace parareal

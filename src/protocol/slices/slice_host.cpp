@@ -1,0 +1,89 @@
+#include "protocol/slices/slice_host.h"
+
+namespace parareal {
+namespace {
+
+constexpr const char* kSliceKeyPrefix = "slice/";
+
+std::string get_storage_key(const std::pair<std::string, int>& key) {
+  return fmt::format("{}{}/{}", kSliceKeyPrefix, key.first, key.second);
+}
+
+}  // namespace
+
+SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
+                     const StoredState& stored_state)
+    : services_(services), context_(services.context), runs_(runs) {
+  for (auto& stored : load_messages<pb::StoredSlice>(stored_state, kSliceKeyPrefix)) {
+    const SliceKey key(stored.run_id(), stored.slice_index());
+    slices_[key] = std::make_unique<Slice>(services_, runs.get_run(key.first), std::move(stored));
+  }
+  const auto handler = std::bind_front(&SliceHost::handle_slice_message, this);
+  for (const auto body_case : {pb::Envelope::kSlicePush, pb::Envelope::kSlicePull,
+                               pb::Envelope::kSliceBackup, pb::Envelope::kResumeSliceRequest}) {
+    context_.messenger.set_run_handler(body_case, handler);
+  }
+  services_.exchange.set_regeneration_handler(handler);
+  context_.messenger.set_run_handler(pb::Envelope::kActivityQuery,
+                                     std::bind_front(&SliceHost::handle_activity_query, this));
+}
+
+void SliceHost::handle_tick() {
+  std::erase_if(slices_, [&](const auto& entry) {
+    if (!entry.second->has_expired()) return false;
+    context_.metadata.erase(get_storage_key(entry.first));
+    return true;
+  });
+  const uint64_t version = context_.get_routing_version();
+  const bool has_routing_changed = std::exchange(routing_version_, version) != version;
+  if (!context_.runtime.restart_if_elapsed(last_retry_time_, kRetryPeriod) &&
+      !has_routing_changed) {
+    return;
+  }
+  for (const auto& [key, slice] : slices_) {
+    slice->handle_tick();
+    if (const pb::StoredSlice* log = slice->take_changed_log()) {
+      context_.metadata.put(get_storage_key(key), *log);
+    }
+  }
+}
+
+void SliceHost::handle_slice_message(const pb::Envelope& message) {
+  if (context_.catalog.is_deleted(message.run_id())) return;
+  const std::shared_ptr<Run> run = runs_.get_run(message.run_id());
+  run->merge_progress(message.progress());
+  const SliceKey key(message.run_id(), message.slice_index());
+  if (!slices_.contains(key)) {
+    // An acknowledgement for a dropped slice needs nothing, and neither does a retired slice. The
+    // sender learns of the retirement from the run's holders.
+    const bool is_needed = !message.has_slice_pull() && !run->is_slice_retired(key.second);
+    if (!is_needed && !is_demand(message, *run)) return;
+    pb::StoredSlice stored;
+    stored.set_run_id(key.first);
+    stored.set_slice_index(key.second);
+    slices_[key] = std::make_unique<Slice>(services_, run, std::move(stored));
+  }
+  slices_[key]->handle_message(message);
+}
+
+void SliceHost::handle_activity_query(const pb::Envelope& message) {
+  const std::shared_ptr<Run> run = runs_.get_run(message.run_id());
+  const int slice_index = message.slice_index();
+  pb::Envelope next = make_envelope(message.run_id(), slice_index + 1);
+  pb::ActivityQuery& query = *next.mutable_activity_query();
+  query = message.activity_query();
+
+  const auto slice = slices_.find({message.run_id(), slice_index});
+  if (slice != slices_.end()) *query.add_slices() = slice->second->get_activity();
+  // The query's first slice may have been saved and dropped since.
+  const bool is_started = slice == slices_.end() ? slice_index < run->get_progress().saved_count()
+                                                 : slice->second->has_sent_message();
+  if (is_started && run->has_definition() && slice_index + 1 < run->get_problem().slice_count()) {
+    context_.messenger.send(run->get_owner_name(slice_index + 1), std::move(next));
+  } else {
+    const Caller origin(query.origin_address(), query.origin_call_id());
+    context_.messenger.reply(origin, std::move(next));
+  }
+}
+
+}  // namespace parareal

@@ -1,0 +1,90 @@
+#include "protocol/slices/slice_links.h"
+
+#include <algorithm>
+
+namespace parareal {
+
+bool LinkPeer::follow_owner(NodeContext& context, Run& run, int slice_index) {
+  const std::string& name = run.get_owner_name(slice_index);
+  const uint64_t boot_id = context.membership.get_boot_id(name);
+  if (name == name_ && boot_id == boot_id_) return false;
+  name_ = name;
+  boot_id_ = boot_id;
+  const std::string& placed_name = run.get_placed_name(slice_index);
+  if (run.should_bypass(placed_name)) context.late_nodes.send_notice(name, placed_name);
+  return true;
+}
+
+void PredecessorLink::handle_push(const pb::SlicePush& push) {
+  size_t index = push.first_index();
+  for (const pb::SliceMessage& message : push.messages()) log_.add_input(index++, message);
+  for (const pb::TaskRecord& record : push.results()) log_.add_predecessor_result(record);
+  pulled_at_ = kDistantPast;
+}
+
+void PredecessorLink::advance(size_t consumed_count) {
+  const int slice_index = log_.get_stored().slice_index();
+  if (slice_index == 0) return;
+  const bool had_peer = !peer_.get_name().empty();
+  if (peer_.follow_owner(context_, run_, slice_index - 1) && had_peer) {
+    send_backup(context_, run_, slice_index - 1, log_.get_stored().predecessor_results());
+    pulled_at_ = kDistantPast;
+  }
+  const bool is_waiting = !log_.has_final_input();
+  if (!is_waiting && pulled_at_ != kDistantPast) return;
+  if (!context_.runtime.restart_if_elapsed(pulled_at_, kRetryPeriod)) return;
+
+  pb::Envelope message = run_.make_envelope(slice_index - 1);
+  pb::SlicePull& pull = *message.mutable_slice_pull();
+  pull.set_received_count(log_.get_stored().inputs_size());
+  pull.set_consumed_count(consumed_count);
+  pull.set_is_waiting(is_waiting);
+  pull.set_is_replay(run_.is_slice_retired(slice_index));
+  context_.messenger.send(peer_.get_name(), std::move(message));
+}
+
+void SuccessorLink::handle_pull(const pb::SlicePull& pull) {
+  // The count goes down if the successor was lost. A stale pull only causes a repeat.
+  acknowledged_count_ = pull.received_count();
+  consumed_count_ = pull.consumed_count();
+}
+
+void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
+  const int successor_index = log_.get_stored().slice_index() + 1;
+  if (successor_index == run_.get_problem().slice_count()) return;
+  // A successor starts with its predecessor's first input, and not before: it would start the next.
+  if (successor_index > 1 && log_.get_stored().inputs().empty()) return;
+
+  // A new peer gets every message, even acknowledged ones, so that it detects any difference.
+  const bool is_new_peer = peer_.follow_owner(context_, run_, successor_index);
+  if (is_new_peer) sent_count_ = acknowledged_count_ = consumed_count_ = sent_result_count_ = 0;
+  if (acknowledged_count_ < sent_count_ && context_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
+    sent_count_ = acknowledged_count_;
+  }
+  const int input_count = log_.get_stored().inputs_size();
+  const bool has_new_input = std::exchange(observed_input_count_, input_count) != input_count;
+  // Any push makes the successor prepare its model, so an empty one announces the next message
+  // while it is computed. After a recent push the model probably still exists.
+  const bool must_announce = has_new_input && context_.runtime.has_elapsed(pushed_at_, kLingerTime);
+  if (!is_new_peer && !must_announce && sent_count_ == messages.size()) return;
+
+  pb::Envelope message = run_.make_envelope(successor_index);
+  pb::SlicePush& push = *message.mutable_slice_push();
+  push.set_first_index(sent_count_);
+  push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());
+  const TaskRecords& results = log_.get_stored().results();
+  push.mutable_results()->Add(results.begin() + sent_result_count_, results.end());
+  context_.messenger.send(peer_.get_name(), std::move(message));
+  sent_count_ = messages.size();
+  sent_result_count_ = results.size();
+  pushed_at_ = context_.runtime.get_time();
+}
+
+void send_backup(NodeContext& context, Run& run, int slice_index, const TaskRecords& records) {
+  if (records.empty()) return;
+  pb::Envelope message = run.make_envelope(slice_index);
+  *message.mutable_slice_backup()->mutable_results() = records;
+  context.messenger.send(run.get_owner_name(slice_index), std::move(message));
+}
+
+}  // namespace parareal

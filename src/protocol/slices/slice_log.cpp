@@ -1,0 +1,69 @@
+#include "protocol/slices/slice_log.h"
+
+#include <algorithm>
+
+namespace parareal {
+
+SliceLog::SliceLog(pb::StoredSlice stored) : stored_(std::move(stored)) {
+  for (int index = 0; index < stored_.results_size(); ++index) {
+    result_indexes_[get_task_key(stored_.results(index).task())] = index;
+  }
+  for (int index = 0; index < stored_.predecessor_results_size(); ++index) {
+    predecessor_result_indexes_[get_task_key(stored_.predecessor_results(index).task())] = index;
+  }
+}
+
+int SliceLog::get_size() const {
+  return stored_.inputs_size() + stored_.results_size() + stored_.predecessor_results_size();
+}
+
+bool SliceLog::has_final_input() const {
+  return stored_.slice_index() == 0 ||
+         (!stored_.inputs().empty() && stored_.inputs().rbegin()->is_accepted());
+}
+
+const pb::TaskResult* SliceLog::find_result(const std::string& task_key) const {
+  const auto index = result_indexes_.find(task_key);
+  return index == result_indexes_.end() ? nullptr : &stored_.results(index->second).result();
+}
+
+double SliceLog::find_chain_work() const {
+  for (const TaskRecords* records : {&stored_.results(), &stored_.predecessor_results()}) {
+    const auto latest = std::find_if(records->rbegin(), records->rend(), [](const auto& record) {
+      return record.task().kind() == pb::TASK_KIND_COARSE && record.task().is_chain();
+    });
+    if (latest != records->rend()) return latest->result().work();
+  }
+  return 0;
+}
+
+void SliceLog::add_input(size_t index, const pb::SliceMessage& message) {
+  const size_t count = stored_.inputs_size();
+  if (index < count) {
+    has_conflict_ |= stored_.inputs(index).SerializeAsString() != message.SerializeAsString();
+  } else if (has_final_input()) {
+    has_conflict_ = true;
+  } else if (index == count) {
+    *stored_.add_inputs() = message;
+  }
+}
+
+void SliceLog::add_result(const pb::TaskRecord& record) {
+  add_record(record, *stored_.mutable_results(), result_indexes_);
+}
+
+void SliceLog::add_predecessor_result(const pb::TaskRecord& record) {
+  add_record(record, *stored_.mutable_predecessor_results(), predecessor_result_indexes_);
+}
+
+void SliceLog::add_record(const pb::TaskRecord& record, TaskRecords& records, Index& index) {
+  const auto [entry, is_new] = index.try_emplace(get_task_key(record.task()), records.size());
+  if (is_new) {
+    *records.Add() = record;
+  } else {
+    has_conflict_ |=
+        records[entry->second].result().SerializeAsString() != record.result().SerializeAsString();
+  }
+}
+
+}  // namespace parareal

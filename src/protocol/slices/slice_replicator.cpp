@@ -1,0 +1,190 @@
+#include "protocol/slices/slice_replicator.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+// Copies on dead nodes stay listed, in case they return, up to this many in all.
+constexpr int kMaxListedCopyCount = 4;
+
+// A node that has restarted may have an older disk, so it must confirm its copy again.
+bool is_trusted(const Membership& membership, const pb::NodeReference& copy) {
+  return !membership.needs_replacement(copy) &&
+         (!membership.is_alive(copy) || membership.get_boot_id(copy.name()) == copy.boot_id());
+}
+
+std::set<std::string> get_trusted_domains(const Membership& membership, const Copies& copies) {
+  std::set<std::string> domains;
+  for (const pb::NodeReference& copy : copies) {
+    if (is_trusted(membership, copy)) domains.insert(membership.get_failure_domain(copy.name()));
+  }
+  return domains;
+}
+
+bool has_live_copy(const Membership& membership, const Copies& copies) {
+  return std::ranges::any_of(copies, [&](const auto& copy) { return membership.is_alive(copy); });
+}
+
+// Retired, or on a node that is being drained.
+bool is_obsolete(const Membership& membership, const pb::NodeReference& copy) {
+  const pb::Member* member = membership.find(copy.name());
+  return membership.is_retired(copy) || (member && member->mode() != pb::NODE_MODE_ACTIVE);
+}
+
+template <typename Predicate>
+void erase_copies(Copies& copies, Predicate predicate) {
+  copies.erase(std::remove_if(copies.begin(), copies.end(), predicate), copies.end());
+}
+
+// A start state without a copy is regenerated only when a client asks, since that takes a replay.
+bool needs_copies(const Membership& membership, const Copies& copies, bool is_output) {
+  return get_trusted_domains(membership, copies).size() < kRequiredCopyCount &&
+         (is_output || has_live_copy(membership, copies));
+}
+
+}  // namespace
+
+bool needs_repair(const Membership& membership, const pb::SavedSlice& slice) {
+  const auto check = [&](const Copies& copies, bool is_output) {
+    return needs_copies(membership, copies, is_output) ||
+           std::ranges::any_of(copies, std::bind_front(is_obsolete, std::cref(membership)));
+  };
+  return check(slice.output_copies(), true) || check(slice.start_state_copies(), false);
+}
+
+pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, bool is_output) {
+  const pb::Certificate& certificate = slice.certificate();
+  pb::CopyRequest request;
+  request.set_slice_index(certificate.slice_index());
+  request.set_digest((is_output ? certificate.output() : certificate.start_state()).digest());
+  for (const auto& copy : is_output ? slice.output_copies() : slice.start_state_copies()) {
+    request.add_source_names(copy.name());
+  }
+  if (is_output) {
+    request.set_may_replay(true);
+    *request.mutable_start_state() = certificate.start_state();
+    for (const auto& copy : slice.start_state_copies()) {
+      request.add_start_state_source_names(copy.name());
+    }
+  }
+  return request;
+}
+
+SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::SavedSlice slice,
+                                 DeferredCall& change_call)
+    : context_(context),
+      run_id_(std::move(run_id)),
+      slice_(std::move(slice)),
+      change_call_(change_call) {}
+
+bool SliceReplicator::advance(const Preferences& preferences) {
+  const bool has_output = replicate(true, preferences.output_names);
+  const bool has_start_state = replicate(false, preferences.start_state_names);
+  return has_output && has_start_state;
+}
+
+Copies& SliceReplicator::get_copies(bool is_output) {
+  return is_output ? *slice_.mutable_output_copies() : *slice_.mutable_start_state_copies();
+}
+
+bool SliceReplicator::replicate(bool is_output, const std::vector<std::string>& preferred_names) {
+  const Membership& membership = context_.membership;
+  const bool is_first_save = !preferred_names.empty();
+  Copies& copies = get_copies(is_output);
+  erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });
+  if (!needs_copies(membership, copies, is_output || is_first_save)) {
+    int surplus_count = copies.size() - kMaxListedCopyCount;
+    erase_copies(copies, [&](const auto& copy) {
+      return is_obsolete(membership, copy) ||
+             (!is_trusted(membership, copy) && surplus_count-- > 0);
+    });
+    return true;
+  }
+
+  const Progress& progress = is_output ? output_progress_ : start_state_progress_;
+  if (!context_.runtime.has_elapsed(progress.refused_at, kRetryPeriod)) return false;
+  std::set<std::string> domains = get_trusted_domains(membership, copies);
+  std::vector<std::string> names = list_candidates(is_output, preferred_names);
+  std::erase_if(names, [&](const auto& name) {
+    return domains.contains(membership.get_failure_domain(name));
+  });
+  if (names.empty()) return false;
+  // Each candidate gets twice as many attempts as the one before, so that a slow transfer or a
+  // recomputation finishes somewhere, and a broken node is passed over.
+  const bool has_source = is_first_save || has_live_copy(membership, copies);
+  const size_t skipped_count = std::bit_width(progress.failure_count / (has_source ? 3 : 100));
+  std::ranges::rotate(names, names.begin() + skipped_count % names.size());
+  for (const std::string& name : names) {
+    if (!domains.insert(membership.get_failure_domain(name)).second) continue;
+    request_copy(is_output, name, is_first_save);
+    // Without a source, one node recomputes the blob and the next copies it.
+    if (domains.size() >= kRequiredCopyCount || !has_source) break;
+  }
+  return false;
+}
+
+std::vector<std::string> SliceReplicator::list_candidates(
+    bool is_output, const std::vector<std::string>& preferred_names) {
+  const Membership& membership = context_.membership;
+  std::vector<std::string> names;
+  for (const pb::NodeReference& copy : get_copies(is_output)) {
+    if (membership.is_alive(copy) && !is_obsolete(membership, copy)) names.push_back(copy.name());
+  }
+  std::ranges::copy_if(preferred_names, std::back_inserter(names),
+                       [&](const auto& name) { return membership.is_eligible(name); });
+
+  // With output and start state in three failure domains, a double loss costs one fine solve.
+  const std::string key =
+      fmt::format("{}/{}/{}", run_id_, slice_.certificate().slice_index(), is_output);
+  std::vector<std::string> others = rank_eligible_nodes(membership, key, {});
+  std::erase_if(others, [&](const auto& name) { return std::ranges::count(names, name) > 0; });
+  const std::set<std::string> used_domains =
+      get_trusted_domains(membership, get_copies(!is_output));
+  std::ranges::stable_partition(others, [&](const auto& name) {
+    return !used_domains.contains(membership.get_failure_domain(name));
+  });
+  names.insert(names.end(), others.begin(), others.end());
+  return names;
+}
+
+void SliceReplicator::request_copy(bool is_output, const std::string& name, bool is_first_save) {
+  Progress& progress = is_output ? output_progress_ : start_state_progress_;
+  if (!progress.called_names.insert(name).second) return;
+  pb::Envelope message = make_envelope(run_id_);
+  pb::CopyRequest& request = *message.mutable_copy_request();
+  request = make_copy_request(slice_, is_output);
+  if (is_first_save) {
+    // The slice itself regenerates what it has lost.
+    request.clear_start_state();
+    request.set_may_replay(false);
+    request.add_source_names(context_.runtime.get_name());
+  }
+  const auto handle_reply = [this, is_output, name, &progress](const pb::Envelope* reply) {
+    progress.called_names.erase(name);
+    change_call_.request();
+    const bool is_stored = reply && reply->copy_result().is_stored();
+    progress.failure_count += !is_stored;
+    if (!reply) return;
+    Copies& copies = get_copies(is_output);
+    erase_copies(copies, [&](const auto& copy) { return copy.name() == reply->sender().name(); });
+    if (is_stored) *copies.Add() = reply->sender();
+    // No source had the start state. A copy that is not trusted may never be asked for again, and
+    // would then stay listed and keep the repair going.
+    if (!is_stored && !is_output) {
+      erase_copies(copies, [&](const auto& copy) {
+        return context_.membership.is_alive(copy) && !is_trusted(context_.membership, copy);
+      });
+    }
+    // The reply may be ahead of the roster, in which case the copy is not trusted yet.
+    if (!is_stored || !is_trusted(context_.membership, reply->sender())) {
+      progress.refused_at = context_.runtime.get_time();
+    }
+  };
+  context_.messenger.call(name, std::move(message), guard_.wrap(handle_reply));
+}
+
+}  // namespace parareal

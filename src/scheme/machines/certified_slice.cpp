@@ -1,0 +1,156 @@
+#include "scheme/machines/certified_slice.h"
+
+#include <limits>
+#include <utility>
+
+#include "common/check.h"
+#include "scheme/certificate/certificate.h"
+#include "scheme/problem/task.h"
+
+namespace parareal {
+
+CertifiedSlice::CertifiedSlice(const pb::Problem& problem, int slice_index)
+    : problem_(problem), slice_index_(slice_index) {
+  if (slice_index == 0) initial_state_.emplace(make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}));
+}
+
+void CertifiedSlice::add_input(const pb::SliceMessage& message) {
+  if (slice_index_ > 0 && !has_ended()) inputs_.push_back(message);
+}
+
+void CertifiedSlice::advance(TaskSource& tasks) {
+  TaskContext context{tasks, work_log_};
+  if (initial_state_) receive_initial_state(context);
+  while (!has_ended() && !inputs_.empty() && handle_input(inputs_.front(), context)) {
+    inputs_.pop_front();
+    if (slice_index_ > 0) ++output_.consumed_input_count;
+  }
+  if (has_ended()) return;
+  poll_background_tasks(context);
+  if (iterate_) iterate_->poll(context);
+}
+
+std::vector<pb::Blob> CertifiedSlice::get_live_blobs() const {
+  std::vector<pb::Blob> blobs;
+  if (has_ended()) return blobs;
+  if (iterate_) iterate_->append_live_blobs(blobs);
+  append_schedule_blobs(blobs);
+  return blobs;
+}
+
+void CertifiedSlice::receive_initial_state(TaskContext& context) {
+  if (!initial_state_->poll(context)) return;
+  if (const pb::Blob* state = initial_state_->get_output()) {
+    pb::SliceMessage& message = inputs_.emplace_back();
+    *message.add_blobs() = *state;
+    message.set_is_accepted(true);
+  } else {
+    fail_slice("model_failure", initial_state_->get_failure());
+  }
+  initial_state_.reset();
+}
+
+bool CertifiedSlice::handle_input(const pb::SliceMessage& message, TaskContext& context) {
+  if (!message.is_accepted()) return handle_iterate(message, context);
+  const double max_bound = slice_index_ == 0 ? 0 : get_budget(problem_, slice_index_ - 1);
+  if (message.blobs().empty() ||
+      !(message.error_bound() >= 0 && message.error_bound() <= max_bound)) {
+    fail_slice("invalid_message",
+               fmt::format("slice_index={} received an accepted message with {} states and "
+                           "error_bound={}; expected one state and a bound in [0, {}]",
+                           slice_index_, message.blobs_size(), message.error_bound(), max_bound));
+    return false;
+  }
+  return handle_accepted(message, context);
+}
+
+bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContext& context) {
+  if (phase_ == AcceptancePhase::kTesting) {
+    history_ = message.window_history();
+    const std::optional<double> jump = measure_jump(message.blobs(0), context);
+    if (!jump) return false;
+    if (iterate_ && compute_bound(message, *jump) <= get_budget(problem_, slice_index_)) {
+      if (!wait_for_iterate(*iterate_, context)) return false;
+      if (iterate_->get_output() != nullptr) return accept_iterate(message, *jump, context);
+    }
+    start_iterate(message.blobs(0), *jump, context);
+    phase_ = AcceptancePhase::kStartingSweep;
+  }
+  if (phase_ == AcceptancePhase::kStartingSweep) {
+    if (!handle_frontier(message, history_, context)) return false;
+    phase_ = AcceptancePhase::kSolving;
+  }
+  if (!wait_for_iterate(*iterate_, context)) return false;
+  CHECK(iterate_->get_start_state().digest() == message.blobs(0).digest(),
+        "slice_index={}: the schedule replaced the frontier's iterate", slice_index_);
+  if (iterate_->get_output() != nullptr) return accept_iterate(message, 0, context);
+  fail_slice("model_failure",
+             fmt::format("slice_index={}: the fine solve of an accepted state failed: {}",
+                         slice_index_, iterate_->get_failure()));
+  return false;
+}
+
+double CertifiedSlice::compute_bound(const pb::SliceMessage& message, double jump) const {
+  return compute_error_bound(get_growth_bound(problem_, slice_index_), message.error_bound(), jump);
+}
+
+bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump,
+                                    TaskContext& context) {
+  if (!poll_background_tasks(context)) return false;
+  const double error_bound = compute_bound(message, jump);
+  if (!(error_bound <= get_budget(problem_, slice_index_))) {
+    // compute_budgets rules this out, so the problem's budgets came from elsewhere.
+    fail_slice("invalid_problem",
+               fmt::format("slice_index={}: error_bound={} exceeds budget={}", slice_index_,
+                           error_bound, get_budget(problem_, slice_index_)));
+    return false;
+  }
+  pb::Certificate& certificate = output_.certificate.emplace();
+  certificate.set_slice_index(slice_index_);
+  *certificate.mutable_start_state() = iterate_->get_start_state();
+  *certificate.mutable_output() = *iterate_->get_output();
+  certificate.set_predecessor_output_digest(message.blobs(0).digest());
+  certificate.set_jump(jump);
+  certificate.set_error_bound(error_bound);
+  certificate.set_work(work_log_.compute_total_work());
+  certificate.set_fine_solve_count(work_log_.get_fine_solve_count());
+  if (!has_successor()) return true;
+
+  pb::SliceMessage& accepted = output_.messages.emplace_back();
+  *accepted.add_blobs() = certificate.output();
+  accepted.set_is_accepted(true);
+  accepted.set_error_bound(error_bound);
+  *accepted.mutable_window_history() = history_;
+  return true;
+}
+
+std::optional<double> CertifiedSlice::measure_jump(const pb::Blob& state, TaskContext& context) {
+  if (!iterate_) return std::numeric_limits<double>::infinity();
+  return iterate_->measure_jump(state, context);
+}
+
+void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskContext& context) {
+  iterate_ = std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump);
+  iterate_->poll(context);
+}
+
+bool CertifiedSlice::wait_for_iterate(FineIterate& iterate, TaskContext& context) {
+  if (!iterate.poll(context)) return false;
+  if (!iterate.get_contradiction()) return true;
+  fail_slice("error_bound_contradicted", *iterate.get_contradiction());
+  return false;
+}
+
+void CertifiedSlice::send_iterate(pb::SliceMessage message) {
+  CHECK(has_successor() && !message.is_accepted(), "slice_index={} sent an invalid iterate",
+        slice_index_);
+  output_.messages.push_back(std::move(message));
+}
+
+void CertifiedSlice::fail_slice(std::string code, std::string message) {
+  pb::Failure& failure = output_.failure.emplace();
+  failure.set_code(std::move(code));
+  failure.set_message(std::move(message));
+}
+
+}  // namespace parareal

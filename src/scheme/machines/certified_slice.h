@@ -1,0 +1,79 @@
+// The part of a slice machine that every schedule shares: its fine solves and its acceptance.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scheme/machines/fine_iterate.h"
+#include "scheme/machines/pending_task.h"
+#include "scheme/machines/slice_machine.h"
+
+namespace parareal {
+
+// A schedule derives from this class. It chooses which start states to solve and which unaccepted
+// messages to send, and has no way to issue a certificate or an accepted message of its own.
+class CertifiedSlice : public SliceMachine {
+ public:
+  void add_input(const pb::SliceMessage& message) final;
+  void advance(TaskSource& tasks) final;
+  const SliceOutput& get_output() const final { return output_; }
+  std::vector<pb::Blob> get_live_blobs() const final;
+
+ protected:
+  CertifiedSlice(const pb::Problem& problem, int slice_index);
+
+  // The two handlers are called again, with the same message, until they return true. By then they
+  // have polled each of their tasks to its end, or poll_background_tasks does so.
+
+  // Handles an unaccepted message.
+  virtual bool handle_iterate(const pb::SliceMessage& message, TaskContext& context) = 0;
+  // Starts a sweep: the slice is the frontier, and the latest iterate starts from the state in the
+  // accepted `message`. The slice accepts that iterate afterwards and passes `history` on.
+  virtual bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
+                               TaskContext& context) = 0;
+  // Requests tasks that outlive a handler. Returns whether none is pending.
+  virtual bool poll_background_tasks(TaskContext& /*context*/) { return true; }
+  virtual void append_schedule_blobs(std::vector<pb::Blob>& blobs) const = 0;
+
+  // Null before the first start_iterate.
+  const std::shared_ptr<FineIterate>& get_iterate() const { return iterate_; }
+  // The jump from the latest iterate's start state to `state`; infinite if there is no iterate.
+  std::optional<double> measure_jump(const pb::Blob& state, TaskContext& context);
+  // Starts the fine solve of `state` at once. `jump` is the result of measure_jump.
+  void start_iterate(const pb::Blob& state, double jump, TaskContext& context);
+  // Returns whether `iterate` has finished. Fails the slice, and never returns true, if the iterate
+  // contradicts the model's growth bound.
+  bool wait_for_iterate(FineIterate& iterate, TaskContext& context);
+  // Sends `message` as unaccepted. Requires a successor.
+  void send_iterate(pb::SliceMessage message);
+
+  const pb::Problem& get_problem() const { return problem_; }
+  int get_slice_index() const { return slice_index_; }
+  bool has_successor() const { return slice_index_ + 1 < problem_.slice_count(); }
+
+ private:
+  enum class AcceptancePhase { kTesting, kStartingSweep, kSolving };
+
+  bool has_ended() const { return output_.certificate || output_.failure; }
+  void receive_initial_state(TaskContext& context);
+  bool handle_input(const pb::SliceMessage& message, TaskContext& context);
+  bool handle_accepted(const pb::SliceMessage& message, TaskContext& context);
+  double compute_bound(const pb::SliceMessage& message, double jump) const;
+  bool accept_iterate(const pb::SliceMessage& message, double jump, TaskContext& context);
+  void fail_slice(std::string code, std::string message);
+
+  const pb::Problem& problem_;
+  int slice_index_;
+  std::optional<PendingTask> initial_state_;  // On slice 0, until it has become the input.
+  std::deque<pb::SliceMessage> inputs_;
+  std::shared_ptr<FineIterate> iterate_;
+  AcceptancePhase phase_ = AcceptancePhase::kTesting;
+  pb::WindowHistory history_;
+  WorkLog work_log_;
+  SliceOutput output_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,54 @@
+// A slice machine's handle on one task, and the account of its work.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "scheme/machines/slice_machine.h"
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+// The work of a slice's tasks. Its total does not depend on the order in which they finish.
+class WorkLog {
+ public:
+  void add_result(const pb::Task& task, const pb::TaskResult& result);
+  double compute_total_work() const;
+  int get_fine_solve_count() const { return fine_solve_count_; }
+
+ private:
+  std::vector<double> task_works_;
+  int fine_solve_count_ = 0;
+};
+
+// Valid during one SliceMachine::advance.
+struct TaskContext {
+  TaskSource& source;
+  WorkLog& work_log;
+};
+
+// A machine polls each PendingTask that it creates until it finishes, so that the slice's work is a
+// function of its inputs.
+class PendingTask {
+ public:
+  explicit PendingTask(pb::Task task) : task_(std::move(task)) {}
+
+  // Requests the task unless its result is known. Returns whether it has finished.
+  bool poll(TaskContext& context);
+
+  // Null while the task is pending and for a failed value.
+  const pb::Blob* get_output(int output_index = 0) const;
+  // NaN, which fails every test, while the task is pending and for a failed value.
+  double get_scalar() const;
+  // Empty unless the result is a failed value.
+  std::string get_failure() const;
+
+  // Appends the inputs while the task is pending, and its outputs afterwards.
+  void append_live_blobs(std::vector<pb::Blob>& blobs) const;
+
+ private:
+  pb::Task task_;
+  std::optional<pb::TaskResult> result_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,54 @@
+// Policy: Parareal with a sliding window, a middle solver and reuse.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "scheme/machines/certified_slice.h"
+
+namespace parareal {
+
+// On a start state V, with U the previous one, the slice either reuses F(U) or sends the correction
+// S(U) + (G(V) - G(U)) and starts S(V). The parallel solver S is the fine solver F, except on a
+// first visit beyond the frontier if the scheme has a middle solver.
+class WindowedSlice : public CertifiedSlice {
+ public:
+  WindowedSlice(const pb::Problem& problem, int slice_index)
+      : CertifiedSlice(problem, slice_index) {}
+
+ protected:
+  bool handle_iterate(const pb::SliceMessage& message, TaskContext& context) override;
+  bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
+                       TaskContext& context) override;
+  void append_schedule_blobs(std::vector<pb::Blob>& blobs) const override;
+
+ private:
+  // A start state's solves, of which at most one is parallel. Each may be absent or a failed value.
+  struct Visit {
+    std::shared_ptr<FineIterate> fine;
+    std::optional<PendingTask> middle;
+    std::optional<PendingTask> coarse;
+
+    const pb::Blob* get_parallel_output() const;
+    void append_live_blobs(std::vector<pb::Blob>& blobs) const;
+  };
+
+  bool poll_background_tasks(TaskContext& context) override;
+
+  // Whether F(U) may stand for the state in `message`, which lies `jump` from U.
+  bool can_reuse(const pb::SliceMessage& message, double jump) const;
+  double project_error_bound(const pb::SliceMessage& message, double jump) const;
+  // Makes `start_state` the current visit, whose fine solve is the latest iterate if there is one.
+  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve);
+  // Sends the current visit's correction in `outgoing` if its window includes the successor.
+  bool finish_visit(const pb::SliceMessage& outgoing, TaskContext& context);
+  bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);
+  void send_state(const pb::Blob* state, pb::SliceMessage outgoing);
+
+  Visit visit_;
+  std::optional<Visit> previous_visit_;  // From start_visit to the end of finish_visit.
+  std::optional<PendingTask> correction_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,342 @@
+#include "scheme/model/model_instance.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "common/limits.h"
+#include "scheme/problem/problem.h"
+
+namespace parareal {
+namespace {
+
+constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
+
+// What PararealConfig::host points to during `create`.
+struct ConfigHost {
+  ParameterReader& reader;
+  std::map<std::string, PararealArray> inputs;
+  std::set<std::string> read_input_names;
+};
+
+ConfigHost& get_host(const PararealConfig* config) {
+  return *static_cast<ConfigHost*>(config->host);
+}
+
+PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
+  using Config = const PararealConfig*;
+  return {
+      .host = &host,
+      .step_count = problem.first_step_index() + problem.step_count(),
+      .tolerance = problem.tolerance() + 0.0,
+      .get_number =
+          [](Config config, const char* key, double default_value, double minimum, double maximum) {
+            return get_host(config).reader.get_number(key, default_value, minimum, maximum);
+          },
+      .get_integer =
+          [](Config config, const char* key, int64_t default_value, int64_t minimum,
+             int64_t maximum) {
+            return get_host(config).reader.get_integer(key, default_value, minimum, maximum);
+          },
+      .get_boolean = [](Config config, const char* key, int32_t default_value) -> int32_t {
+        return get_host(config).reader.get_boolean(key, default_value != 0) ? 1 : 0;
+      },
+      .get_integers =
+          [](Config config, const char* key, int64_t* values, int32_t count, int64_t minimum,
+             int64_t maximum) {
+            get_host(config).reader.get_integers(key, std::span(values, count), minimum, maximum);
+          },
+      .get_text =
+          [](Config config, const char* key, const char* default_value) {
+            return get_host(config).reader.get_text(key, default_value);
+          },
+      .get_input = [](Config config, const char* name) -> const PararealArray* {
+        ConfigHost& config_host = get_host(config);
+        config_host.read_input_names.insert(name);
+        const auto entry = config_host.inputs.find(name);
+        return entry == config_host.inputs.end() ? nullptr : &entry->second;
+      },
+      .report_error = [](Config config,
+                         const char* message) { get_host(config).reader.report_error(message); },
+  };
+}
+
+int64_t multiply_extents(const auto& shape) {
+  return std::accumulate(shape.begin(), shape.end(), int64_t{1}, std::multiplies<>());
+}
+
+// `problem` has passed validate_problem.
+Result<void> add_inputs(const pb::Problem& problem, std::span<const std::span<const double>> inputs,
+                        ConfigHost& host) {
+  if (std::cmp_not_equal(inputs.size(), problem.model().inputs_size())) {
+    return make_error(ErrorCode::kInvalidArgument, "{} input arrays were supplied; expected {}",
+                      inputs.size(), problem.model().inputs_size());
+  }
+  for (int index = 0; index < problem.model().inputs_size(); ++index) {
+    const pb::ModelInput& input = problem.model().inputs(index);
+    if (std::cmp_not_equal(inputs[index].size(), multiply_extents(input.shape()))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.inputs.{} has {} values; expected shape=[{}]", input.name(),
+                        inputs[index].size(), fmt::join(input.shape(), ", "));
+    }
+    PararealArray array{.values = inputs[index].data(), .rank = input.shape_size(), .shape = {}};
+    std::ranges::copy(input.shape(), array.shape);
+    host.inputs.emplace(input.name(), array);
+  }
+  return {};
+}
+
+Result<void> check_inputs_read(const ConfigHost& host) {
+  for (const auto& [name, array] : host.inputs) {
+    if (host.read_input_names.contains(name)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown input model.inputs.{}; the model reads: [{}]", name,
+                      fmt::join(host.read_input_names, ", "));
+  }
+  return {};
+}
+
+Result<void> validate_model(const PararealModel& model, const pb::Problem& problem) {
+  if (model.abi_version != PARAREAL_MODEL_ABI_VERSION) {
+    return make_error(ErrorCode::kModelFailure, "model {} has abi_version={}; expected {}",
+                      problem.model().name(), model.abi_version, PARAREAL_MODEL_ABI_VERSION);
+  }
+  if (!model.name || !model.version || !model.create || !model.write_initial_state ||
+      !model.advance_fine) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} must set name, version, create, write_initial_state and "
+                      "advance_fine",
+                      problem.model().name());
+  }
+  const std::string& expected_version = problem.model().version();
+  if (!expected_version.empty() && expected_version != model.version) {
+    return make_error(ErrorCode::kConflict, "model {} has version={}; the job requires version={}",
+                      model.name, model.version, expected_version);
+  }
+  return {};
+}
+
+std::string copy_text(const char* text) { return text == nullptr ? "" : text; }
+
+struct FieldCollector {
+  std::vector<ModelField> fields;
+  Result<void> status;
+};
+
+void collect_field(void* host, const PararealField* field) {
+  FieldCollector& collector = *static_cast<FieldCollector*>(host);
+  const PararealArray& array = field->array;
+  const bool has_values = field->role != PARAREAL_FIELD_STATE;
+  if (field->name == nullptr || array.rank < 1 || array.rank > PARAREAL_MAX_RANK ||
+      (has_values && array.values == nullptr)) {
+    collector.status = make_error(
+        ErrorCode::kModelFailure,
+        "describe_fields gave name={:?} with rank={}; expected a name, values and 1 <= rank <= {}",
+        copy_text(field->name), array.rank, PARAREAL_MAX_RANK);
+    return;
+  }
+  ModelField copy{
+      field->role, field->name, copy_text(field->units), copy_text(field->standard_name), {},
+      {},          {}};
+  for (int axis = 0; axis < array.rank; ++axis) {
+    copy.dimension_names.push_back(copy_text(field->dimension_names[axis]));
+    copy.shape.push_back(array.shape[axis]);
+  }
+  if (has_values) copy.values.assign(array.values, array.values + multiply_extents(copy.shape));
+  collector.fields.insert(has_values ? collector.fields.end() : collector.fields.begin(),
+                          std::move(copy));
+}
+
+}  // namespace
+
+ModelInstance::ModelInstance(const PararealModel& model, const pb::Problem& problem)
+    : model_(model), reader_("model", problem.model().parameters()) {}
+
+ModelInstance::~ModelInstance() {
+  if (is_created_ && model_.destroy != nullptr) model_.destroy(instance_);
+}
+
+Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
+    const PararealModel& model, const pb::Problem& problem,
+    std::span<const std::span<const double>> inputs) {
+  RETURN_IF_ERROR(validate_problem(problem));
+  RETURN_IF_ERROR(validate_model(model, problem));
+  std::unique_ptr<ModelInstance> instance(new ModelInstance(model, problem));
+  ConfigHost host{instance->reader_, {}, {}};
+  RETURN_IF_ERROR(add_inputs(problem, inputs, host));
+
+  const PararealConfig config = make_config(host, problem);
+  const int32_t status = model.create(&config, &instance->info_, &instance->instance_);
+  instance->is_created_ = status == 0;
+  // A model that fails may stop reading keys, so unread ones count only after success.
+  RETURN_IF_ERROR(instance->reader_.get_first_error());
+  RETURN_IF_ERROR(instance->check_status(status, "create"));
+  RETURN_IF_ERROR(instance->reader_.finish());
+  RETURN_IF_ERROR(instance->validate_info());
+  if (const PararealArray* state = config.get_input(&config, kInitialStateInputName)) {
+    RETURN_IF_ERROR(instance->set_initial_state(*state));
+  }
+  RETURN_IF_ERROR(check_inputs_read(host));
+  return instance;
+}
+
+Result<void> ModelInstance::validate_info() const {
+  if (info_.value_count < 1 || info_.value_count > kMaxValueCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model {} has value_count={}; expected 1 to {} (a state of at most {} MiB)",
+                      model_.name, info_.value_count, kMaxValueCount, kMaxBlobSizeBytes >> 20);
+  }
+  if (!(info_.minimum_value <= info_.maximum_value)) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has minimum_value={}; expected at most maximum_value={}",
+                      model_.name, info_.minimum_value, info_.maximum_value);
+  }
+  const int max_solver_count = model_.advance_coarse ? PARAREAL_MAX_COARSE_SOLVER_COUNT : 0;
+  if (info_.coarse_solver_count < 0 || info_.coarse_solver_count > max_solver_count) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has coarse_solver_count={}; expected 0 to {}, and 0 without "
+                      "advance_coarse",
+                      model_.name, info_.coarse_solver_count, PARAREAL_MAX_COARSE_SOLVER_COUNT);
+  }
+  const int64_t max_reduced_count =
+      model_.restrict_state && model_.prolong_state ? info_.value_count : 0;
+  for (const auto& solver : std::span(info_.coarse_solvers, info_.coarse_solver_count)) {
+    if (solver.name && solver.reduced_value_count >= 0 &&
+        solver.reduced_value_count <= max_reduced_count) {
+      continue;
+    }
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has a coarse solver with name={:?} and reduced_value_count={}; "
+                      "expected a name and 0 to value_count, and 0 without restrict_state and "
+                      "prolong_state",
+                      model_.name, copy_text(solver.name), solver.reduced_value_count);
+  }
+  const int max_index = std::max(0, info_.coarse_solver_count - 1);
+  for (const auto& [name, index] :
+       {std::pair("middle_solver_index", info_.middle_solver_index),
+        std::pair("relaxation_solver_index", info_.relaxation_solver_index)}) {
+    if (index >= 0 && index <= max_index) continue;
+    return make_error(ErrorCode::kModelFailure, "model {} has {}={}; expected 0 to {}", model_.name,
+                      name, index, max_index);
+  }
+  return {};
+}
+
+Result<void> ModelInstance::set_initial_state(const PararealArray& state) {
+  const int64_t value_count = multiply_extents(std::span(state.shape, state.rank));
+  if (value_count != info_.value_count) {
+    return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} has {} values; expected {}",
+                      kInitialStateInputName, value_count, info_.value_count);
+  }
+  initial_state_.assign(state.values, state.values + value_count);
+  return {};
+}
+
+Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name) const {
+  if (status == 0) return {};
+  return make_error(ErrorCode::kModelFailure, "{} of model {} returned status={}", function_name,
+                    model_.name, status);
+}
+
+const PararealModelInfo& ModelInstance::get_info() const { return info_; }
+
+ValueRange ModelInstance::get_value_range() const {
+  if (info_.minimum_value == 0 && info_.maximum_value == 0) return {};
+  return {info_.minimum_value, info_.maximum_value};
+}
+
+Result<std::vector<ModelField>> ModelInstance::describe_fields() {
+  FieldCollector collector;
+  if (model_.describe_fields != nullptr) {
+    RETURN_IF_ERROR(check_status(model_.describe_fields(instance_, collect_field, &collector),
+                                 "describe_fields"));
+    RETURN_IF_ERROR(collector.status);
+  }
+  std::vector<ModelField>& fields = collector.fields;
+  if (fields.empty() || fields.front().role != PARAREAL_FIELD_STATE) {
+    fields.insert(fields.begin(),
+                  {PARAREAL_FIELD_STATE, "state", "", "", {"index"}, {info_.value_count}, {}});
+  }
+  for (const ModelField& field : fields) {
+    if (field.role == PARAREAL_FIELD_COORDINATE) continue;
+    if (multiply_extents(field.shape) == info_.value_count) continue;
+    return make_error(ErrorCode::kModelFailure,
+                      "field {} has shape=[{}]; expected a product of value_count={}", field.name,
+                      fmt::join(field.shape, ", "), info_.value_count);
+  }
+  return std::move(fields);
+}
+
+Result<void> ModelInstance::write_initial_state(std::span<double> state) {
+  CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
+  if (!initial_state_.empty()) {
+    std::ranges::copy(initial_state_, state.begin());
+    return {};
+  }
+  return check_status(model_.write_initial_state(instance_, state.data()), "write_initial_state");
+}
+
+Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_step_index,
+                                         int64_t step_count) {
+  CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
+  if (step_count == 0) return {};
+  return check_status(model_.advance_fine(instance_, state.data(), first_step_index, step_count),
+                      "advance_fine");
+}
+
+Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,
+                                             int64_t first_step_index, int64_t step_count) {
+  double work = 0;
+  RETURN_IF_ERROR(check_status(model_.advance_coarse(instance_, solver_index, state.data(),
+                                                     first_step_index, step_count, &work),
+                               "advance_coarse"));
+  if (!std::isfinite(work) || work < 0) {
+    return make_error(ErrorCode::kModelFailure,
+                      "advance_coarse reported work={}; expected a finite number >= 0", work);
+  }
+  return work;
+}
+
+Result<std::vector<double>> ModelInstance::restrict_state(int solver_index,
+                                                          std::span<const double> state) {
+  std::vector<double> reduced_state(info_.coarse_solvers[solver_index].reduced_value_count);
+  RETURN_IF_ERROR(check_status(
+      model_.restrict_state(instance_, solver_index, state.data(), reduced_state.data()),
+      "restrict_state"));
+  return reduced_state;
+}
+
+Result<std::vector<double>> ModelInstance::prolong_state(int solver_index,
+                                                         std::span<const double> reduced_state) {
+  std::vector<double> state(info_.value_count);
+  RETURN_IF_ERROR(check_status(
+      model_.prolong_state(instance_, solver_index, reduced_state.data(), state.data()),
+      "prolong_state"));
+  return state;
+}
+
+Result<GrowthBound> ModelInstance::get_growth_bound(int64_t first_step_index, int64_t step_count) {
+  // NaN marks a value that the model did not write.
+  GrowthBound bound{std::nan(""), std::nan("")};
+  RETURN_IF_ERROR(
+      check_status(model_.get_error_bounds(instance_, first_step_index, step_count,
+                                           &bound.lipschitz_bound, &bound.rounding_bound),
+                   "get_error_bounds"));
+  if (!(bound.lipschitz_bound >= 0 && bound.rounding_bound >= 0)) {
+    return make_error(ErrorCode::kModelFailure,
+                      "get_error_bounds gave lipschitz_bound={} and rounding_bound={}; expected "
+                      "both >= 0",
+                      bound.lipschitz_bound, bound.rounding_bound);
+  }
+  // The bound covers the start state too, where the factor is 1.
+  bound.lipschitz_bound = std::max(bound.lipschitz_bound, 1.0);
+  return bound;
+}
+
+}  // namespace parareal

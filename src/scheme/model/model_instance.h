@@ -1,0 +1,80 @@
+// A model of include/parareal/model.h, created for one Problem.
+#pragma once
+
+#include <parareal/model.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "scheme/certificate/certificate.h"
+#include "scheme/problem/parameter_reader.h"
+#include "scheme/problem/state_algebra.h"
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+// An input with this name replaces the model's initial state, to continue an earlier run.
+inline constexpr const char* kInitialStateInputName = "initial_state";
+
+// An owning copy of a PararealField.
+struct ModelField {
+  PararealFieldRole role;
+  std::string name;
+  std::string units;
+  std::string standard_name;
+  std::vector<std::string> dimension_names;
+  std::vector<int64_t> shape;
+  std::vector<double> values;
+};
+
+class ModelInstance {
+ public:
+  // `inputs[i]` holds the values of problem.model().inputs(i) and is needed only during the call.
+  // Fails with kInvalidArgument if the model refuses the job or does not read one of its keys.
+  static Result<std::unique_ptr<ModelInstance>> create(
+      const PararealModel& model, const pb::Problem& problem,
+      std::span<const std::span<const double>> inputs);
+  ~ModelInstance();
+  ModelInstance(const ModelInstance&) = delete;
+  ModelInstance& operator=(const ModelInstance&) = delete;
+
+  const PararealModelInfo& get_info() const;
+  // The declared range, or that of all finite values.
+  ValueRange get_value_range() const;
+  // The first field has the role PARAREAL_FIELD_STATE, also if the model describes none.
+  Result<std::vector<ModelField>> describe_fields();
+  Result<void> write_initial_state(std::span<double> state);
+  Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
+
+  // `state` is the solver's reduced state if it has one. Returns the cost in fine steps.
+  Result<double> advance_coarse(int solver_index, std::span<double> state, int64_t first_step_index,
+                                int64_t step_count);
+  Result<std::vector<double>> restrict_state(int solver_index, std::span<const double> state);
+  Result<std::vector<double>> prolong_state(int solver_index,
+                                            std::span<const double> reduced_state);
+  // Requires get_model().get_error_bounds. The Lipschitz bound returned is at least 1.
+  Result<GrowthBound> get_growth_bound(int64_t first_step_index, int64_t step_count);
+
+  const PararealModel& get_model() const { return model_; }
+  // The values in effect, defaults included, sorted by key.
+  ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
+
+ private:
+  ModelInstance(const PararealModel& model, const pb::Problem& problem);
+  Result<void> validate_info() const;
+  Result<void> set_initial_state(const PararealArray& state);
+  Result<void> check_status(int32_t status, std::string_view function_name) const;
+
+  const PararealModel& model_;
+  // Owns the strings that get_text returned, which the model may keep.
+  ParameterReader reader_;
+  PararealModelInfo info_{};
+  std::vector<double> initial_state_;  // Empty unless an input gives it.
+  void* instance_ = nullptr;
+  bool is_created_ = false;
+};
+
+}  // namespace parareal

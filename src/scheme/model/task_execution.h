@@ -1,0 +1,24 @@
+// Computes the result of a Task.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "scheme/model/model_instance.h"
+#include "scheme/problem/task.h"
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+struct TaskOutput {
+  // Complete: outputs(i) holds the digest and size of arrays[i].
+  pb::TaskResult result;
+  std::vector<std::vector<double>> arrays;
+};
+
+// `inputs[i]` holds the values of task.inputs(i). A model error, a non-finite or out-of-range state
+// and a malformed task all give a failed value.
+TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
+                        std::span<const std::span<const double>> inputs);
+
+}  // namespace parareal

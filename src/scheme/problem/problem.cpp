@@ -1,0 +1,93 @@
+#include "scheme/problem/problem.h"
+
+#include <fmt/ranges.h>
+#include <parareal/model.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "common/limits.h"
+
+namespace parareal {
+namespace {
+
+int64_t get_first_step_index(const pb::Problem& problem, int slice_index) {
+  return problem.first_step_index() + problem.step_count() * slice_index / problem.slice_count();
+}
+
+Result<void> validate_input(const pb::ModelInput& input) {
+  // In double precision the product cannot overflow, and it is exact within the limit.
+  double size_bytes = sizeof(double);
+  for (const int64_t extent : input.shape()) {
+    size_bytes *= static_cast<double>(std::max<int64_t>(extent, 0));
+  }
+  if (input.shape_size() <= PARAREAL_MAX_RANK && size_bytes > 0 &&
+      size_bytes <= kMaxBlobSizeBytes) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.{} has shape=[{}]; expected at most {} positive extents and at "
+                    "most {} MiB of float64",
+                    input.name(), fmt::join(input.shape(), ", "), PARAREAL_MAX_RANK,
+                    kMaxBlobSizeBytes >> 20);
+}
+
+}  // namespace
+
+StepRange get_step_range(const pb::Problem& problem, int slice_index) {
+  const int64_t first_step_index = get_first_step_index(problem, slice_index);
+  return {first_step_index, get_first_step_index(problem, slice_index + 1) - first_step_index};
+}
+
+int find_slice_index(const pb::Problem& problem, int64_t step_index) {
+  // floor(steps * n / N) <= offset holds exactly if steps * n < (offset + 1) * N.
+  const int64_t offset = step_index - problem.first_step_index();
+  const int64_t slice_index = ((offset + 1) * problem.slice_count() - 1) / problem.step_count();
+  return static_cast<int>(std::min<int64_t>(slice_index, problem.slice_count() - 1));
+}
+
+Result<void> validate_problem(const pb::Problem& problem) {
+  if (problem.step_count() < 1 || problem.step_count() > kMaxStepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "steps={} is invalid; expected 1 to {}",
+                      problem.step_count(), kMaxStepCount);
+  }
+  if (problem.first_step_index() < 0 || problem.first_step_index() > kMaxStepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "first_step={} is invalid; expected 0 to {}",
+                      problem.first_step_index(), kMaxStepCount);
+  }
+  if (problem.slice_count() < 1 ||
+      problem.slice_count() > std::min<int64_t>(kMaxSliceCount, problem.step_count())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "slices={} is invalid; expected 1 to {}, and at most steps={}",
+                      problem.slice_count(), kMaxSliceCount, problem.step_count());
+  }
+  if (!std::isfinite(problem.tolerance()) || problem.tolerance() < 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tolerance={} is invalid; expected a finite number >= 0",
+                      problem.tolerance());
+  }
+  if (!pb::Schedule_IsValid(problem.schedule())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "schedule={} is invalid; expected throughput or latency",
+                      static_cast<int>(problem.schedule()));
+  }
+  std::set<std::string> input_names;
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    RETURN_IF_ERROR(validate_input(input));
+    if (input_names.insert(input.name()).second) continue;
+    return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} is given twice", input.name());
+  }
+  return {};
+}
+
+Digest compute_problem_digest(const pb::Problem& problem) {
+  pb::Problem canonical = problem;
+  canonical.clear_scheme_options();  // `scheme` holds their effect.
+  auto& inputs = *canonical.mutable_model()->mutable_inputs();
+  std::sort(inputs.begin(), inputs.end(),
+            [](const auto& left, const auto& right) { return left.name() < right.name(); });
+  return compute_digest(std::string_view(canonical.SerializeAsString()));
+}
+
+}  // namespace parareal

@@ -1,0 +1,28 @@
+// Validation, identity and time partition of a Problem.
+#pragma once
+
+#include <cstdint>
+
+#include "common/digest.h"
+#include "common/result.h"
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+struct StepRange {
+  int64_t first_step_index;
+  int64_t step_count;
+};
+
+StepRange get_step_range(const pb::Problem& problem, int slice_index);
+
+// The last slice that starts at or before `step_index`, which lies within the run's steps.
+int find_slice_index(const pb::Problem& problem, int64_t step_index);
+
+// Checks what needs no model: steps, slices, tolerance, schedule and the shapes of the inputs.
+Result<void> validate_problem(const pb::Problem& problem);
+
+// The identity of a complete problem's result.
+Digest compute_problem_digest(const pb::Problem& problem);
+
+}  // namespace parareal

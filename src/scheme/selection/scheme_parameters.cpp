@@ -1,0 +1,152 @@
+#include "scheme/selection/scheme_parameters.h"
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/limits.h"
+#include "scheme/problem/parameter_reader.h"
+#include "scheme/selection/fallback.h"
+#include "scheme/selection/latency_parameters.h"
+
+namespace parareal {
+namespace {
+
+enum class Method { kWindowed, kTextbook, kMultilevel };
+
+struct Defaults {
+  int coarse_solver_index;
+  int initial_window;
+  int max_window;
+  bool is_window_adaptive;
+  double reuse_factor;
+  double upfront_budget;
+  bool is_multilevel = false;  // Uses the model's middle solver, and reuses within the budget.
+};
+
+std::span<const PararealCoarseSolver> get_solvers(const PararealModelInfo& info) {
+  return std::span(info.coarse_solvers, info.coarse_solver_count);
+}
+
+int get_default_solver_index(const PararealModelInfo& info) {
+  return info.coarse_solver_count > 0 ? 0 : -1;
+}
+
+Defaults get_windowed_defaults(const PararealModelInfo& info) {
+  return {.coarse_solver_index = get_default_solver_index(info),
+          .initial_window = 8,
+          .max_window = 64,
+          .is_window_adaptive = true,
+          .reuse_factor = 1,
+          .upfront_budget = 0.1};
+}
+
+// A middle solver makes convergence independent of the distance from the frontier, so the window
+// starts open and the chain never waits for a parallel solve. It is wide enough to stay open
+// through the first sweeps, which accept one slice each. Early slices have the largest jumps.
+Defaults get_multilevel_defaults(const PararealModelInfo& info, int slice_count) {
+  Defaults defaults = get_windowed_defaults(info);
+  defaults.initial_window = std::min(3 * slice_count, kMaxSliceCount);
+  defaults.max_window = kMaxSliceCount;
+  defaults.upfront_budget = 0.4;
+  defaults.is_multilevel = true;
+  return defaults;
+}
+
+// The two-level settings of the latency schedule, for a run that cannot use three levels.
+Defaults get_latency_defaults(const PararealModelInfo& info, int slice_count) {
+  Defaults defaults = get_windowed_defaults(info);
+  defaults.initial_window = slice_count;
+  defaults.max_window = slice_count;
+  defaults.upfront_budget = 0.7;
+  return defaults;
+}
+
+// Every sweep reaches every slice, on the model's first coarsened grid if it has one.
+Defaults get_textbook_defaults(const PararealModelInfo& info) {
+  int solver_index = get_default_solver_index(info);
+  for (int index = info.coarse_solver_count - 1; index >= 0; --index) {
+    if (get_solvers(info)[index].reduced_value_count > 0) solver_index = index;
+  }
+  return {.coarse_solver_index = solver_index,
+          .initial_window = kMaxSliceCount,
+          .max_window = kMaxSliceCount,
+          .is_window_adaptive = false,
+          .reuse_factor = 0,
+          .upfront_budget = 0};
+}
+
+Defaults get_method_defaults(const PararealModelInfo& info, Method method, int slice_count) {
+  if (method == Method::kMultilevel) return get_multilevel_defaults(info, slice_count);
+  return method == Method::kTextbook ? get_textbook_defaults(info) : get_windowed_defaults(info);
+}
+
+Method read_method(const PararealModelInfo& info, ParameterReader& reader) {
+  const std::array<std::string, 3> names = {"windowed", "textbook", "multilevel"};
+  const Method default_method =
+      info.middle_solver_index > 0 ? Method::kMultilevel : Method::kWindowed;
+  return static_cast<Method>(reader.get_choice("method", static_cast<int>(default_method), names));
+}
+
+int read_window(ParameterReader& reader, const std::string& key, int default_value) {
+  return static_cast<int>(reader.get_integer(key, default_value, 1, kMaxSliceCount));
+}
+
+Result<pb::SchemeParameters> read_scheme_parameters(const PararealModelInfo& info,
+                                                    const pb::Problem& problem) {
+  ParameterReader reader("scheme", problem.scheme_options());
+  const Method method = read_method(info, reader);
+  const bool is_latency = problem.schedule() == pb::SCHEDULE_LATENCY && method != Method::kTextbook;
+  const Defaults defaults = is_latency ? get_latency_defaults(info, problem.slice_count())
+                                       : get_method_defaults(info, method, problem.slice_count());
+  std::vector<std::string> solver_names;
+  for (const PararealCoarseSolver& solver : get_solvers(info))
+    solver_names.emplace_back(solver.name);
+
+  pb::SchemeParameters scheme;
+  scheme.set_version(kSchemeVersion);
+  scheme.set_coarse_solver_index(
+      reader.get_choice("coarse_solver", defaults.coarse_solver_index, solver_names));
+  scheme.set_initial_window(read_window(reader, "initial_window", defaults.initial_window));
+  scheme.set_max_window(read_window(reader, "window", defaults.max_window));
+  scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", defaults.is_window_adaptive));
+  scheme.set_reuse_distance(reader.get_number("reuse_factor", defaults.reuse_factor, 0, 100) *
+                            problem.tolerance() / problem.slice_count());
+  scheme.set_upfront_budget(reader.get_number("upfront_budget", defaults.upfront_budget, 0, 1));
+  scheme.set_reuses_within_budget(defaults.is_multilevel);
+  if (defaults.is_multilevel && info.middle_solver_index > 0) {
+    scheme.set_first_visit_solver_index(info.middle_solver_index);
+  }
+  if (is_latency) read_latency_parameters(info, reader, scheme);
+  RETURN_IF_ERROR(reader.finish());
+  return scheme;
+}
+
+}  // namespace
+
+Result<pb::SchemeParameters> choose_scheme_parameters(const PararealModelInfo& info,
+                                                      const pb::Problem& problem) {
+  Result<pb::SchemeParameters> scheme = read_scheme_parameters(info, problem);
+  if (!scheme || !problem.scheme_options().empty()) return scheme;
+  const pb::Fallback fallback = choose_fallback(info, problem, *scheme);
+  if (fallback == pb::FALLBACK_NONE) return scheme;
+
+  pb::Problem windowed_problem = problem;
+  windowed_problem.set_schedule(pb::SCHEDULE_THROUGHPUT);
+  *windowed_problem.add_scheme_options() = make_text_parameter("method", "windowed");
+  scheme = read_scheme_parameters(info, windowed_problem);
+  RETURN_IF_ERROR(scheme);
+  scheme->set_fallback(fallback);
+  if (fallback == pb::FALLBACK_SERIAL) scheme->set_coarse_solver_index(-1);
+  return scheme;
+}
+
+double compute_cumulative_tolerance(const pb::Problem& problem, int slice_index) {
+  const double remaining_fraction =
+      static_cast<double>(problem.slice_count() - 1 - slice_index) / problem.slice_count();
+  return problem.tolerance() * (1 - (1 - problem.scheme().upfront_budget()) * remaining_fraction);
+}
+
+}  // namespace parareal
