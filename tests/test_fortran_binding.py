@@ -11,6 +11,7 @@ BINDING_PATH = INCLUDE_DIRECTORY / "parareal" / "model.f90"
 C_TYPES_BY_FORTRAN_TYPE = {
     "parareal_config": "PararealConfig",
     "parareal_coarse_solver": "PararealCoarseSolver",
+    "parareal_tiling": "PararealTiling",
     "parareal_model_info": "PararealModelInfo",
     "parareal_model_table": "PararealModel",
 }
@@ -70,7 +71,7 @@ def test_getters_have_same_signatures(declarations):
 
 
 def test_constants_have_same_values():
-    constants = re.findall(r"parameter, public :: (\w+) = (\d+)", BINDING_PATH.read_text())
+    constants = re.findall(r"parameter, public :: (\w+) = (-?\d+)", BINDING_PATH.read_text())
     assert constants
     checks = [f'_Static_assert({name.upper()} == {value}, "{name}");' for name, value in constants]
     assert_compiles(PRELUDE, *checks)

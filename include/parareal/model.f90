@@ -5,8 +5,9 @@ module parareal_model
   private
   public :: get_number, get_integer, get_boolean, report_error
 
-  integer(c_int32_t), parameter, public :: parareal_model_abi_version = 1
+  integer(c_int32_t), parameter, public :: parareal_model_abi_version = 2
   integer, parameter, public :: parareal_max_coarse_solver_count = 8
+  integer(c_int32_t), parameter, public :: parareal_fine_solver_index = -1
 
   type, bind(c), public :: parareal_config
     type(c_ptr) :: host
@@ -22,6 +23,14 @@ module parareal_model
     integer(c_int64_t) :: reduced_value_count
   end type
 
+  ! Arrays keep C's order: the Fortran array state(inner, x, y, outer) has shape [outer, y, x, inner],
+  ! and every pair is [y, x].
+  type, bind(c), public :: parareal_tiling
+    integer(c_int64_t) :: shape(4) = 0, min_tile_size(2) = 0, alignment(2) = 0
+    type(c_ptr) :: column_costs = c_null_ptr
+    integer(c_int32_t) :: can_split_coarse_solver(parareal_max_coarse_solver_count) = 0
+  end type
+
   type, bind(c), public :: parareal_model_info
     integer(c_int64_t) :: value_count
     real(c_double) :: minimum_value, maximum_value
@@ -30,6 +39,7 @@ module parareal_model
     real(c_double) :: step_duration_s
     integer(c_int32_t) :: middle_solver_index
     integer(c_int32_t) :: relaxation_solver_index
+    type(parareal_tiling) :: tiling = parareal_tiling()
   end type
 
   ! PararealModel.
@@ -42,6 +52,7 @@ module parareal_model
     type(c_funptr) :: get_error_bounds = c_null_funptr
     type(c_funptr) :: restrict_state = c_null_funptr, prolong_state = c_null_funptr
     type(c_funptr) :: describe_fields = c_null_funptr
+    type(c_funptr) :: advance_tile = c_null_funptr
   end type
 
   abstract interface

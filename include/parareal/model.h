@@ -13,9 +13,12 @@
 extern "C" {
 #endif
 
-#define PARAREAL_MODEL_ABI_VERSION 1
+/* Version 2 appends members to the structures of version 1. The service loads both. */
+#define PARAREAL_MODEL_ABI_VERSION 2
 #define PARAREAL_MAX_RANK 4
 #define PARAREAL_MAX_COARSE_SOLVER_COUNT 8
+/* The `solver_index` with which `advance_tile` selects the fine solver. */
+#define PARAREAL_FINE_SOLVER_INDEX (-1)
 /* The work of one pass of vector algebra over a full state, in fine steps. */
 #define PARAREAL_ALGEBRA_PASS_WORK (3.0 / 270.0)
 
@@ -63,6 +66,18 @@ typedef struct PararealCoarseSolver {
   int64_t reduced_value_count;
 } PararealCoarseSolver;
 
+/* How `advance_tile` splits the state, a row-major array [shape[0]][shape[1]][shape[2]][shape[3]].
+ * The service splits dimensions 1 and 2, called y and x; every pair below is {y, x}. A column is
+ * the values of one (y, x). A shape of zeros means that this instance cannot be split. */
+typedef struct PararealTiling {
+  int64_t shape[PARAREAL_MAX_RANK];
+  int64_t min_tile_size[2];   /* 0 means 1. The dimension's size forbids splitting it. */
+  int64_t alignment[2];       /* Every tile begins at a multiple of it. 0 means 1. */
+  const double* column_costs; /* [y][x], each >= 0; outlives the instance. NULL means equal. */
+  /* Nonzero for each coarse solver that `advance_tile` supports. None may have a reduced state. */
+  int32_t can_split_coarse_solver[PARAREAL_MAX_COARSE_SOLVER_COUNT];
+} PararealTiling;
+
 /* Filled by `create`; zero on entry. Strings must outlive the instance. */
 typedef struct PararealModelInfo {
   int64_t value_count; /* Doubles in one state. Required. */
@@ -81,6 +96,7 @@ typedef struct PararealModelInfo {
   /* The full-state solver with which the latency schedule relaxes all slices at once, about 15
    * times. The slice on which it is slowest sets the pace. */
   int32_t relaxation_solver_index;
+  PararealTiling tiling;
 } PararealModelInfo;
 
 typedef enum PararealFieldRole {
@@ -101,6 +117,80 @@ typedef struct PararealField {
 } PararealField;
 
 typedef void (*PararealFieldCallback)(void* host, const PararealField* field);
+
+/* A rectangle of columns: the half-open ranges of y and x. */
+typedef struct PararealTile {
+  int64_t begin[2];
+  int64_t end[2];
+} PararealTile;
+
+/* One exchange of the columns around each member's tile. The first three members are equal on all
+ * members of the gang. Halo columns beyond the end of a dimension that is not periodic are left
+ * unchanged. */
+typedef struct PararealHalo {
+  int64_t depth[2]; /* Columns on each side. It may exceed the size of any tile. */
+  int32_t is_periodic[2];
+  int32_t omits_corners; /* Nonzero leaves out the columns beyond the tile in both y and x. */
+
+  /* The tile with its halo: [outer_count][height + 2 depth[0]][width + 2 depth[1]][inner_count]. */
+  double* values;
+  int64_t outer_count;
+  int64_t inner_count;
+
+  /* With `values` NULL, these convert between the model's own memory layout and a buffer that is
+   * aligned for doubles. `get_packed_size` gives the bytes of a region within any member's tile,
+   * and the same on its sender and receiver; a region of 0 bytes is skipped. `pack_region` gets a
+   * region of the member's tile. `unpack_region` gets one of its halo, whose indexes lie outside
+   * the state where a periodic dimension wraps around. */
+  void* context;
+  int64_t (*get_packed_size)(void* context, const PararealTile* region);
+  void (*pack_region)(void* context, const PararealTile* region, void* buffer);
+  void (*unpack_region)(void* context, const PararealTile* region, const void* buffer);
+} PararealHalo;
+
+typedef enum PararealReduction {
+  PARAREAL_REDUCE_MAX = 0,
+  PARAREAL_REDUCE_SUM = 1 /* Modulo 2^64. */
+} PararealReduction;
+
+/* The processes that compute one solve together, each on one tile. Valid during `advance_tile`.
+ * Each function takes `host` first. A nonzero result means that the solve is abandoned, and
+ * `advance_tile` must return nonzero too. The instance may be used again afterwards. */
+typedef struct PararealGang {
+  void* host;
+  int64_t layout_id; /* Positive, and equal while `tiles` and `member_index` are: a cache key. */
+  int32_t member_index;
+  int32_t member_count;
+  const PararealTile* tiles; /* [member_count]. None is empty, and they partition the columns. */
+
+  /* Measured times from which to choose a halo depth; 0 if unknown. They are equal on all members,
+   * differ between calls, and must not affect the result. */
+  double step_time_s;        /* One fine step of the whole state on one slot. */
+  double exchange_latency_s; /* One exchange of empty messages. */
+  double byte_time_s;        /* What each byte that a member sends adds to that. */
+
+  /* Call it after each phase of computation, before the next message, with the cell updates that
+   * this member has computed in it, redundant and discarded ones included, divided by those of one
+   * fine step of the whole state. The job's artificial cost elapses in this call. */
+  int32_t (*report_work)(void* host, double work);
+
+  /* Collective. `start_halo_exchange` copies and sends the tile's columns that other members need,
+   * and `finish_halo_exchange` waits for the halo and writes it. In between, the member may compute
+   * on its tile and start further exchanges, which it finishes in the same order, but may call none
+   * of the three functions below. */
+  int32_t (*start_halo_exchange)(void* host, const PararealHalo* halo);
+  int32_t (*finish_halo_exchange)(void* host, const PararealHalo* halo);
+
+  /* Collective; replaces `values` on every member. Integers only, so that the result does not
+   * depend on the layout. */
+  int32_t (*reduce_integers)(void* host, PararealReduction reduction, int64_t* values,
+                             int32_t count);
+  /* Copies `data` for another member and returns at once. Messages between two members stay in
+   * order. */
+  int32_t (*send_message)(void* host, int32_t member_index, const void* data, int64_t size_bytes);
+  /* Waits for that member's next message, which must have `size_bytes`. */
+  int32_t (*receive_message)(void* host, int32_t member_index, void* data, int64_t size_bytes);
+} PararealGang;
 
 typedef struct PararealModel {
   int32_t abi_version; /* PARAREAL_MODEL_ABI_VERSION */
@@ -139,6 +229,15 @@ typedef struct PararealModel {
 
   /* Optional. Calls `callback(host, field)` for each field; the callback copies what it keeps. */
   int32_t (*describe_fields)(void* instance, PararealFieldCallback callback, void* host);
+
+  /* Optional, with `tiling` in the info. Collective: every member of `gang` advances its own tile
+   * with coarse solver `solver_index`, or PARAREAL_FINE_SOLVER_INDEX. `tile_state` is
+   * [shape[0]][height][width][shape[3]], without a halo. For any tiles, its bits must equal those
+   * of the unsplit solve. A coarse solver also stores the unsplit solve's `*work`, on every member.
+   */
+  int32_t (*advance_tile)(void* instance, const PararealGang* gang, int32_t solver_index,
+                          double* tile_state, int64_t first_step_index, int64_t step_count,
+                          double* work);
 } PararealModel;
 
 /* The one symbol that a model's shared library exports. */

@@ -23,8 +23,9 @@ bool is_valid_model_name(std::string_view name) {
 }
 
 Result<void> check_model_table(const PararealModel* model, const std::filesystem::path& path) {
-  if (model == nullptr || model->abi_version != PARAREAL_MODEL_ABI_VERSION) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has abi_version={}; expected {}",
+  if (model == nullptr || model->abi_version < 1 ||
+      model->abi_version > PARAREAL_MODEL_ABI_VERSION) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has abi_version={}; expected 1 to {}",
                       path.string(), model == nullptr ? 0 : model->abi_version,
                       PARAREAL_MODEL_ABI_VERSION);
   }

@@ -103,8 +103,8 @@ Result<void> check_inputs_read(const ConfigHost& host) {
 }
 
 Result<void> validate_model(const PararealModel& model, const pb::Problem& problem) {
-  if (model.abi_version != PARAREAL_MODEL_ABI_VERSION) {
-    return make_error(ErrorCode::kModelFailure, "model {} has abi_version={}; expected {}",
+  if (model.abi_version < 1 || model.abi_version > PARAREAL_MODEL_ABI_VERSION) {
+    return make_error(ErrorCode::kModelFailure, "model {} has abi_version={}; expected 1 to {}",
                       problem.model().name(), model.abi_version, PARAREAL_MODEL_ABI_VERSION);
   }
   if (!model.name || !model.version || !model.create || !model.write_initial_state ||

@@ -162,6 +162,7 @@ const PararealModel& get_test_model() {
       .restrict_state = restrict_state,
       .prolong_state = prolong_state,
       .describe_fields = nullptr,
+      .advance_tile = nullptr,
   };
   return kModel;
 }
