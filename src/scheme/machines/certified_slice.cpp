@@ -73,7 +73,7 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
       if (!wait_for_iterate(*iterate_, context)) return false;
       if (iterate_->get_output() != nullptr) return accept_iterate(message, *jump, context);
     }
-    start_iterate(message.blobs(0), *jump, context);
+    start_iterate(message.blobs(0), *jump, context, find_sequential_end(message));
     phase_ = AcceptancePhase::kStartingSweep;
   }
   if (phase_ == AcceptancePhase::kStartingSweep) {
@@ -129,8 +129,10 @@ std::optional<double> CertifiedSlice::measure_jump(const pb::Blob& state, TaskCo
   return iterate_->measure_jump(state, context);
 }
 
-void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskContext& context) {
-  iterate_ = std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump);
+void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskContext& context,
+                                   std::optional<int> sweep_end_index) {
+  iterate_ =
+      std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump, sweep_end_index);
   iterate_->poll(context);
 }
 

@@ -34,6 +34,9 @@ class CertifiedSlice : public SliceMachine {
   // accepted `message`. The slice accepts that iterate afterwards and passes `history` on.
   virtual bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                                TaskContext& context) = 0;
+  // The first later slice that will not be solved in sequence, if this slice becomes the frontier
+  // on the accepted `message`.
+  virtual int find_sequential_end(const pb::SliceMessage& message) const = 0;
   // Requests tasks that outlive a handler. Returns whether none is pending.
   virtual bool poll_background_tasks(TaskContext& /*context*/) { return true; }
   virtual void append_schedule_blobs(std::vector<pb::Blob>& blobs) const = 0;
@@ -43,7 +46,8 @@ class CertifiedSlice : public SliceMachine {
   // The jump from the latest iterate's start state to `state`; infinite if there is no iterate.
   std::optional<double> measure_jump(const pb::Blob& state, TaskContext& context);
   // Starts the fine solve of `state` at once. `jump` is the result of measure_jump.
-  void start_iterate(const pb::Blob& state, double jump, TaskContext& context);
+  void start_iterate(const pb::Blob& state, double jump, TaskContext& context,
+                     std::optional<int> sweep_end_index = std::nullopt);
   // Returns whether `iterate` has finished. Fails the slice, and never returns true, if the iterate
   // contradicts the model's growth bound.
   bool wait_for_iterate(FineIterate& iterate, TaskContext& context);

@@ -18,7 +18,9 @@ double WorkLog::compute_total_work() const {
 
 bool PendingTask::poll(TaskContext& context) {
   if (result_) return true;
-  const pb::TaskResult* result = context.source.request_task(task_);
+  const pb::TaskResult* result = sweep_end_index_
+                                     ? context.source.request_sweep_task(task_, *sweep_end_index_)
+                                     : context.source.request_task(task_);
   if (result == nullptr) return false;
   result_ = *result;
   context.work_log.add_result(task_, *result);

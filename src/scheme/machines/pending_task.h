@@ -31,7 +31,9 @@ struct TaskContext {
 // function of its inputs.
 class PendingTask {
  public:
-  explicit PendingTask(pb::Task task) : task_(std::move(task)) {}
+  // With a `sweep_end_index`, the task is requested through TaskSource::request_sweep_task.
+  explicit PendingTask(pb::Task task, std::optional<int> sweep_end_index = std::nullopt)
+      : task_(std::move(task)), sweep_end_index_(sweep_end_index) {}
 
   // Requests the task unless its result is known. Returns whether it has finished.
   bool poll(TaskContext& context);
@@ -48,6 +50,7 @@ class PendingTask {
 
  private:
   pb::Task task_;
+  std::optional<int> sweep_end_index_;
   std::optional<pb::TaskResult> result_;
 };
 

@@ -16,6 +16,12 @@ class TaskSource {
   // Returns the result of `task`, or nullptr while it is not computed. A result never changes, and
   // the pointer is valid until `advance` returns.
   virtual const pb::TaskResult* request_task(const pb::Task& task) = 0;
+  // As request_task, for a fine or coarse solve of a full state for which the whole run waits.
+  // Unless the run changes its plan, each later slice below `sweep_end_index` requests this task
+  // too, with its own slice_index and with its predecessor's output as the input.
+  virtual const pb::TaskResult* request_sweep_task(const pb::Task& task, int /*sweep_end_index*/) {
+    return request_task(task);
+  }
 };
 
 // What a slice has produced. It is a function of the Problem and the inputs alone: the order in

@@ -66,4 +66,13 @@ Window choose_window(const pb::Problem& problem, int frontier_index,
   return window;
 }
 
+int find_serial_stretch_end(const pb::Problem& problem, int frontier_index,
+                            const pb::WindowHistory& history) {
+  Window window{frontier_index, history};
+  while (window.end == frontier_index && frontier_index < problem.slice_count()) {
+    window = choose_window(problem, frontier_index++, window.history);
+  }
+  return frontier_index;
+}
+
 }  // namespace parareal

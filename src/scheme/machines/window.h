@@ -15,4 +15,9 @@ struct Window {
 Window choose_window(const pb::Problem& problem, int frontier_index,
                      const pb::WindowHistory& history);
 
+// One past the first slice from `frontier_index` on whose window reaches beyond itself, and at most
+// the slice count.
+int find_serial_stretch_end(const pb::Problem& problem, int frontier_index,
+                            const pb::WindowHistory& history);
+
 }  // namespace parareal

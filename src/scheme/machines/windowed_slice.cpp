@@ -44,7 +44,7 @@ bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext&
       start_iterate(message.blobs(0), *jump, context);
     }
     // At the window's end, G(V) is not sent now, but the next correction needs it.
-    start_visit(message.blobs(0), /*needs_coarse_solve=*/has_successor());
+    start_visit(message.blobs(0), /*needs_coarse_solve=*/has_successor(), message.window_end());
   }
   return finish_visit(make_outgoing_message(message.window_end(), message.error_bound()), context);
 }
@@ -54,9 +54,14 @@ bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowH
   const Window window = choose_window(get_problem(), get_slice_index(), message.window_history());
   history = window.history;
   if (!previous_visit_) {
-    start_visit(message.blobs(0), /*needs_coarse_solve=*/get_slice_index() + 1 < window.end);
+    start_visit(message.blobs(0), /*needs_coarse_solve=*/get_slice_index() + 1 < window.end,
+                window.end);
   }
   return finish_visit(make_outgoing_message(window.end, message.error_bound()), context);
+}
+
+int WindowedSlice::find_sequential_end(const pb::SliceMessage& message) const {
+  return find_serial_stretch_end(get_problem(), get_slice_index(), message.window_history());
 }
 
 bool WindowedSlice::poll_background_tasks(TaskContext& context) {
@@ -80,7 +85,8 @@ double WindowedSlice::project_error_bound(const pb::SliceMessage& message, doubl
                              message.error_bound(), jump);
 }
 
-void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_solve) {
+void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_solve,
+                                int window_end) {
   const pb::SchemeParameters& scheme = get_problem().scheme();
   const auto make_coarse_task = [&](int solver_index) {
     return make_chain_task(pb::TASK_KIND_COARSE, get_slice_index(), {start_state}, solver_index);
@@ -91,7 +97,12 @@ void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_s
     task.set_is_chain(false);
     visit_.middle.emplace(std::move(task));
   }
-  if (needs_coarse_solve) visit_.coarse.emplace(make_coarse_task(scheme.coarse_solver_index()));
+  if (!needs_coarse_solve) return;
+  // A first visit sends G(V) unchanged. The last slice has no coarse solve.
+  const bool is_first_visit = !previous_visit_->coarse;
+  const int sweep_end_index = is_first_visit ? std::min(window_end, get_problem().slice_count() - 1)
+                                             : get_slice_index() + 1;
+  visit_.coarse.emplace(make_coarse_task(scheme.coarse_solver_index()), sweep_end_index);
 }
 
 bool WindowedSlice::finish_visit(const pb::SliceMessage& outgoing, TaskContext& context) {

@@ -21,6 +21,7 @@ class WindowedSlice : public CertifiedSlice {
   bool handle_iterate(const pb::SliceMessage& message, TaskContext& context) override;
   bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                        TaskContext& context) override;
+  int find_sequential_end(const pb::SliceMessage& message) const override;
   void append_schedule_blobs(std::vector<pb::Blob>& blobs) const override;
 
  private:
@@ -40,7 +41,7 @@ class WindowedSlice : public CertifiedSlice {
   bool can_reuse(const pb::SliceMessage& message, double jump) const;
   double project_error_bound(const pb::SliceMessage& message, double jump) const;
   // Makes `start_state` the current visit, whose fine solve is the latest iterate if there is one.
-  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve);
+  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve, int window_end);
   // Sends the current visit's correction in `outgoing` if its window includes the successor.
   bool finish_visit(const pb::SliceMessage& outgoing, TaskContext& context);
   bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);
