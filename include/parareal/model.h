@@ -103,7 +103,12 @@ typedef enum PararealFieldRole {
   PARAREAL_FIELD_STATE = 0,      /* Names and shapes the state; `array.values` is NULL. */
   PARAREAL_FIELD_COORDINATE = 1, /* One-dimensional, named after its dimension. */
   PARAREAL_FIELD_MASK = 2,       /* Shaped as the state: 1 where a value is defined, else 0. */
-  PARAREAL_FIELD_INTEGRAL = 3    /* Weights; the output holds sum(weight * state) per time. */
+  PARAREAL_FIELD_INTEGRAL = 3,   /* Weights; the output holds sum(weight * state) per time. */
+  /* [n][2]: the limits of the cells of the coordinate that its first dimension names. */
+  PARAREAL_FIELD_BOUNDS = 4,
+  PARAREAL_FIELD_CELL_AREA = 5, /* Along the state's horizontal dimensions. */
+  /* One value: the time of step index 0, in `units` "seconds since DATE" of the noleap calendar. */
+  PARAREAL_FIELD_START_TIME = 6
 } PararealFieldRole;
 
 /* Metadata for NetCDF output. `units` and `standard_name` follow CF and may be NULL. */

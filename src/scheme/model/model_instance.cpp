@@ -155,6 +155,18 @@ void collect_field(void* host, const PararealField* field) {
 
 }  // namespace
 
+Result<void> visit_model_config(const pb::Problem& problem,
+                                std::span<const std::span<const double>> inputs,
+                                const std::function<Result<void>(const PararealConfig&)>& visit) {
+  RETURN_IF_ERROR(validate_problem(problem));
+  ParameterReader reader("model", problem.model().parameters());
+  ConfigHost host{reader, {}, {}};
+  RETURN_IF_ERROR(add_inputs(problem, inputs, host));
+  Result<void> status = visit(make_config(host, problem));
+  RETURN_IF_ERROR(reader.get_first_error());
+  return status;
+}
+
 ModelInstance::ModelInstance(const PararealModel& model, const pb::Problem& problem)
     : model_(model), reader_("model", problem.model().parameters()) {}
 
@@ -264,8 +276,10 @@ Result<std::vector<ModelField>> ModelInstance::describe_fields() {
                   {PARAREAL_FIELD_STATE, "state", "", "", {"index"}, {info_.value_count}, {}});
   }
   for (const ModelField& field : fields) {
-    if (field.role == PARAREAL_FIELD_COORDINATE) continue;
-    if (multiply_extents(field.shape) == info_.value_count) continue;
+    const bool has_state_shape = field.role == PARAREAL_FIELD_STATE ||
+                                 field.role == PARAREAL_FIELD_MASK ||
+                                 field.role == PARAREAL_FIELD_INTEGRAL;
+    if (!has_state_shape || multiply_extents(field.shape) == info_.value_count) continue;
     return make_error(ErrorCode::kModelFailure,
                       "field {} has shape=[{}]; expected a product of value_count={}", field.name,
                       fmt::join(field.shape, ", "), info_.value_count);

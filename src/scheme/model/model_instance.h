@@ -3,6 +3,7 @@
 
 #include <parareal/model.h>
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -29,6 +30,12 @@ struct ModelField {
   std::vector<int64_t> shape;
   std::vector<double> values;
 };
+
+// Calls `visit` with the config that the model's `create` would receive. Fails if `visit` fails or
+// reads an invalid value.
+Result<void> visit_model_config(const pb::Problem& problem,
+                                std::span<const std::span<const double>> inputs,
+                                const std::function<Result<void>(const PararealConfig&)>& visit);
 
 class ModelInstance {
  public:
