@@ -40,6 +40,14 @@ asio::awaitable<std::vector<tcp::endpoint>> resolve_address(Address address) {
   co_return endpoints;
 }
 
+asio::awaitable<void> start_tls(LinkContext& context, TlsStream& stream, TlsStream::Role role) {
+  configure_socket(context, stream.get_socket());
+  stream.set_idle_timeout(context.options.handshake_timeout);
+  co_await stream.perform_handshake(role);
+}
+
+}  // namespace
+
 asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(LinkContext& context, Address address) {
   const auto executor = co_await asio::this_coro::executor;
   const auto endpoints = co_await resolve_address(address);
@@ -58,14 +66,6 @@ asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(LinkContext& context,
   }
   throw boost::system::system_error(error);
 }
-
-asio::awaitable<void> start_tls(LinkContext& context, TlsStream& stream, TlsStream::Role role) {
-  configure_socket(context, stream.get_socket());
-  stream.set_idle_timeout(context.options.handshake_timeout);
-  co_await stream.perform_handshake(role);
-}
-
-}  // namespace
 
 asio::awaitable<std::shared_ptr<TlsStream>> connect_to_peer(LinkContext& context,
                                                             std::string address, Channel channel) {

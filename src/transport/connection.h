@@ -11,6 +11,9 @@
 
 namespace parareal {
 
+// Connects without starting TLS.
+asio::awaitable<std::shared_ptr<TlsStream>> connect_socket(LinkContext& context, Address address);
+
 // Connects, authenticates the peer and queues the hello for the next flush.
 asio::awaitable<std::shared_ptr<TlsStream>> connect_to_peer(LinkContext& context,
                                                             std::string address, Channel channel);

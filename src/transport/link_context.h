@@ -40,6 +40,8 @@ struct TransportHandlers {
   std::function<void(BlobHandle blob)> handle_blob_received;
   // Called on either thread.
   std::function<void(LogLevel level, std::string_view message)> write_log;
+  // Called on the event loop. `socket` is not authenticated. If it is empty, gangs are refused.
+  std::function<void(uint64_t member_id, FileDescriptor socket)> handle_gang_connection{};
 };
 
 struct TransferStatistics {

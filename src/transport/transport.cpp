@@ -9,6 +9,7 @@
 
 #include "transport/blob_receiver.h"
 #include "transport/blob_sender.h"
+#include "transport/gang_connection.h"
 #include "transport/message_links.h"
 
 namespace parareal {
@@ -40,7 +41,25 @@ class TlsTransport final : public Transport {
                [this, address, blob = std::move(blob)] { blob_sender_.send_blob(address, blob); });
   }
 
+  void connect_to_member(const std::string& address, uint64_t member_id,
+                         SocketHandler handle_socket) override {
+    asio::co_spawn(acceptor_.get_executor(),
+                   deliver_gang_connection(address, member_id, std::move(handle_socket)),
+                   propagate_exception);
+  }
+
  private:
+  asio::awaitable<void> deliver_gang_connection(std::string address, uint64_t member_id,
+                                                SocketHandler handle_socket) {
+    try {
+      FileDescriptor socket = co_await open_gang_connection(context_, address, member_id);
+      handle_socket(std::move(socket));
+    } catch (const std::runtime_error& exception) {
+      handle_socket(make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", address,
+                               exception.what()));
+    }
+  }
+
   asio::awaitable<void> accept_connections() {
     asio::steady_timer retry_timer(acceptor_.get_executor());
     while (true) {
@@ -70,8 +89,11 @@ class TlsTransport final : public Transport {
     const uint64_t connection_index = accepted_count_++;
     unauthenticated_streams_.emplace(connection_index, stream);
     try {
-      const Hello hello = co_await authenticate_peer(context_, stream);
-      dispatch_connection(hello, stream);
+      const bool is_routed = co_await route_gang_connection(context_, stream);
+      if (!is_routed) {
+        const Hello hello = co_await authenticate_peer(context_, stream);
+        dispatch_connection(hello, stream);
+      }
     } catch (const std::runtime_error& exception) {
       report_connection_failure(context_, origin, exception);
     }

@@ -16,6 +16,8 @@ namespace parareal {
 // loop, and destroy it after both loops have stopped and before either is destroyed.
 class Transport {
  public:
+  using SocketHandler = std::function<void(Result<FileDescriptor> socket)>;
+
   // `context` outlives both loops.
   static Result<std::unique_ptr<Transport>> create(boost::asio::io_context& event_loop,
                                                    boost::asio::io_context& transfer_loop,
@@ -27,6 +29,9 @@ class Transport {
   // Both may fail silently.
   virtual void send_message(const std::string& address, std::string_view message) = 0;
   virtual void send_blob(const std::string& address, BlobHandle blob) = 0;
+  // Opens a TCP connection to a gang member. Calls `handle_socket` on the event loop.
+  virtual void connect_to_member(const std::string& address, uint64_t member_id,
+                                 SocketHandler handle_socket) = 0;
 };
 
 }  // namespace parareal
