@@ -21,6 +21,8 @@ inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutation
 // Copies and record holders on a dead node are replaced after this, so that a restart moves
 // nothing.
 inline constexpr Intervals kRepairDelay{10};
+// A request for a blob or a slice is abandoned this long after its last repetition.
+inline constexpr Intervals kRequestLifetime{10};
 // How long a blob, a replayed slice or a transfer outlives its last use.
 inline constexpr Intervals kLingerTime{10};
 // How long a record holder tries to reach a majority for one request.
