@@ -1,7 +1,9 @@
-// Every node's recent load and free disk space. Heartbeats carry a fixed number of samples each,
-// so the traffic per node does not grow with the cluster.
+// Every node's recent load and free disk space. A significant change spreads as a rumor within a
+// few heartbeats, and random samples repair what the rumors miss. Both are limited per heartbeat.
 #pragma once
 
+#include <deque>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -19,14 +21,24 @@ class LoadTable {
   // `busy_fraction` is the share of this node's solve slots in use now. `solve_time_ratio` is as in
   // pb::LoadSample.
   void record_own_load(double busy_fraction, double solve_time_ratio);
+  void record_unreachable_names(const std::set<std::string>& names);
   void add_samples(pb::Heartbeat& heartbeat);
   void merge_samples(const pb::Heartbeat& heartbeat);
 
  private:
+  struct Entry {
+    pb::LoadSample sample;
+    pb::LoadSample rumored_sample;  // The last one that this node spread.
+  };
+  struct Rumor {
+    size_t entry_index;
+    Instant received_at;
+  };
+
   NodeContext& context_;
-  std::vector<pb::LoadSample> samples_;  // The first is this node's own.
-  std::unordered_map<std::string, size_t> sample_indexes_;
-  size_t relayed_count_ = 0;
+  std::vector<Entry> entries_;  // The first is this node's own.
+  std::unordered_map<std::string, size_t> entry_indexes_;
+  std::deque<Rumor> rumors_;  // Oldest first.
 };
 
 }  // namespace parareal
