@@ -1,8 +1,18 @@
 #include "simulator/simulated_network.h"
 
+#include "protocol/wire.pb.h"
 #include "simulator/message_format.h"
 
 namespace parareal::simulator {
+namespace {
+
+bool is_relay_request(const std::string& bytes) {
+  pb::Envelope message;
+  return message.ParseFromString(bytes) &&
+         (message.has_relay_request() || !message.blob_request().source_name().empty());
+}
+
+}  // namespace
 
 void SimulatedNetwork::attach_endpoint(const std::string& address, NetworkEndpoint& endpoint) {
   endpoint_indexes_[address] = static_cast<int>(links_.size());
@@ -18,7 +28,8 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
   ++statistics_.message_count;
   statistics_.message_bytes += std::ssize(bytes);
   Random& random = loop_.get_random();
-  if (random.draw_boolean(conditions_.loss_probability)) {
+  const LinkFault fault = get_link_fault(source_index, destination_index);
+  if (random.draw_boolean(conditions_.loss_probability) || fault.drops_messages) {
     if (loop_.is_logging()) {
       loop_.log("{} -> {} LOST {}", links_[source_index].address, address,
                 format_peer_message(bytes));
@@ -30,12 +41,13 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
     deliver_message(std::move(message));
   };
   if (random.draw_boolean(conditions_.duplication_probability)) {
-    loop_.schedule(draw_delay(), deliver);
+    loop_.schedule(draw_delay() + fault.message_delay, deliver);
   }
-  loop_.schedule(draw_delay(), std::move(deliver));
+  loop_.schedule(draw_delay() + fault.message_delay, std::move(deliver));
 }
 
 void SimulatedNetwork::deliver_message(NetworkMessage message) {
+  if (filter_ && is_relay_request(message.bytes)) return;
   if (filter_ && !filter_(message)) return;
   const bool is_blocked =
       blocked_directions_.contains({message.source_index, message.destination_index});
@@ -62,9 +74,10 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
     *free_time = std::max(*free_time, loop_.get_time()) + occupancy;
     end_time = std::max(end_time, *free_time);
   }
-  const Duration duration = end_time - loop_.get_time() + draw_delay();
+  const LinkFault fault = get_link_fault(source_index, destination_index);
+  const Duration duration = end_time - loop_.get_time() + draw_delay() + fault.blob_delay;
   loop_.schedule(duration, [=, this, is_sender_alive = std::move(is_sender_alive)] {
-    const bool is_lost = !is_sender_alive() ||
+    const bool is_lost = !is_sender_alive() || fault.drops_blobs ||
                          blocked_directions_.contains({source_index, destination_index}) ||
                          loop_.get_random().draw_boolean(conditions_.loss_probability);
     loop_.log("{} -> {} {}blob {}", links_[source_index].address, links_[destination_index].address,
@@ -93,6 +106,11 @@ int SimulatedNetwork::find_endpoint_index(int source_index, const std::string& a
   loop_.require(is_valid, "environment: {} sends to '{}', which is itself or no node's address",
                 links_[source_index].address, address);
   return is_valid ? entry->second : source_index;
+}
+
+LinkFault SimulatedNetwork::get_link_fault(int source_index, int destination_index) const {
+  const auto fault = link_faults_.find({source_index, destination_index});
+  return fault == link_faults_.end() ? LinkFault() : fault->second;
 }
 
 Duration SimulatedNetwork::draw_delay() {

@@ -1,6 +1,7 @@
 // Carries messages and blobs between simulated nodes, with delay, loss and partitions.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -27,6 +28,14 @@ struct NetworkConditions {
   Duration max_stall{0};
   // The time for which one byte of a blob occupies the sender's and the receiver's link.
   double blob_byte_duration_s = 1 / 125e6;
+};
+
+// Of one direction between two nodes. The default is a healthy link.
+struct LinkFault {
+  bool drops_messages = false;
+  bool drops_blobs = false;
+  Duration message_delay{0};
+  Duration blob_delay{0};
 };
 
 struct NetworkMessage {
@@ -61,7 +70,12 @@ class SimulatedNetwork {
   void block_direction(int source_index, int destination_index);
   void unblock_direction(int source_index, int destination_index);
   void unblock_all() { blocked_directions_.clear(); }
-  // Only messages for which `filter` is true are delivered. All are if it is empty.
+  // Unlike a block, this lasts until it is replaced.
+  void set_link_fault(int source_index, int destination_index, const LinkFault& fault) {
+    link_faults_[{source_index, destination_index}] = fault;
+  }
+  // Only messages for which `filter` is true are delivered, and no relay requests, which would hide
+  // a message from it. All are delivered if it is empty.
   void set_filter(std::function<bool(const NetworkMessage&)> filter) {
     filter_ = std::move(filter);
   }
@@ -79,6 +93,7 @@ class SimulatedNetwork {
   };
 
   int find_endpoint_index(int source_index, const std::string& address);
+  LinkFault get_link_fault(int source_index, int destination_index) const;
   Duration draw_delay();
 
   EventLoop& loop_;
@@ -86,6 +101,7 @@ class SimulatedNetwork {
   std::vector<Link> links_;
   std::unordered_map<std::string, int> endpoint_indexes_;
   std::multiset<std::pair<int, int>> blocked_directions_;
+  std::map<std::pair<int, int>, LinkFault> link_faults_;
   std::function<void(const NetworkMessage&)> observer_;
   std::function<bool(const NetworkMessage&)> filter_;
   NetworkStatistics statistics_;

@@ -6,11 +6,23 @@ namespace {
 // Longer than most transfers, which a repeated request might duplicate.
 constexpr Intervals kRequestPeriod{2};
 constexpr size_t kAttemptCountPerSource = 3;
+// A source that lacked a blob is asked again after this.
+constexpr Intervals kRefusalLifetime{10};
 
 }  // namespace
 
 BlobExchange::BlobExchange(NodeContext& context, BlobTable& blobs)
-    : context_(context), blobs_(blobs) {
+    : context_(context),
+      blobs_(blobs),
+      routes_(context),
+      arrival_call_(context.runtime, [this] { handle_arrivals(); }) {
+  context.messenger.set_handler(pb::Envelope::kBlobRelayResult,
+                                [this](const pb::Envelope& message) {
+                                  const pb::BlobRelayResult& result = message.blob_relay_result();
+                                  routes_.handle_relay_result(message.sender().name(), result);
+                                  if (result.is_missing())
+                                    record_refusal(result.digest(), result.source_name());
+                                });
   context.messenger.set_handler(pb::Envelope::kBlobRequest,
                                 std::bind_front(&BlobExchange::handle_request, this));
   context.messenger.set_handler(pb::Envelope::kBlobMissing,
@@ -25,7 +37,7 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
   for (const std::string& name : source_names) {
     const auto refusal = fetch->refusal_times.find(name);
     const bool has_refused = refusal != fetch->refusal_times.end() &&
-                             !context_.runtime.has_elapsed(refusal->second, kLingerTime);
+                             !context_.runtime.has_elapsed(refusal->second, kRefusalLifetime);
     if (!has_refused && name != context_.runtime.get_name() && context_.membership.is_alive(name)) {
       candidates.push_back(&name);
     }
@@ -56,19 +68,30 @@ void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
   context_.runtime.get_environment().send_blob(address, digest);
 }
 
+std::set<std::string> BlobExchange::list_unreachable_names() const {
+  std::set<std::string> names = routes_.list_slow_sources();
+  names.merge(context_.messenger.get_routes().list_relayed_peers());
+  return names;
+}
+
 void BlobExchange::remove_abandoned_fetches() {
   std::erase_if(fetches_, [&](const auto& entry) {
-    return context_.runtime.has_elapsed(entry.second.needed_at, kLingerTime);
+    if (!context_.runtime.has_elapsed(entry.second.needed_at, kRequestLifetime)) return false;
+    routes_.end_fetch(entry.first, /*has_arrived=*/false);
+    return true;
+  });
+  std::erase_if(relay_request_times_, [&](const auto& entry) {
+    return context_.runtime.has_elapsed(entry.second, kRequestLifetime);
   });
 }
 
 BlobExchange::Fetch* BlobExchange::renew_fetch(const Digest& digest, DeferredCall& call) {
   if (blobs_.contains(digest)) {
     blobs_.touch(digest);
-    fetches_.erase(digest);
     return nullptr;
   }
   blobs_.watch(digest, call);
+  blobs_.watch(digest, arrival_call_);
   Fetch& fetch = fetches_[digest];
   fetch.needed_at = context_.runtime.get_time();
   return &fetch;
@@ -86,12 +109,23 @@ void BlobExchange::request_blob(Fetch& fetch, const std::string& source_name,
   Instant& requested_at = fetch.request_times.try_emplace(addressee, kDistantPast).first->second;
   if (!context_.runtime.restart_if_elapsed(requested_at, kRequestPeriod)) return;
   ++fetch.attempt_count;
-  context_.messenger.send(source_name, std::move(request));
+  const bool is_remote = source_name != context_.runtime.get_name() && !source_name.empty();
+  const BlobRoutes::Choice route =
+      is_remote ? routes_.choose_route(request.blob_request().digest(), source_name)
+                : BlobRoutes::Choice();
+  if (route.is_direct) context_.messenger.send(source_name, request);
+  if (route.relay_name.empty()) return;
+  request.mutable_blob_request()->set_source_name(source_name);
+  // In a race, the relay reports a blob that is still being regenerated, and waits for none.
+  if (route.is_direct) request.mutable_blob_request()->set_must_regenerate(false);
+  context_.messenger.send(route.relay_name, std::move(request));
 }
 
 void BlobExchange::handle_request(const pb::Envelope& message) {
   const Digest& digest = message.blob_request().digest();
-  if (blobs_.contains(digest)) {
+  if (!message.blob_request().source_name().empty()) {
+    handle_relay_request(message);
+  } else if (blobs_.contains(digest)) {
     send_blob(message.sender_address(), digest);
   } else if (message.blob_request().must_regenerate()) {
     if (is_valid_run_id(message.run_id())) regeneration_handler_(message);
@@ -102,10 +136,60 @@ void BlobExchange::handle_request(const pb::Envelope& message) {
   }
 }
 
+void BlobExchange::handle_relay_request(const pb::Envelope& message) {
+  const pb::BlobRequest& request = message.blob_request();
+  relay_request_times_[{request.digest(), request.source_name(), message.sender_address()}] =
+      context_.runtime.get_time();
+  arrival_call_.request();
+  if (blobs_.contains(request.digest())) return;
+  pb::Envelope forwarded = make_envelope(message.run_id(), message.slice_index());
+  *forwarded.mutable_blob_request() = request;
+  forwarded.mutable_blob_request()->clear_source_name();
+  context_.messenger.send(request.source_name(), std::move(forwarded));
+}
+
+void BlobExchange::handle_arrivals() {
+  std::erase_if(fetches_, [&](const auto& entry) {
+    if (!blobs_.contains(entry.first)) return false;
+    routes_.end_fetch(entry.first, /*has_arrived=*/true);
+    return true;
+  });
+  std::erase_if(relay_request_times_, [&](const auto& entry) {
+    const RelayKey& key = entry.first;
+    if (!blobs_.contains(key.digest)) {
+      blobs_.watch(key.digest, arrival_call_);
+      return false;
+    }
+    send_relay_result(key, /*is_missing=*/false);
+    send_blob(key.requester_address, key.digest);
+    return true;
+  });
+}
+
+void BlobExchange::send_relay_result(const RelayKey& key, bool is_missing) {
+  pb::Envelope message;
+  pb::BlobRelayResult& result = *message.mutable_blob_relay_result();
+  result.set_digest(key.digest);
+  result.set_source_name(key.source_name);
+  result.set_is_missing(is_missing);
+  context_.messenger.send_to_address(key.requester_address, std::move(message));
+}
+
 void BlobExchange::handle_missing(const pb::Envelope& message) {
-  const auto fetch = fetches_.find(message.blob_missing().digest());
+  const Digest& digest = message.blob_missing().digest();
+  std::erase_if(relay_request_times_, [&](const auto& entry) {
+    const RelayKey& key = entry.first;
+    if (key.digest != digest || key.source_name != message.sender().name()) return false;
+    send_relay_result(key, /*is_missing=*/true);
+    return true;
+  });
+  record_refusal(digest, message.sender().name());
+}
+
+void BlobExchange::record_refusal(const Digest& digest, const std::string& source_name) {
+  const auto fetch = fetches_.find(digest);
   if (fetch == fetches_.end()) return;
-  fetch->second.refusal_times[message.sender().name()] = context_.runtime.get_time();
+  fetch->second.refusal_times[source_name] = context_.runtime.get_time();
   blobs_.notify(fetch->first);
 }
 

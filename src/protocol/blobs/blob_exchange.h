@@ -1,4 +1,4 @@
-// Pulls blobs from other nodes and serves their pulls.
+// Pulls blobs from other nodes, and serves and relays their pulls.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/blobs/blob_routes.h"
 #include "protocol/blobs/blob_table.h"
 
 namespace parareal {
@@ -38,6 +39,8 @@ class BlobExchange {
     regeneration_handler_ = std::move(handler);
   }
 
+  // The nodes whose messages or blobs come through a relay.
+  std::set<std::string> list_unreachable_names() const;
   void remove_abandoned_fetches();
 
  private:
@@ -49,15 +52,30 @@ class BlobExchange {
     std::map<std::string, Instant> refusal_times;
   };
 
+  struct RelayKey {
+    Digest digest;
+    std::string source_name;
+    std::string requester_address;
+    auto operator<=>(const RelayKey&) const = default;
+  };
+
   // Returns nullptr if the blob is present.
   Fetch* renew_fetch(const Digest& digest, DeferredCall& call);
   void request_blob(Fetch& fetch, const std::string& source_name, pb::Envelope request);
   void handle_request(const pb::Envelope& message);
+  void handle_relay_request(const pb::Envelope& message);
+  // Ends the fetches, and forwards the relayed blobs, that have arrived.
+  void handle_arrivals();
+  void send_relay_result(const RelayKey& key, bool is_missing);
   void handle_missing(const pb::Envelope& message);
+  void record_refusal(const Digest& digest, const std::string& source_name);
 
   NodeContext& context_;
   BlobTable& blobs_;
+  BlobRoutes routes_;
   std::map<Digest, Fetch> fetches_;
+  std::map<RelayKey, Instant> relay_request_times_;
+  DeferredCall arrival_call_;
   RegenerationHandler regeneration_handler_;
 };
 

@@ -72,6 +72,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   for (const auto& member : load_messages<pb::Member>(stored_state, table_.get_key_prefix())) {
     table_.restore(member.name(), member);
     roster_hash_ ^= hash_roster_entry(member);
+    index_address(member);
     if (member.process().is_suspected()) suspicions_[member.name()] = {runtime.get_time()};
   }
   pb::Member self = find(config.name) ? get_self() : pb::Member();
@@ -83,6 +84,12 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
     runtime.stop(fmt::format("name={} differs from the data directory's node name {}", config.name,
                              identities[0].name()));
   }
+}
+
+const pb::Member* Membership::find_by_address(const std::string& address) const {
+  const auto name = names_by_address_.find(address);
+  const pb::Member* member = name == names_by_address_.end() ? nullptr : find(name->second);
+  return member && member->process().address() == address ? member : nullptr;
 }
 
 std::vector<const pb::Member*> Membership::get_roster() const {
@@ -230,11 +237,21 @@ void Membership::handle_own_entry(pb::Member self) {
   }
 }
 
+void Membership::index_address(const pb::Member& member) {
+  // A dead or removed member's entry may still list the address of the node that replaced it.
+  std::string& name = names_by_address_[member.process().address()];
+  if (name.empty() ||
+      (member.mode() != pb::NODE_MODE_REMOVED && !member.process().is_suspected())) {
+    name = member.name();
+  }
+}
+
 void Membership::store(const pb::Member& member, bool is_rumor) {
   const pb::Member* known = find(member.name());
   const uint64_t hash_change = (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
   if (!table_.put(member.name(), member, is_rumor)) return;
   ++view_version_;
+  index_address(member);
   roster_hash_ ^= hash_change;
   if (hash_change != 0 && roster_listener_) roster_listener_();
   if (member.process().is_suspected()) {

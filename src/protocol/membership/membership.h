@@ -19,6 +19,8 @@ class Membership {
 
   GossipTable<pb::Member>& get_table() { return table_; }
   const pb::Member* find(const std::string& name) const { return table_.find(name); }
+  // The member that last announced `address`, or nullptr.
+  const pb::Member* find_by_address(const std::string& address) const;
   const pb::Member& get_self() const { return *find(runtime_.get_name()); }
   const pb::NodeReference& get_self_reference() const { return self_reference_; }
   // Every member that is not removed, dead ones included, in order of name.
@@ -63,6 +65,7 @@ class Membership {
 
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
+  void index_address(const pb::Member& member);
   void store(const pb::Member& member, bool is_rumor);
 
   Runtime& runtime_;
@@ -70,6 +73,7 @@ class Membership {
   pb::NodeReference self_reference_;
   pb::Member::Process own_process_;
   std::unordered_map<std::string, Suspicion> suspicions_;
+  std::unordered_map<std::string, std::string> names_by_address_;
   uint64_t view_version_ = 1;
   uint64_t roster_hash_ = 0;
   Callback roster_listener_;

@@ -15,7 +15,15 @@ bool is_valid_run_id(std::string_view run_id) {
 }
 
 Messenger::Messenger(Runtime& runtime, const Membership& membership)
-    : runtime_(runtime), membership_(membership) {}
+    : runtime_(runtime),
+      membership_(membership),
+      routes_(runtime, membership, std::bind_front(&Messenger::send_probe, this)) {
+  set_handler(pb::Envelope::kRouteProbe, std::bind_front(&RouteTable::handle_probe, &routes_));
+  set_handler(pb::Envelope::kRelayRequest, [this](const pb::Envelope& message) {
+    const pb::RelayRequest& request = message.relay_request();
+    transmit({.peer_name = request.destination_name(), .relay_name = {}}, request.message());
+  });
+}
 
 void Messenger::set_handler(pb::Envelope::BodyCase body_case, Handler handler) {
   handlers_[body_case] = std::move(handler);
@@ -37,11 +45,11 @@ void Messenger::send(const std::string& name, pb::Envelope message) {
 }
 
 void Messenger::send_to_address(const std::string& address, pb::Envelope message) {
-  message.set_protocol_version(kProtocolVersion);
-  *message.mutable_sender() = membership_.get_self_reference();
-  message.set_sender_address(runtime_.get_config().address);
+  set_sender(message);
   if (address == runtime_.get_config().address) {
     runtime_.defer([this, message = std::move(message)] { dispatch(message); });
+  } else if (const auto& route = routes_.use_route(address); !route.relay_name.empty()) {
+    transmit(route, message.SerializeAsString());
   } else {
     runtime_.get_environment().send_message(address, message.SerializeAsString());
   }
@@ -75,15 +83,44 @@ void Messenger::handle_message(std::string_view bytes) {
                        bytes.size(), message.protocol_version());
     return;
   }
+  routes_.record_receipt(message.sender_address());
   dispatch(message);
 }
 
 void Messenger::handle_tick() {
+  routes_.handle_tick();
   std::erase_if(calls_, [&](const auto& entry) {
     if (runtime_.get_time() < entry.second.deadline) return false;
     runtime_.defer([handler = entry.second.handler] { handler(nullptr); });
     return true;
   });
+}
+
+void Messenger::set_sender(pb::Envelope& message) const {
+  message.set_protocol_version(kProtocolVersion);
+  *message.mutable_sender() = membership_.get_self_reference();
+  message.set_sender_address(runtime_.get_config().address);
+}
+
+void Messenger::transmit(const RouteTable::Route& route, std::string bytes) {
+  const bool is_relayed = !route.relay_name.empty();
+  const pb::Member* next_hop = membership_.find(is_relayed ? route.relay_name : route.peer_name);
+  if (!next_hop || next_hop->process().address() == runtime_.get_config().address) return;
+  if (is_relayed) {
+    pb::Envelope request;
+    set_sender(request);
+    request.mutable_relay_request()->set_destination_name(route.peer_name);
+    request.mutable_relay_request()->set_message(std::move(bytes));
+    bytes = request.SerializeAsString();
+  }
+  runtime_.get_environment().send_message(next_hop->process().address(), std::move(bytes));
+}
+
+void Messenger::send_probe(const std::string& peer_name, const pb::RouteProbe& probe) {
+  pb::Envelope message;
+  set_sender(message);
+  *message.mutable_route_probe() = probe;
+  transmit({peer_name, probe.relay_name()}, message.SerializeAsString());
 }
 
 void Messenger::dispatch(const pb::Envelope& message) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "protocol/membership/membership.h"
+#include "protocol/membership/route_table.h"
 #include "protocol/wire.pb.h"
 
 namespace parareal {
@@ -58,6 +59,8 @@ class Messenger {
   }
   void reply(const Caller& caller, pb::Envelope message);
 
+  const RouteTable& get_routes() const { return routes_; }
+
   void handle_message(std::string_view bytes);
   void handle_tick();
 
@@ -67,10 +70,15 @@ class Messenger {
     ReplyHandler handler;
   };
 
+  void set_sender(pb::Envelope& message) const;
+  // Does nothing if the next hop is unknown or is this node.
+  void transmit(const RouteTable::Route& route, std::string bytes);
+  void send_probe(const std::string& peer_name, const pb::RouteProbe& probe);
   void dispatch(const pb::Envelope& message);
 
   Runtime& runtime_;
   const Membership& membership_;
+  RouteTable routes_;
   std::map<pb::Envelope::BodyCase, Handler> handlers_;
   // IDs are random, so that a reply to an earlier process matches nothing.
   std::map<uint64_t, PendingCall> calls_;

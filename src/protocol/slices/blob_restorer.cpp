@@ -27,7 +27,7 @@ class BlobRestorer::Attempt {
 
   void advance() {
     if (has_ended()) return;
-    if (runtime_.has_elapsed(requested_at_, kLingerTime) ||
+    if (runtime_.has_elapsed(requested_at_, kRequestLifetime) ||
         maker_.context_.catalog.is_deleted(run_id_)) {
       end(false);
       return;

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace parareal {
+namespace {
+
+constexpr Intervals kMinAnnouncementGap{10};
+
+}  // namespace
 
 bool LinkPeer::follow_owner(NodeContext& context, Run& run, int slice_index) {
   const std::string& name = run.get_owner_name(slice_index);
@@ -65,7 +70,8 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   const bool has_new_input = std::exchange(observed_input_count_, input_count) != input_count;
   // Any push makes the successor prepare its model, so an empty one announces the next message
   // while it is computed. After a recent push the model probably still exists.
-  const bool must_announce = has_new_input && context_.runtime.has_elapsed(pushed_at_, kLingerTime);
+  const bool must_announce =
+      has_new_input && context_.runtime.has_elapsed(pushed_at_, kMinAnnouncementGap);
   if (!is_new_peer && !must_announce && sent_count_ == messages.size()) return;
 
   pb::Envelope message = run_.make_envelope(successor_index);

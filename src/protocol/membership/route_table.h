@@ -1,0 +1,66 @@
+// Chooses the route of the messages to each peer: the direct link, or one relay while that link is
+// broken in either direction or very slow. A peer that answers is never probed.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "protocol/membership/membership.h"
+#include "protocol/wire.pb.h"
+
+namespace parareal {
+
+// A random live node other than this one and `peer_name`; empty if there is none.
+std::string pick_relay(Runtime& runtime, const Membership& membership,
+                       const std::string& peer_name);
+
+class RouteTable {
+ public:
+  struct Route {
+    std::string peer_name;
+    std::string relay_name;  // Empty for the direct link.
+  };
+  // Sends `probe` through its relay_name, whatever the present route.
+  using ProbeSender =
+      std::function<void(const std::string& peer_name, const pb::RouteProbe& probe)>;
+
+  RouteTable(Runtime& runtime, const Membership& membership, ProbeSender send_probe)
+      : runtime_(runtime), membership_(membership), send_probe_(std::move(send_probe)) {}
+
+  // Records that a message is sent to `address`, and returns its route.
+  const Route& use_route(const std::string& address);
+  // Empty unless messages to `peer_name` are relayed.
+  std::string find_relay_name(const std::string& peer_name) const;
+  std::set<std::string> list_relayed_peers() const;
+
+  void record_receipt(const std::string& address);
+  void handle_probe(const pb::Envelope& message);
+  void handle_tick();
+
+ private:
+  struct Peer {
+    Route route;
+    Instant used_at = kDistantPast;
+    // Of the first message that was sent after the last one received.
+    std::optional<Instant> unanswered_since;
+    Instant probed_at = kDistantPast;
+    // Rounds of probes since one was last answered in time.
+    int search_round_count = 0;
+  };
+
+  // Returns whether the entry is still needed.
+  bool maintain_peer(const std::string& address, Peer& peer);
+  bool search_route(const std::string& address, Peer& peer);
+  void probe_route(Peer& peer, const std::string& relay_name);
+  void set_relay(Peer& peer, const std::string& relay_name);
+
+  Runtime& runtime_;
+  const Membership& membership_;
+  ProbeSender send_probe_;
+  std::unordered_map<std::string, Peer> peers_;  // By address.
+};
+
+}  // namespace parareal

@@ -1,0 +1,27 @@
+#include "simulator/lasting_faults.h"
+
+namespace parareal::simulator {
+namespace {
+
+// In heartbeat intervals.
+constexpr int kHighLatency = 8;
+constexpr int kSlowTransferTime = 1000;
+
+}  // namespace
+
+void break_link(SimulatedCluster& cluster, int first_index, int second_index, LinkDefect defect) {
+  cluster.get_loop().log("FAULT gives the link n{} -> n{} defect {}", first_index, second_index,
+                         static_cast<int>(defect));
+  const Duration interval = cluster.get_options().heartbeat_interval;
+  LinkFault fault;
+  fault.drops_messages = defect == LinkDefect::kBroken || defect == LinkDefect::kOneWay;
+  fault.drops_blobs = fault.drops_messages || defect == LinkDefect::kNoBlobs;
+  if (defect == LinkDefect::kHighLatency)
+    fault.message_delay = fault.blob_delay = kHighLatency * interval;
+  if (defect == LinkDefect::kLowBandwidth) fault.blob_delay = kSlowTransferTime * interval;
+  cluster.get_network().set_link_fault(first_index, second_index, fault);
+  if (defect == LinkDefect::kOneWay || defect == LinkDefect::kNoBlobs) return;
+  cluster.get_network().set_link_fault(second_index, first_index, fault);
+}
+
+}  // namespace parareal::simulator
