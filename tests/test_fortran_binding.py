@@ -23,6 +23,7 @@ C_GETTERS_BY_FORTRAN_INTERFACE = {
 }
 PRELUDE = """
 #include <parareal/model.h>
+#include <stddef.h>
 #define MEMBER(type, name) (((type*)0)->name)
 #define ASSERT_SAME_MEMBER(a, b, name) \\
   _Static_assert(offsetof(a, name) == offsetof(b, name) && \\
@@ -50,12 +51,14 @@ def assert_compiles(*sources):
 def test_structures_have_same_members(declarations):
     bodies = dict(re.findall(r"typedef struct (\w+) \{(.*?)\}", declarations, re.DOTALL))
     assert bodies.keys() == C_TYPES_BY_FORTRAN_TYPE.keys()
+    # gfortran does not order the structures by dependency.
+    structures = [f"typedef struct {{{bodies[name]}}} {name};" for name in C_TYPES_BY_FORTRAN_TYPE]
     for fortran_type, c_type in C_TYPES_BY_FORTRAN_TYPE.items():
         members = re.findall(r"(\w+)(?:\)\(\))?(\[\d+\])?;", bodies[fortran_type])
         checks = [f"ASSERT_SAME_MEMBER({fortran_type}, {c_type}, {name})" for name, _ in members]
         # One initializer per Fortran member reveals a further member in C, even in the padding.
         initializers = ", ".join("{{0}}" if extent else "0" for _, extent in members)
-        assert_compiles(declarations, PRELUDE, *checks, f"{c_type} value = {{{initializers}}};")
+        assert_compiles(PRELUDE, *structures, *checks, f"{c_type} value = {{{initializers}}};")
 
 
 def test_getters_have_same_signatures(declarations):
