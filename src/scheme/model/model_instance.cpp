@@ -122,6 +122,12 @@ Result<void> validate_model(const PararealModel& model, const pb::Problem& probl
   return {};
 }
 
+Result<double> validate_work(double work, std::string_view function_name) {
+  if (std::isfinite(work) && work >= 0) return work;
+  return make_error(ErrorCode::kModelFailure, "{} reported work={}; expected a finite number >= 0",
+                    function_name, work);
+}
+
 std::string copy_text(const char* text) { return text == nullptr ? "" : text; }
 
 struct FieldCollector {
@@ -191,6 +197,7 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   RETURN_IF_ERROR(instance->check_status(status, "create"));
   RETURN_IF_ERROR(instance->reader_.finish());
   RETURN_IF_ERROR(instance->validate_info());
+  RETURN_IF_ERROR(instance->validate_tiling());
   if (const PararealArray* state = config.get_input(&config, kInitialStateInputName)) {
     RETURN_IF_ERROR(instance->set_initial_state(*state));
   }
@@ -236,6 +243,45 @@ Result<void> ModelInstance::validate_info() const {
     if (index >= 0 && index <= max_index) continue;
     return make_error(ErrorCode::kModelFailure, "model {} has {}={}; expected 0 to {}", model_.name,
                       name, index, max_index);
+  }
+  return {};
+}
+
+Result<void> ModelInstance::validate_tiling() const {
+  const PararealTiling& tiling = info_.tiling;
+  if (std::ranges::count(tiling.shape, 0) == PARAREAL_MAX_RANK) return {};
+  // The table of ABI version 1 ends before `advance_tile`.
+  if (model_.abi_version < 2 || model_.advance_tile == nullptr) {
+    return make_error(ErrorCode::kModelFailure, "model {} sets tiling.shape without advance_tile",
+                      model_.name);
+  }
+  // In double precision the product cannot overflow, and it is exact within the limit.
+  double value_count = 1;
+  for (const int64_t extent : tiling.shape) value_count *= static_cast<double>(extent);
+  if (std::ranges::min(tiling.shape) < 1 || value_count != static_cast<double>(info_.value_count) ||
+      std::ranges::min(tiling.min_tile_size) < 0 || std::ranges::min(tiling.alignment) < 0) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has a tiling with shape=[{}], min_tile_size=[{}] and "
+                      "alignment=[{}]; expected a shape of value_count={} and no negative number",
+                      model_.name, fmt::join(tiling.shape, ", "),
+                      fmt::join(tiling.min_tile_size, ", "), fmt::join(tiling.alignment, ", "),
+                      info_.value_count);
+  }
+  const int64_t cost_count = tiling.column_costs ? tiling.shape[1] * tiling.shape[2] : 0;
+  double cost_sum = 0;
+  for (const double cost : std::span(tiling.column_costs, cost_count)) {
+    cost_sum += cost;
+    if (cost >= 0 && std::isfinite(cost_sum)) continue;
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has {} in tiling.column_costs; expected finite numbers >= 0",
+                      model_.name, cost);
+  }
+  for (int index = 0; index < info_.coarse_solver_count; ++index) {
+    if (!can_split_solver(index) || info_.coarse_solvers[index].reduced_value_count == 0) continue;
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} sets tiling.can_split_coarse_solver[{}]; expected 0 for a solver "
+                      "with a reduced state",
+                      model_.name, index);
   }
   return {};
 }
@@ -310,11 +356,27 @@ Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double>
   RETURN_IF_ERROR(check_status(model_.advance_coarse(instance_, solver_index, state.data(),
                                                      first_step_index, step_count, &work),
                                "advance_coarse"));
-  if (!std::isfinite(work) || work < 0) {
-    return make_error(ErrorCode::kModelFailure,
-                      "advance_coarse reported work={}; expected a finite number >= 0", work);
-  }
-  return work;
+  return validate_work(work, "advance_coarse");
+}
+
+bool ModelInstance::can_split_solver(int solver_index) const {
+  if (info_.tiling.shape[0] == 0) return false;
+  return solver_index == PARAREAL_FINE_SOLVER_INDEX ||
+         (solver_index >= 0 && solver_index < info_.coarse_solver_count &&
+          info_.tiling.can_split_coarse_solver[solver_index] != 0);
+}
+
+Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_index,
+                                           std::span<double> tile_state, int64_t first_step_index,
+                                           int64_t step_count) {
+  CHECK(can_split_solver(solver_index), "solver_index={} cannot be split", solver_index);
+  double work = 0;
+  RETURN_IF_ERROR(
+      check_status(model_.advance_tile(instance_, &gang, solver_index, tile_state.data(),
+                                       first_step_index, step_count, &work),
+                   "advance_tile"));
+  if (solver_index == PARAREAL_FINE_SOLVER_INDEX) return static_cast<double>(step_count);
+  return validate_work(work, "advance_tile");
 }
 
 Result<std::vector<double>> ModelInstance::restrict_state(int solver_index,

@@ -62,6 +62,12 @@ class ModelInstance {
   Result<std::vector<double>> restrict_state(int solver_index, std::span<const double> state);
   Result<std::vector<double>> prolong_state(int solver_index,
                                             std::span<const double> reduced_state);
+  // `solver_index` may be any integer, and PARAREAL_FINE_SOLVER_INDEX selects the fine solver.
+  bool can_split_solver(int solver_index) const;
+  // Requires can_split_solver(solver_index). Returns the unsplit solve's cost in fine steps.
+  Result<double> advance_tile(const PararealGang& gang, int solver_index,
+                              std::span<double> tile_state, int64_t first_step_index,
+                              int64_t step_count);
   // Requires get_model().get_error_bounds. The Lipschitz bound returned is at least 1.
   Result<GrowthBound> get_growth_bound(int64_t first_step_index, int64_t step_count);
 
@@ -72,6 +78,7 @@ class ModelInstance {
  private:
   ModelInstance(const PararealModel& model, const pb::Problem& problem);
   Result<void> validate_info() const;
+  Result<void> validate_tiling() const;
   Result<void> set_initial_state(const PararealArray& state);
   Result<void> check_status(int32_t status, std::string_view function_name) const;
 

@@ -35,10 +35,7 @@ class TaskExecution {
 
  private:
   Result<void> dispatch() {
-    if (task_.slice_index() < 0 || task_.slice_index() >= problem_.slice_count()) {
-      return make_error(ErrorCode::kInvalidArgument, "slice_index={} is invalid; expected 0 to {}",
-                        task_.slice_index(), problem_.slice_count() - 1);
-    }
+    RETURN_IF_ERROR(check_slice_index(problem_, task_));
     switch (task_.kind()) {
       case pb::TASK_KIND_INITIAL_STATE:
         return write_initial_state();
@@ -72,11 +69,7 @@ class TaskExecution {
 
   Result<void> solve_fine() {
     RETURN_IF_ERROR(check_full_inputs(1));
-    if (const ValueRange range = model_.get_value_range(); !is_within_range(inputs_[0], range)) {
-      return make_error(ErrorCode::kModelFailure,
-                        "the start state has a value outside the model's range [{}, {}]",
-                        range.minimum, range.maximum);
-    }
+    RETURN_IF_ERROR(check_start_state(model_, inputs_[0]));
     const StepRange steps = get_step_range(problem_, task_.slice_index());
     State state = copy_state(inputs_[0]);
     add_work(static_cast<double>(steps.step_count));
@@ -180,9 +173,7 @@ class TaskExecution {
   }
 
   Result<void> add_output(State state, std::string_view description) {
-    if (!is_within_range(state)) {
-      return make_error(ErrorCode::kModelFailure, "{} has a non-finite value", description);
-    }
+    RETURN_IF_ERROR(check_finite(state, description));
     output_.arrays.push_back(std::move(state));
     return {};
   }
@@ -249,6 +240,25 @@ class TaskExecution {
 TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
                         std::span<const std::span<const double>> inputs) {
   return TaskExecution(model, problem, task, inputs).run();
+}
+
+Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task) {
+  if (task.slice_index() >= 0 && task.slice_index() < problem.slice_count()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "slice_index={} is invalid; expected 0 to {}",
+                    task.slice_index(), problem.slice_count() - 1);
+}
+
+Result<void> check_start_state(const ModelInstance& model, std::span<const double> state) {
+  const ValueRange range = model.get_value_range();
+  if (is_within_range(state, range)) return {};
+  return make_error(ErrorCode::kModelFailure,
+                    "the start state has a value outside the model's range [{}, {}]", range.minimum,
+                    range.maximum);
+}
+
+Result<void> check_finite(std::span<const double> state, std::string_view description) {
+  if (is_within_range(state)) return {};
+  return make_error(ErrorCode::kModelFailure, "{} has a non-finite value", description);
 }
 
 }  // namespace parareal

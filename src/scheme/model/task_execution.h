@@ -21,4 +21,9 @@ struct TaskOutput {
 TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
                         std::span<const std::span<const double>> inputs);
 
+// The checks that a whole solve and a tile's solve share.
+Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task);
+Result<void> check_start_state(const ModelInstance& model, std::span<const double> state);
+Result<void> check_finite(std::span<const double> state, std::string_view description);
+
 }  // namespace parareal

@@ -1,0 +1,152 @@
+#include "scheme/oracles/thread_gang.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "scheme/tiling/tile.h"
+#include "scheme/tiling/tile_task_execution.h"
+
+namespace parareal {
+namespace {
+
+struct Message {
+  std::vector<std::byte> data;
+  double arrival_time_s;
+};
+
+struct Member {
+  std::map<int, std::deque<Message>> messages_by_sender;
+  std::condition_variable changed;
+  bool has_ended = false;
+};
+
+struct SharedState {
+  std::mutex mutex;
+  std::vector<Member> members;
+  int64_t queued_message_count = 0;
+  Result<void> status;
+};
+
+class ThreadChannel final : public GangChannel {
+ public:
+  ThreadChannel(SharedState& shared, int member_index, const GangHints& hints)
+      : shared_(shared), member_index_(member_index), hints_(hints) {}
+
+  Result<void> send(int member_index, std::span<const std::byte> data) override {
+    ++counters_.sent_message_count;
+    counters_.sent_size_bytes += std::ssize(data);
+    link_idle_time_s_ = std::max(link_idle_time_s_, counters_.modeled_time_s) +
+                        hints_.byte_time_s * static_cast<double>(data.size());
+    Message message{{data.begin(), data.end()}, link_idle_time_s_ + hints_.exchange_latency_s};
+    const std::scoped_lock lock(shared_.mutex);
+    Member& receiver = shared_.members[member_index];
+    receiver.messages_by_sender[member_index_].push_back(std::move(message));
+    ++shared_.queued_message_count;
+    receiver.changed.notify_one();
+    return {};
+  }
+
+  Result<void> receive(int member_index, std::span<std::byte> data) override {
+    std::unique_lock lock(shared_.mutex);
+    Member& receiver = shared_.members[member_index_];
+    std::deque<Message>& messages = receiver.messages_by_sender[member_index];
+    receiver.changed.wait(
+        lock, [&] { return !messages.empty() || shared_.members[member_index].has_ended; });
+    if (messages.empty() || messages.front().data.size() != data.size()) {
+      return make_error(ErrorCode::kModelFailure,
+                        "member {} expected a message of {} bytes from member {}", member_index_,
+                        data.size(), member_index);
+    }
+    std::ranges::copy(messages.front().data, data.begin());
+    counters_.modeled_time_s = std::max(counters_.modeled_time_s, messages.front().arrival_time_s);
+    messages.pop_front();
+    --shared_.queued_message_count;
+    return {};
+  }
+
+  Result<void> report_work(double work) override {
+    counters_.reported_work += work;
+    counters_.modeled_time_s += work * hints_.step_time_s;
+    return {};
+  }
+
+  ThreadGangCounters end_member(const Result<void>& status) {
+    const std::scoped_lock lock(shared_.mutex);
+    if (shared_.status) shared_.status = status;
+    shared_.members[member_index_].has_ended = true;
+    for (Member& member : shared_.members) {
+      if (member.messages_by_sender.contains(member_index_)) member.changed.notify_one();
+    }
+    return counters_;
+  }
+
+ private:
+  SharedState& shared_;
+  int member_index_;
+  GangHints hints_;
+  ThreadGangCounters counters_;
+  double link_idle_time_s_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<ThreadGangCounters>> run_thread_gang(
+    const std::vector<PararealTile>& tiles,
+    const std::function<Result<void>(TileGang&)>& run_member, const GangHints& hints) {
+  SharedState shared;
+  shared.members = std::vector<Member>(tiles.size());
+  std::vector<ThreadGangCounters> counters(tiles.size());
+  std::vector<std::thread> threads;
+  threads.reserve(tiles.size());
+  for (int member_index = 0; member_index < std::ssize(tiles); ++member_index) {
+    threads.emplace_back([&, member_index] {
+      ThreadChannel channel(shared, member_index, hints);
+      TileGang gang(channel, tiles, member_index);
+      gang.set_hints(hints);
+      const Result<void> status = run_member(gang);
+      counters[member_index] = channel.end_member(status ? gang.get_status() : status);
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  RETURN_IF_ERROR(shared.status);
+  if (shared.queued_message_count > 0) {
+    return make_error(ErrorCode::kModelFailure, "{} messages were sent and never received",
+                      shared.queued_message_count);
+  }
+  return counters;
+}
+
+Result<ThreadGangOutput> execute_task_on_threads(
+    const PararealModel& model, const pb::Problem& problem,
+    std::span<const std::span<const double>> model_inputs, const pb::Task& task,
+    std::span<const double> state, const std::vector<PararealTile>& tiles, const GangHints& hints) {
+  TaskOutput output;
+  std::vector<double>& end_state = output.arrays.emplace_back(state.size());
+  std::vector<double> works(tiles.size());
+  const auto solve_tile = [&](TileGang& gang) -> Result<void> {
+    const auto instance = ModelInstance::create(model, problem, model_inputs);
+    RETURN_IF_ERROR(instance);
+    const PararealTiling& tiling = (*instance)->get_info().tiling;
+    std::vector<double> tile_state = extract_tile(tiling, gang.get_tile(), state);
+    const Result<double> work = execute_tile_task(**instance, problem, task, gang, tile_state);
+    RETURN_IF_ERROR(work);
+    works[gang.get_interface().member_index] = *work;
+    insert_tile(tiling, gang.get_tile(), tile_state, end_state);
+    return {};
+  };
+  auto counters = run_thread_gang(tiles, solve_tile, hints);
+  RETURN_IF_ERROR(counters);
+  if (const auto [minimum, maximum] = std::ranges::minmax(works); minimum != maximum) {
+    return make_error(ErrorCode::kModelFailure,
+                      "the members gave work={} to {}; expected equal values", minimum, maximum);
+  }
+  output.result.set_work(works.front());
+  *output.result.add_outputs() = describe_blob(end_state);
+  return ThreadGangOutput{std::move(output), *std::move(counters)};
+}
+
+}  // namespace parareal

@@ -1,0 +1,25 @@
+// What one member of a gang needs from its host.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "common/result.h"
+
+namespace parareal {
+
+// `member_index` is always that of another member with a tile. Any error abandons the solve.
+class GangChannel {
+ public:
+  virtual ~GangChannel() = default;
+
+  // Copies `data`, and does not wait for the receiver to call `receive`. Messages between two
+  // members stay in order.
+  virtual Result<void> send(int member_index, std::span<const std::byte> data) = 0;
+  // Waits for that member's next message, and fails unless it has the size of `data`.
+  virtual Result<void> receive(int member_index, std::span<std::byte> data) = 0;
+  // The member has just computed `work` >= 0 fine steps of the whole state.
+  virtual Result<void> report_work(double work) = 0;
+};
+
+}  // namespace parareal
