@@ -1,10 +1,13 @@
 """Writes the fixture of test_upgrade.py with a release's executables. See README.md."""
 
+import argparse
 import json
 import tempfile
 from pathlib import Path
 
-from harness import Client, write_job
+import netCDF4
+import numpy as np
+from harness import write_job
 from stored_cluster import (
     RELEASE_DIRECTORY,
     extract_archive,
@@ -24,6 +27,39 @@ SLOW_COST = {"cost": {"step_cost_us": 3000, "mode": "sleep"}}
 CONTINUATION = {"continue_from": {"path": "step_000000100.f64", "step": 100}}
 # A step inside slice 0, which every run has saved.
 REGENERATED_STEP = 37
+DATA_DIRECTORY = "/usr/share/ferret-vis/data"
+REAL_INPUT_MODEL = {
+    "region": {"longitude": [-20, -6], "latitude": [36, 44], "max_depth_m": 40},
+    "inputs": {
+        name: {"path": path, "variable": variable}
+        for name, path, variable in [
+            ("initial_temperature", f"{DATA_DIRECTORY}/levitus_climatology.cdf", "TEMP"),
+            ("bathymetry", f"{DATA_DIRECTORY}/etopo20.cdf", "ROSE"),
+            ("surface_temperature", f"{DATA_DIRECTORY}/coads_climatology.cdf", "SST"),
+            ("eastward_velocity", "currents.nc", "uo"),
+            ("northward_velocity", "currents.nc", "vo"),
+        ]
+    },
+}
+PLUGIN_MODEL = {"name": "cooling", "rate": 1e-4, "start_temperature": 90}
+
+
+def write_currents(path):
+    """Divergent currents that cover the region of REAL_INPUT_MODEL."""
+    axes = {
+        "depth": ("m", [0, 50, 100]),
+        "latitude": ("degrees_north", range(30, 51, 2)),
+        "longitude": ("degrees_east", range(-26, 1, 2)),
+    }
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as dataset:
+        for name, (units, values) in axes.items():
+            dataset.createDimension(name, len(values))
+            dataset.createVariable(name, "f8", [name]).units = units
+            dataset[name][:] = list(values)
+        z, y, x = np.meshgrid(*[values for _, values in axes.values()], indexing="ij")
+        for name, phase in {"uo": x / 5 + y / 7, "vo": x / 6 - y / 4}.items():
+            dataset.createVariable(name, "f4", list(axes)).units = "m/s"
+            dataset[name][:] = 0.1 * np.sin(phase) * np.exp(-z / 200)
 
 
 def submit_job(cluster, job_directory, name, keys):
@@ -45,6 +81,9 @@ def create_ended_runs(cluster, job_directory):
         deleted_run_ids.append(submit_job(cluster, job_directory, f"{name}-deleted", keys))
         cluster.run("wait", deleted_run_ids[-1])
         cluster.run("delete", deleted_run_ids[-1])
+    for name, model in {"real-input": REAL_INPUT_MODEL, "plugin": PLUGIN_MODEL}.items():
+        keys = {"tolerance": 1e-3, "model": model}
+        cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
     return deleted_run_ids
 
 
@@ -56,6 +95,8 @@ def create_unfinished_runs(cluster, job_directory):
         submit_job(cluster, job_directory, f"{name}-unfinished", keys | SLOW_COST | CONTINUATION)
         for name, keys in ITERATIONS.items()
     ]
+    keys = {"tolerance": 0, "model": PLUGIN_MODEL} | SLOW_COST
+    run_ids.append(submit_job(cluster, job_directory, "plugin-unfinished", keys))
     for run_id in run_ids:
         cluster.wait_for_slices(run_id, 1)
     runs = {run["run_id"]: run for run in cluster.read_json("list")["runs"]}
@@ -69,7 +110,8 @@ def describe_run(cluster, run):
     exit_code = 1 if run["state"] == "cancelled" else 0
     *events, _ = cluster.read_json_lines("watch", run_id, exit_code=exit_code)
     status = cluster.read_json("status", run_id)
-    step = REGENERATED_STEP + (100 if run["name"].endswith("unfinished") else 0)
+    is_continuation = run["name"].removesuffix("-unfinished") in ITERATIONS
+    step = REGENERATED_STEP + (100 if is_continuation else 0)
     keys = "run_id name owner state accepted_count error_bound problem_sha256 submitted_at_ms"
     return {
         "status": {key: status[key] for key in keys.split()},
@@ -80,11 +122,14 @@ def describe_run(cluster, run):
 
 
 def main():
-    version = Client().run("--version").stdout.split()[-1]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("version", help="the release's version or commit")
+    version = parser.parse_args().version
     archive_path = RELEASE_DIRECTORY / f"{version}.tar.xz"
     with tempfile.TemporaryDirectory() as stored, tempfile.TemporaryDirectory() as resumed:
         directory = Path(stored)
         (directory / "jobs").mkdir()
+        write_currents(directory / "jobs" / "currents.nc")
         write_manifest(directory)
         with start_stored_cluster(directory, "--solve-slots", 8) as cluster:
             deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
