@@ -182,7 +182,7 @@ paths:
       parameters:
         - name: job
           in: query
-          description: 1 adds `job`, `model_version`, `error_budgets` and the `state_*` fields.
+          description: 1 adds `job`, `problem`, `model_version`, the bounds and budgets, and the `state_*` fields.
           schema: { type: integer, enum: [0, 1] }
         - name: activity
           in: query
@@ -430,7 +430,18 @@ components:
           { type: integer, description: The copies and records that the node in `node` holds. }
         warnings: { $ref: "#/components/schemas/Strings" }
         job: { $ref: "#/components/schemas/Job", description: With the defaults in effect. }
-        model_version: { type: string }
+        model_version: { type: string, description: Of the fine solver. }
+        problem:
+          description: In hexadecimal, the `Problem` of `scheme.proto` whose digest is `problem_sha256`.
+          type: string
+        lipschitz_bounds:
+          description: The certificate's L of each slice, null if infinite; empty without bounds.
+          type: array
+          items: { type: [number, "null"] }
+        rounding_bounds:
+          description: The certificate's r of each slice, likewise.
+          type: array
+          items: { type: [number, "null"] }
         state_size_bytes: { type: integer }
         state_shape:
           { type: array, items: { type: integer }, description: The last index varies fastest. }

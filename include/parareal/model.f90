@@ -53,6 +53,7 @@ module parareal_model
     type(c_funptr) :: restrict_state = c_null_funptr, prolong_state = c_null_funptr
     type(c_funptr) :: describe_fields = c_null_funptr
     type(c_funptr) :: advance_tile = c_null_funptr
+    type(c_ptr) :: coarse_version = c_null_ptr
   end type
 
   abstract interface

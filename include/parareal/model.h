@@ -200,7 +200,8 @@ typedef struct PararealGang {
 typedef struct PararealModel {
   int32_t abi_version; /* PARAREAL_MODEL_ABI_VERSION */
   const char* name;
-  /* Change it whenever any output bit changes: nodes compute only for runs of their version. */
+  /* Change it whenever the initial state, the fine solver or the error bounds change for any stored
+   * job. Only this version can verify such a run or regenerate its steps. */
   const char* version;
 
   /* Reads `config`, fills `info` and stores any instance data in `*instance`. */
@@ -243,6 +244,10 @@ typedef struct PararealModel {
   int32_t (*advance_tile)(void* instance, const PararealGang* gang, int32_t solver_index,
                           double* tile_state, int64_t first_step_index, int64_t step_count,
                           double* work);
+
+  /* Optional; NULL means that `version` covers the coarse solvers too. Change it whenever their
+   * output bits, work or order change. That fails unfinished runs, and affects no saved result. */
+  const char* coarse_version;
 } PararealModel;
 
 /* The one symbol that a model's shared library exports. */

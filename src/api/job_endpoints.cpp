@@ -14,11 +14,18 @@ namespace {
 
 using nlohmann::json;
 
-void submit_complete_job(Service& service, const std::string& request_id, const pb::Job& job,
+void submit_complete_job(Service& service, const std::string& request_id,
+                         const pb::ModelSpecification& submitted_model, const pb::Job& job,
                          const Responder& respond) {
   pb::ClientRequest request;
   request.mutable_submit()->set_request_id(request_id);
   *request.mutable_submit()->mutable_job() = job;
+  for (const pb::ModelParameter& parameter : job.problem().model().parameters()) {
+    if (std::ranges::count(submitted_model.parameters(), parameter.key(),
+                           &pb::ModelParameter::key) == 0) {
+      request.mutable_submit()->add_defaulted_parameter_keys(parameter.key());
+    }
+  }
   const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {
     pb::RunStatus& run = *answer.mutable_run();
     if (!run.has_job()) *run.mutable_job() = job;
@@ -100,8 +107,9 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   const Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
 
-  const auto handle_jobs = [&service, request_id, respond](const std::vector<pb::Job>& jobs) {
-    submit_complete_job(service, request_id, jobs.front(), respond);
+  const auto handle_jobs = [&service, request_id, model = job->problem().model(),
+                            respond](const std::vector<pb::Job>& jobs) {
+    submit_complete_job(service, request_id, model, jobs.front(), respond);
   };
   service.validator.complete_jobs({*job},
                                   forward_errors<std::vector<pb::Job>>(respond, handle_jobs));

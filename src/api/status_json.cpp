@@ -7,6 +7,7 @@
 #include "job/certificate_json.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::api {
 namespace {
@@ -105,6 +106,9 @@ json format_run(const pb::RunStatus& run) {
 json format_job_details(const pb::Job& job) {
   return {{"job", format_job(job)},
           {"model_version", job.problem().model().version()},
+          {"problem", format_hex(serialize_canonical_problem(job.problem()))},
+          {"lipschitz_bounds", job.problem().error_bounds().lipschitz_bounds()},
+          {"rounding_bounds", job.problem().error_bounds().rounding_bounds()},
           {"state_size_bytes", job.problem().state_size_bytes()},
           {"state_shape", job.problem().state_shape()},
           {"state_units", job.problem().state_units()},

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "protocol/core/node_config.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::simulator {
 
@@ -40,8 +40,7 @@ const ReferenceRun& ReferenceSet::get_reference(const pb::Problem& problem) cons
 std::vector<std::string> ReferenceSet::get_model_ids() const {
   std::set<std::string> model_ids;
   for (const auto& [key, reference] : references_) {
-    const pb::ModelSpecification& model = reference.get_problem().model();
-    model_ids.insert(format_model_id(model.name(), model.version()));
+    model_ids.insert(get_model_id(reference.get_problem()));
   }
   return {model_ids.begin(), model_ids.end()};
 }

@@ -37,7 +37,7 @@ class ReferenceSet {
   }
   // `problem` was added.
   const ReferenceRun& get_reference(const pb::Problem& problem) const;
-  // The distinct values of format_model_id.
+  // The distinct values of get_model_id.
   std::vector<std::string> get_model_ids() const;
 
  private:

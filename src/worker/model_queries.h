@@ -12,7 +12,7 @@
 
 namespace parareal {
 
-// Maps each name of list_model_names to its format_model_id, or to the reason why it does not
+// Maps each name of list_model_names to its get_model_id, or to the reason why it does not
 // load. Blocks.
 std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& command);
 

@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "scheme/problem/parameter_reader.h"
+#include "scheme/selection/scheme_parameters.h"
 #include "storage/test_support.h"
 
 namespace parareal {
@@ -24,7 +25,7 @@ TEST(IdentifyModelsTest, UnusableLibraryDoesNotHideTheOthers) {
 
   const auto model_ids = identify_models({directory.get_path(), WORKER_EXECUTABLE});
   EXPECT_EQ(model_ids.size(), 4);
-  EXPECT_EQ(*model_ids.at("faulty"), "faulty@3");
+  EXPECT_EQ(*model_ids.at("faulty"), fmt::format("faulty@3/scheme={}", kSchemeVersion));
   EXPECT_THAT(*model_ids.at("ocean-heat"), StartsWith("ocean-heat@"));
   EXPECT_THAT(model_ids.at("renamed").error().message, HasSubstr("declares name=\"faulty\""));
   EXPECT_THAT(model_ids.at("text").error().message, HasSubstr("cannot load"));

@@ -62,6 +62,7 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
     problem.set_slice_count(1);
     problem.mutable_scheme()->set_version(kSchemeVersion);
     problem.mutable_model()->set_name("faulty");
+    problem.mutable_model()->set_version("3");
     *problem.mutable_model()->add_parameters() = make_text_parameter("fault", fault);
     *problem.mutable_model()->add_parameters() = make_text_parameter("pid_file", pid_file_);
     return job;
@@ -212,13 +213,23 @@ TEST_F(TaskRunnerTest, CrashAffectsNoOtherTask) {
   expect_result(other_task_id);
 }
 
-TEST_F(TaskRunnerTest, OtherModelOrSchemeVersionIsNotComputed) {
+TEST_F(TaskRunnerTest, OtherModelVersionIsNotComputed) {
   auto job = make_job();
   job->mutable_problem()->mutable_model()->set_version("2");
   expect_failure(start_task(job), TaskFailure::kWorkerDied, "version");
-  job = make_job();
-  job->mutable_problem()->mutable_scheme()->set_version(kSchemeVersion + 1);
-  expect_failure(start_task(job), TaskFailure::kWorkerDied, "scheme_version");
+}
+
+TEST_F(TaskRunnerTest, OtherSchemeOrCoarseVersionAllowsOnlyFineSolves) {
+  const std::array jobs{make_job(), make_job()};
+  jobs[0]->mutable_problem()->mutable_scheme()->set_version(kSchemeVersion + 1);
+  jobs[1]->mutable_problem()->mutable_model()->set_coarse_version("other");
+  for (const auto& job : jobs) {
+    expect_result(start_task(job));
+    pb::Task task = make_fine_task(0, describe_blob(start_state_));
+    task.set_kind(pb::TASK_KIND_COARSE);
+    runner_->start_task(++last_task_id_, job, task);
+    expect_failure(last_task_id_, TaskFailure::kWorkerDied, "model_id");
+  }
 }
 
 TEST_F(TaskRunnerTest, HangEndsAtTheTimeoutUnlessSuspended) {

@@ -12,11 +12,11 @@
 
 #include "common/cpu_time.h"
 #include "ocean_heat/ocean_heat.h"
-#include "protocol/core/node_config.h"
+#include "protocol/core/environment.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
-#include "scheme/selection/scheme_parameters.h"
 #include "transport/frame.h"
 #include "worker/model_loader.h"
 #include "worker/worker_channel.h"
@@ -140,15 +140,17 @@ class WorkerServer {
   Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {
     const auto model = load_model(name, model_directory_);
     RETURN_IF_ERROR(model);
-    response.set_model_id(format_model_id((*model)->name, (*model)->version));
+    response.set_model_id(get_model_id(**model));
     return {};
   }
 
   Result<void> run_task(const pb::WorkerRequest::RunTask& request, pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
-    if (problem_.scheme().version() != kSchemeVersion) {
-      return make_error(ErrorCode::kConflict, "the run has scheme_version={}; this node has {}",
-                        problem_.scheme().version(), kSchemeVersion);
+    // A fine solve depends only on the model's version, which ModelInstance::create has checked.
+    const std::string model_id = get_model_id((*model_)->get_model());
+    if (request.task().kind() != pb::TASK_KIND_FINE && get_model_id(problem_) != model_id) {
+      return make_error(ErrorCode::kConflict, "the run has model_id={}; this node has {}",
+                        get_model_id(problem_), model_id);
     }
     auto inputs = map_inputs(request.inputs());
     RETURN_IF_ERROR(inputs);

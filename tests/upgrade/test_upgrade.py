@@ -6,8 +6,10 @@ from pathlib import Path
 
 import netCDF4
 import pytest
-from harness import Cluster, compute_digests, write_job
+from harness import Cluster, compute_digests, wait_until, write_job
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+
+FINAL_STATES = ("complete", "failed", "cancelled")
 
 
 @dataclass
@@ -16,6 +18,18 @@ class Upgrade:
     job_directory: Path
     runs: list
     deleted_run_ids: list
+
+
+def expect_version_failure(cluster, run):
+    """If this build cannot resume the unfinished `run`, truncates it to its saved slices."""
+    status = cluster.read_json("status", run["status"]["run_id"])
+    if status["state"] == "complete":
+        return
+    assert status["error"]["code"] == "version_changed"
+    assert status["accepted_count"] >= 1
+    assert status["error_bound"] <= run["status"]["error_bound"]
+    run["status"] |= {key: status[key] for key in ("state", "accepted_count", "error_bound")}
+    del run["slice_sha256s"][status["accepted_count"] :]
 
 
 @pytest.fixture(
@@ -27,8 +41,12 @@ def upgrade(request, tmp_path_factory):
     extract_archive(request.param.with_suffix(".tar.xz"), directory)
     with start_stored_cluster(directory) as cluster:
         upgrade = Upgrade(cluster, directory / "jobs", **json.loads(request.param.read_text()))
-        statuses = [run["status"] for run in upgrade.runs]
-        cluster.run("wait", *[s["run_id"] for s in statuses if s["state"] == "complete"])
+        wait_until(
+            lambda: all(r["state"] in FINAL_STATES for r in cluster.read_json("list")["runs"])
+        )
+        for run in upgrade.runs:
+            if run["status"]["name"].endswith("-unfinished"):
+                expect_version_failure(cluster, run)
         yield upgrade
 
 
@@ -72,8 +90,16 @@ def test_repeated_submission_returns_the_stored_run(upgrade):
         assert {key: status[key] for key in run["status"]} == run["status"]
 
 
-def test_new_run_continues_a_stored_run(upgrade, tmp_path):
-    status = next(run["status"] for run in upgrade.runs if run["status"]["state"] == "complete")
-    job_path = write_job(tmp_path / "job.toml", continue_from=status["run_id"], model={})
-    run_id = upgrade.cluster.complete_run(job_path)
-    assert upgrade.cluster.read_json("verify", run_id, "--serial")["verified"]
+def test_stored_request_id_refuses_another_job(upgrade):
+    job_path = upgrade.job_directory / "serial-complete.toml"
+    other_path = upgrade.job_directory / "other.toml"
+    other_path.write_text(f'name = "serial-complete"\n{job_path.read_text()}seed = 99\n')
+    process = upgrade.cluster.run("submit", other_path, "--request-id", job_path.stem, exit_code=2)
+    assert "another job" in process.stderr
+
+
+def test_new_runs_continue_the_stored_runs(upgrade, tmp_path):
+    for status in (run["status"] for run in upgrade.runs if run["status"]["state"] == "complete"):
+        keys = {"continue_from": status["run_id"], "steps": 600, "slices": 4, "model": {}}
+        run_id = upgrade.cluster.complete_run(write_job(tmp_path / "job.toml", **keys))
+        assert upgrade.cluster.read_json("verify", run_id, "--serial")["verified"]

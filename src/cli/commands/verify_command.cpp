@@ -37,8 +37,7 @@ struct VerifyCommand {
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
     Result<SavedResult> result = SavedResult::open(*run, read_options);
-    RETURN_IF_ERROR(result);
-    Result<nlohmann::json> report = verify_result(*result, options);
+    Result<nlohmann::json> report = result ? verify_result(*result, options) : result.error();
     if (!report && report.error().code == ErrorCode::kDataLoss) {
       const std::string& message = report.error().message;
       print_result({{"run_id", run->get_id()},

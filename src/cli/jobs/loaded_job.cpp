@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "job/job_json.h"
+#include "cli/client/run_checks.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/problem_completion.h"
@@ -29,9 +29,8 @@ Error LoadedJob::attribute_error(const Error& error) const {
 }
 
 Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& status) {
-  Result<pb::Job> job = parse_job(status.at("job"));
+  Result<pb::Job> job = parse_stored_job(status);
   RETURN_IF_ERROR(job);
-  job->mutable_problem()->mutable_model()->set_version(status.at("model_version"));
   LoadedJob loaded{"run " + run.get_id(), *std::move(job), {}, {}};
   for (const pb::ModelInput& input : loaded.get_problem().model().inputs()) {
     Result<std::vector<double>> values = run.download_blob(input.blob());
@@ -58,6 +57,7 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   Result<std::unique_ptr<ModelInstance>> instance =
       ModelInstance::create(**model, job.get_problem(), job.get_inputs());
   if (!instance) return job.attribute_error(instance.error());
+  if (job.get_problem().has_scheme()) return instance;
   const Result<void> completed = complete_problem(**instance, *job.job.mutable_problem());
   if (!completed) return job.attribute_error(completed.error());
   return instance;

@@ -31,7 +31,7 @@ struct LoadedJob {
   Error attribute_error(const Error& error) const;
 };
 
-// The job of a run whose `status` includes it. Its problem is not yet complete.
+// The job of a run whose `status` includes it.
 Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& status);
 
 // Whether this host has the job's model.
@@ -41,8 +41,8 @@ bool is_model_installed(const LoadedJob& job);
 // to have no global state.
 bool is_model_reentrant(const LoadedJob& job);
 
-// Creates the model in this process, and completes the problem. Unless the model is reentrant, the
-// process must hold no other instance.
+// Creates the model in this process, and completes the problem unless it is that of a stored run.
+// Unless the model is reentrant, the process must hold no other instance.
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job);
 
 }  // namespace parareal::cli

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "cli/client/run_checks.h"
 #include "cli/support/parallel.h"
-#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {
@@ -37,12 +37,19 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   if (result.is_partial() && !options.allows_partial) {
     return describe_incomplete_run(result.status_);
   }
+  const std::string problem_sha256 = result.status_.at("problem_sha256");
+  if (!options.problem_sha256.empty() && problem_sha256 != options.problem_sha256) {
+    return make_error(ErrorCode::kDataLoss,
+                      "run {} has problem_sha256={}; it was submitted with {}", run.get_id(),
+                      problem_sha256, options.problem_sha256);
+  }
   Result<LoadedJob> job = download_job(run, result.status_);
   RETURN_IF_ERROR(job);
   result.job_ = *std::move(job);
   Result<SliceList> list = run.list_slices(0);
   RETURN_IF_ERROR(list);
   result.slices_ = std::move(list->slices);
+  RETURN_IF_ERROR(check_certificates(result.job_.get_problem(), result.slices_));
 
   const int slice_count = result.job_.get_problem().slice_count();
   if (!result.is_partial() && std::ssize(result.slices_) != slice_count) {
@@ -59,13 +66,7 @@ Result<void> SavedResult::load_model(int solver_count) {
   Result<std::unique_ptr<ModelInstance>> model = create_model(job_);
   RETURN_IF_ERROR(model);
   model_ = *std::move(model);
-
-  const std::string digest = format_hex(compute_problem_digest(job_.get_problem()));
-  if (status_.at("problem_sha256") == digest) return {};
-  return make_error(ErrorCode::kConflict,
-                    "run {} has problem_sha256={}, but this client derives {} from its job; use "
-                    "the version of parareal that the cluster ran",
-                    run_.get_id(), status_.at("problem_sha256").get<std::string>(), digest);
+  return {};
 }
 
 int SavedResult::get_thread_count(bool is_solving) const {

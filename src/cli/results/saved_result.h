@@ -15,6 +15,7 @@ namespace parareal::cli {
 struct ReadOptions {
   bool allows_partial = false;
   std::optional<int> parallelism;
+  std::string problem_sha256;  // From the submission, if this client made it.
 
   // Adds --partial and --parallel.
   void add_options(Command& command);
@@ -23,11 +24,11 @@ struct ReadOptions {
 class SavedResult {
  public:
   // Unless options.allows_partial is set, fails with kConflict if the run is still active, and
-  // with kModelFailure if it failed or was cancelled.
+  // with kModelFailure if it failed or was cancelled. Applies the checks of run_checks.h.
   static Result<SavedResult> open(const RemoteRun& run, const ReadOptions& options);
 
   // Creates the run's model, and `solver_count` processes for get_solvers. Fails unless this host
-  // derives the same problem from the job as the cluster did.
+  // has the run's version of the fine solver.
   Result<void> load_model(int solver_count);
 
   const LoadedJob& get_job() const { return job_; }

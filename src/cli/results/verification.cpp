@@ -39,7 +39,32 @@ Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
                      *std::move(output)};
 }
 
-// Advances `serial_state` over the slice and returns the true error of its output.
+// The certificates rest on the run's stored constants, which must cover those of this host's model.
+Result<void> check_growth_bound(const SavedResult& result, const pb::Certificate& certificate) {
+  if (certificate.error_bound() == 0) return {};
+  if (result.get_model()->get_model().get_error_bounds == nullptr) {
+    return make_error(ErrorCode::kDataLoss,
+                      "slice_index={} has error_bound={}; the model declares no bounds",
+                      certificate.slice_index(), certificate.error_bound());
+  }
+  const pb::Problem& problem = result.get_job().get_problem();
+  const StepRange range = get_step_range(problem, certificate.slice_index());
+  const Result<GrowthBound> derived =
+      result.get_model()->get_growth_bound(range.first_step_index, range.step_count);
+  RETURN_IF_ERROR(derived);
+  const GrowthBound stored = get_growth_bound(problem, certificate.slice_index());
+  if (stored.lipschitz_bound >= derived->lipschitz_bound &&
+      stored.rounding_bound >= derived->rounding_bound) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kDataLoss,
+      "slice_index={} has lipschitz_bound={} and rounding_bound={}; the model gives {} and {}",
+      certificate.slice_index(), stored.lipschitz_bound, stored.rounding_bound,
+      derived->lipschitz_bound, derived->rounding_bound);
+}
+
+// Advances `serial_state` over the slice and returns the larger true error of its start and end.
 Result<double> compare_with_serial(const SavedResult& result, const SliceStates& slice,
                                    std::vector<double>& serial_state) {
   const pb::Certificate& certificate = *slice.certificate;
@@ -60,7 +85,7 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
                       "slice_index={}: error_bound=0, but the bytes differ from the serial solve",
                       certificate.slice_index());
   }
-  return end_error;
+  return std::max(start_error, end_error);
 }
 
 }  // namespace
@@ -87,6 +112,7 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
   const auto consume = [&](const SliceStates& slice) -> Result<void> {
     RETURN_IF_ERROR(check_interrupt());
     RETURN_IF_ERROR(checker.check_next(*slice.certificate, slice.start_state, slice.output));
+    RETURN_IF_ERROR(check_growth_bound(result, *slice.certificate));
     error_bound = std::max(error_bound, slice.certificate->error_bound());
     if (options.compares_with_serial) {
       const Result<double> true_error = compare_with_serial(result, slice, serial_state);

@@ -4,6 +4,7 @@
 
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/slices/slice_replicator.h"
 
 namespace parareal {
@@ -104,11 +105,13 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   }
   // Answers before the attempt expires, so that the client's retry keeps a recomputation going.
   const auto pending_handler = std::make_shared<ResponseHandler>(handler);
-  const auto answer = [pending_handler, digest](bool is_present) {
+  Error error = make_error(ErrorCode::kUnavailable, "blob sha256={} is being fetched or recomputed",
+                           format_hex(digest));
+  if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
+    error.message += ", and cannot be replayed if every copy is lost: " + failure->message();
+  }
+  const auto answer = [pending_handler, error](bool is_present) {
     if (!*pending_handler) return;
-    const Error error =
-        make_error(ErrorCode::kUnavailable, "blob sha256={} is being fetched or recomputed",
-                   format_hex(digest));
     std::exchange(*pending_handler,
                   nullptr)(is_present ? pb::ClientResponse() : make_error_response(error));
   };

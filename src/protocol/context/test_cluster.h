@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/context/node_context.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 
@@ -46,7 +47,7 @@ struct TestCluster {
     NodeConfig config;
     config.name = "node0";
     config.failure_domain = "domain0";
-    config.models = {format_model_id("", "")};
+    config.models = {get_model_id(pb::Problem())};
     return config;
   }
 

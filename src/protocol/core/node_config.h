@@ -20,7 +20,7 @@ struct NodeConfig {
   // and every one of StoredState::member_addresses answers that it is in no cluster.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
-  // Each is format_model_id(name, version).
+  // The get_model_id of each installed model.
   std::vector<std::string> models;
   // Every protocol timeout is a multiple of this. A silent node is replaced after 6 intervals.
   Duration heartbeat_interval = std::chrono::seconds(1);
@@ -35,9 +35,5 @@ struct StoredState {
   // The other members that this node, as the first seed, last knew. They are not on its disk.
   std::vector<std::string> member_addresses = {};
 };
-
-inline std::string format_model_id(const std::string& name, const std::string& version) {
-  return name + "@" + version;
-}
 
 }  // namespace parareal

@@ -7,6 +7,7 @@
 
 #include "common/limits.h"
 #include "protocol/membership/membership.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 
@@ -48,9 +49,5 @@ std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::
 pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id);
 
 pb::NodeReference make_reference(const pb::Member& member);
-
-inline std::string get_model_id(const pb::Problem& problem) {
-  return format_model_id(problem.model().name(), problem.model().version());
-}
 
 }  // namespace parareal

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/failure.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/proposal.h"
 #include "protocol/record/register_changes.h"
@@ -248,6 +249,10 @@ void RecordReplica::prompt_frontier() {
       !context_.runtime.restart_if_elapsed(prompted_at_, kPromptPeriod)) {
     return;
   }
+  // A node that has just started may have an old roster, so the first observation does not count.
+  const auto failure = find_version_failure(context_.membership, state_.get_job().problem());
+  if (std::exchange(has_version_changed_, failure.has_value()) && failure)
+    reported_failure_ = failure;
   pb::Envelope message = make_envelope(state_.get_run_id(), saved_count);
   message.mutable_progress()->set_saved_count(sync_.get_confirmed_count());
   message.mutable_progress()->set_definition_hash(state_.get_definition_hash());

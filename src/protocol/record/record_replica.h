@@ -79,6 +79,7 @@ class RecordReplica {
   std::string refused_input_name_;
   uint64_t highest_round_ = 0;
   std::optional<pb::Failure> reported_failure_;
+  bool has_version_changed_ = false;  // At the last prompt.
   int prompted_saved_count_ = 0;
   Instant prompted_at_ = kDistantPast;
   Instant maintained_at_ = kDistantPast;

@@ -2,6 +2,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
+#include "protocol/record/job_identity.h"
 #include "protocol/record/register_changes.h"
 #include "protocol/record/run_status.h"
 
@@ -210,8 +211,7 @@ pb::ClientResponse RecordService::answer_request(const RecordState& state,
   if (state.get_summary().is_deleted()) {
     return make_deleted_run_response(state.get_run_id());
   }
-  if (request.has_submit() &&
-      request.submit().job().SerializeAsString() != state.get_job().SerializeAsString()) {
+  if (request.has_submit() && !is_same_job(request.submit(), state.get_job())) {
     return make_error_response(make_error(
         ErrorCode::kConflict, "request_id={:?} belongs to run_id={}, which is another job",
         request.submit().request_id(), state.get_run_id()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/failure.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -106,7 +107,12 @@ void Slice::advance() {
   if (!context_.is_ready || (run_->is_slice_retired(slice_index_) && !is_demanded())) return;
   const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
   if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
-  if (!computation_) computation_.emplace(services_, run_, log_, advance_call_);
+  if (!computation_) {
+    // This node's slice machine would misread a log or message of another version.
+    const std::vector<std::string>& model_ids = context_.runtime.get_config().models;
+    if (std::ranges::count(model_ids, get_model_id(run_->get_problem())) == 0) return;
+    computation_.emplace(services_, run_, log_, advance_call_);
+  }
   for (const std::string& name : std::exchange(backup_source_names_, {})) {
     computation_->add_source(name);
   }

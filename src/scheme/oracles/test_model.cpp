@@ -163,6 +163,7 @@ const PararealModel& get_test_model() {
       .prolong_state = prolong_state,
       .describe_fields = nullptr,
       .advance_tile = nullptr,
+      .coarse_version = nullptr,
   };
   return kModel;
 }

@@ -81,13 +81,17 @@ Result<void> validate_problem(const pb::Problem& problem) {
   return {};
 }
 
-Digest compute_problem_digest(const pb::Problem& problem) {
+std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
   canonical.clear_scheme_options();  // `scheme` holds their effect.
   auto& inputs = *canonical.mutable_model()->mutable_inputs();
   std::sort(inputs.begin(), inputs.end(),
             [](const auto& left, const auto& right) { return left.name() < right.name(); });
-  return compute_digest(std::string_view(canonical.SerializeAsString()));
+  return canonical.SerializeAsString();
+}
+
+Digest compute_problem_digest(const pb::Problem& problem) {
+  return compute_digest(std::string_view(serialize_canonical_problem(problem)));
 }
 
 }  // namespace parareal

@@ -22,6 +22,9 @@ int find_slice_index(const pb::Problem& problem, int64_t step_index);
 // Checks what needs no model: steps, slices, tolerance, schedule and the shapes of the inputs.
 Result<void> validate_problem(const pb::Problem& problem);
 
+// The bytes that compute_problem_digest hashes: a Problem without `scheme_options`.
+std::string serialize_canonical_problem(const pb::Problem& problem);
+
 // The identity of a complete problem's result.
 Digest compute_problem_digest(const pb::Problem& problem);
 

@@ -5,6 +5,7 @@
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
@@ -41,6 +42,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   RETURN_IF_ERROR(scheme);
   *problem.mutable_scheme() = *std::move(scheme);
   problem.mutable_model()->set_version(model.get_model().version);
+  problem.mutable_model()->set_coarse_version(get_coarse_version(model.get_model()));
   *problem.mutable_model()->mutable_parameters() = model.get_parameters();
   problem.set_state_size_bytes(model.get_info().value_count * int64_t{sizeof(double)});
   const Result<std::vector<ModelField>> fields = model.describe_fields();

@@ -10,8 +10,8 @@
 namespace parareal {
 
 // Increase it whenever a change to this directory changes any task, message or certificate. A node
-// computes only for problems of its own version.
-inline constexpr int kSchemeVersion = 4;
+// iterates only for problems of its own version.
+inline constexpr int kSchemeVersion = 5;
 
 Result<pb::SchemeParameters> choose_scheme_parameters(const PararealModelInfo& info,
                                                       const pb::Problem& problem);

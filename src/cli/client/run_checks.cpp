@@ -1,0 +1,89 @@
+#include "cli/client/run_checks.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "job/job_json.h"
+#include "scheme/certificate/certificate.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/problem/problem.h"
+
+namespace parareal::cli {
+namespace {
+
+bool parse_problem(const std::string& hex_text, pb::Problem& problem) {
+  try {
+    return problem.ParseFromString(boost::algorithm::unhex(hex_text));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return false;
+  }
+}
+
+// The certificate that slice 0 continues. Only the model knows an initial state that is no input.
+pb::Certificate make_initial_certificate(const pb::Problem& problem, const pb::Certificate& first) {
+  pb::Certificate certificate;
+  certificate.set_slice_index(-1);
+  certificate.mutable_output()->set_digest(first.predecessor_output_digest());
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    if (input.name() == kInitialStateInputName) *certificate.mutable_output() = input.blob();
+  }
+  return certificate;
+}
+
+// Returns null if `certificate` is consistent.
+const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certificate& predecessor,
+                                    const pb::Certificate& certificate) {
+  const int slice_index = certificate.slice_index();
+  const Digest& predecessor_digest = predecessor.output().digest();
+  if (slice_index != predecessor.slice_index() + 1 || slice_index >= problem.slice_count()) {
+    return "slice_index";
+  }
+  if (certificate.predecessor_output_digest() != predecessor_digest) return "predecessor_sha256";
+  if ((certificate.jump() == 0) != (certificate.start_state().digest() == predecessor_digest)) {
+    return "jump";
+  }
+  if (certificate.error_bound() > problem.tolerance()) return "error_bound";
+  if (!problem.has_scheme()) return nullptr;
+  if (certificate.output().size_bytes() != problem.state_size_bytes()) return "size_bytes";
+  const double error_bound = compute_error_bound(get_growth_bound(problem, slice_index),
+                                                 predecessor.error_bound(), certificate.jump());
+  return certificate.error_bound() == error_bound ? nullptr : "error_bound";
+}
+
+}  // namespace
+
+Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
+  Result<pb::Job> job = parse_job(status.at("job"));
+  RETURN_IF_ERROR(job);
+  pb::Problem& problem = *job->mutable_problem();
+  problem.mutable_model()->set_version(status.at("model_version"));
+  if (!status.contains("problem")) return job;
+
+  const nlohmann::json listed_job = format_job(*job);
+  const auto scheme_options = problem.scheme_options();
+  const bool is_parsed = parse_problem(status.at("problem"), problem);
+  *problem.mutable_scheme_options() = scheme_options;
+  const std::string digest = status.at("problem_sha256");
+  if (is_parsed && format_hex(compute_problem_digest(problem)) == digest &&
+      format_job(*job) == listed_job) {
+    return job;
+  }
+  return make_error(ErrorCode::kDataLoss, "the job of run {} does not have problem_sha256={}",
+                    status.at("run_id").get<std::string>(), digest);
+}
+
+Result<void> check_certificates(const pb::Problem& problem, std::span<const SavedSlice> slices) {
+  if (slices.empty()) return {};
+  pb::Certificate predecessor = make_initial_certificate(problem, slices.front().certificate);
+  for (const SavedSlice& slice : slices) {
+    if (const char* field = find_inconsistent_field(problem, predecessor, slice.certificate)) {
+      return make_error(ErrorCode::kDataLoss,
+                        "slice_index={}: the certificate's {} contradicts the job or the preceding "
+                        "certificate",
+                        predecessor.slice_index() + 1, field);
+    }
+    predecessor = slice.certificate;
+  }
+  return {};
+}
+
+}  // namespace parareal::cli

@@ -1,0 +1,15 @@
+// Detects the runs whose model or scheme version an upgrade has removed from the cluster.
+#pragma once
+
+#include <optional>
+
+#include "protocol/membership/membership.h"
+
+namespace parareal {
+
+// The failure "version_changed", if a live node has the problem's model under another model ID, and
+// every node with the problem's ID is draining, removed or dead for kRepairDelay.
+std::optional<pb::Failure> find_version_failure(const Membership& membership,
+                                                const pb::Problem& problem);
+
+}  // namespace parareal

@@ -1,0 +1,12 @@
+// Decides whether a repeated request ID carries the job that it first did.
+#pragma once
+
+#include "protocol/client.pb.h"
+
+namespace parareal {
+
+// Ignores what an upgrade changes: versions, the fields that complete_problem derives, and the
+// defaults of model parameters that `stored_job` lacks.
+bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job);
+
+}  // namespace parareal

@@ -1,0 +1,29 @@
+#include "protocol/record/job_identity.h"
+
+#include <gtest/gtest.h>
+
+#include "scheme/problem/parameter_reader.h"
+
+namespace parareal {
+namespace {
+
+TEST(JobIdentityTest, AddedParameterIsIgnoredOnlyWithItsDefault) {
+  pb::Job stored_job;
+  pb::ClientRequest::Submit submission;
+  pb::Problem& problem = *submission.mutable_job()->mutable_problem();
+  problem.mutable_scheme()->set_version(9);
+  problem.mutable_model()->set_coarse_version("9");
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+
+  *problem.mutable_model()->add_parameters() = make_number_parameter("rate", 1);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  submission.add_defaulted_parameter_keys("rate");
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+
+  *stored_job.mutable_problem()->mutable_model()->add_parameters() =
+      make_number_parameter("rate", 2);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+}
+
+}  // namespace
+}  // namespace parareal
