@@ -139,13 +139,15 @@ TEST_F(OceanHeatTest, DescribesCoordinatesMaskAndHeatContent) {
   add_input("depth", {1}, {50});
   add_input("initial_temperature", {1, 1, 2}, {15, std::nan("")});
   const std::vector<ModelField> fields = *(*create_instance())->describe_fields();
-  ASSERT_EQ(fields.size(), 6);
+  ASSERT_EQ(fields.size(), 11);
   EXPECT_THAT(fields[0].dimension_names, testing::ElementsAre("depth", "latitude", "longitude"));
   EXPECT_EQ(fields[3].values, (State{10, 11}));
   EXPECT_EQ(fields[4].values, (State{1, 0}));
   // One degree by the default cell size by 100 m.
   EXPECT_NEAR(fields[5].values[0] / (4.1e6 * 111195 * 5000 * 100), 1, 1e-5);
   EXPECT_EQ(fields[5].values[1], 0);
+  EXPECT_EQ(fields[6].values, (State{0, 100}));
+  EXPECT_EQ(fields[8].values, (State{9.5, 10.5, 10.5, 11.5}));
 }
 
 TEST_F(OceanHeatTest, RefusesTemperaturesInKelvin) {

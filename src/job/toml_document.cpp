@@ -16,6 +16,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "job/json_reader.h"
 
@@ -56,6 +57,11 @@ Result<nlohmann::json> convert_to_json(const toml::node& node, const std::string
     if (std::isfinite(number->get())) return nlohmann::json(number->get());
     return make_error(ErrorCode::kInvalidArgument, "{}={} is invalid; expected a finite number",
                       key, number->get());
+  }
+  if (key.ends_with("start_date")) {
+    std::ostringstream text;
+    text << toml::node_view<const toml::node>(node);
+    return nlohmann::json(text.str());
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "{} is a date or time; expected a number, a boolean or a quoted string", key);

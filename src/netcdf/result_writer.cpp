@@ -82,7 +82,29 @@ struct ResultWriter::State {
          {"units", get_state_field().units}});
   }
 
+  void add_bounds(const ModelField& field) {
+    // CF 1.9 section 7.1: bounds inherit the attributes of their coordinate.
+    file.write_values(
+        file.define_variable(field.name, ValueType::kFloat64, define_dimensions(field), {}),
+        field.values);
+  }
+
+  std::string find_bounds_name(const std::string& coordinate_name) const {
+    const auto bounds = std::ranges::find_if(description.fields, [&](const ModelField& field) {
+      return field.role == PARAREAL_FIELD_BOUNDS && field.dimension_names[0] == coordinate_name;
+    });
+    return bounds == description.fields.end() ? "" : bounds->name;
+  }
+
+  void set_start_time(const ModelField& field) {
+    if (description.step_duration_s <= 0 || field.values.empty()) return;
+    start_time_s = field.values.front();
+    file.set_text_attributes(time_variable, {{"units", field.units}});
+  }
+
   void add_field(const ModelField& field) {
+    if (field.role == PARAREAL_FIELD_BOUNDS) return add_bounds(field);
+    if (field.role == PARAREAL_FIELD_START_TIME) return set_start_time(field);
     if (field.role == PARAREAL_FIELD_INTEGRAL) {
       integrals.push_back(
           {define_field(field, ValueType::kFloat64, {time_dimension}), field.values});
@@ -93,10 +115,14 @@ struct ResultWriter::State {
                                       define_dimensions(field));
     const std::string axis = get_axis_letter(field.standard_name);
     const char* direction = field.standard_name == "depth" ? "down" : "up";
-    file.set_text_attributes(variable,
-                             {{"axis", axis}, {"positive", axis == "Z" ? direction : ""}});
+    file.set_text_attributes(variable, {{"axis", axis},
+                                        {"positive", axis == "Z" ? direction : ""},
+                                        {"bounds", find_bounds_name(field.name)}});
     file.write_values(variable, field.values);
     if (is_mask) mask = field.values;
+    if (field.role == PARAREAL_FIELD_CELL_AREA) {
+      file.set_text_attributes(state_variable, {{"cell_measures", "area: " + field.name}});
+    }
   }
 
   void write_scalar(int variable, size_t record_index, double value) {
@@ -123,6 +149,7 @@ struct ResultWriter::State {
 
   const ResultDescription description;
   OutputFile file;
+  double start_time_s = 0;
   int time_dimension = -1;
   int time_variable = -1;
   int step_variable = -1;
@@ -183,7 +210,7 @@ Result<void> ResultWriter::append_record(const Record& record) {
   const auto step = static_cast<double>(step_index);
   const double duration_s = state_->description.step_duration_s;
   state_->write_scalar(state_->time_variable, record_index,
-                       duration_s > 0 ? step * duration_s : step);
+                       duration_s > 0 ? state_->start_time_s + step * duration_s : step);
   state_->write_scalar(state_->step_variable, record_index, step);
   for (size_t index = 0; index < record.integrals.size(); ++index) {
     state_->write_scalar(state_->integrals[index].variable, record_index, record.integrals[index]);

@@ -35,6 +35,7 @@ void add_weather(double time_s, ForcingSample& sample) {
 }  // namespace
 
 ForcingSample Forcing::compute_sample(double time_s) const {
+  time_s += time_offset_s;
   const double time_years = time_s / kYearDurationS;
   const auto record_count = static_cast<int64_t>(target_records.size());
   const double position =

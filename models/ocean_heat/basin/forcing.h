@@ -35,7 +35,9 @@ struct Forcing {
   bool has_seasonal_heating = false;
   bool has_seasonal_currents = false;
   bool has_weather = false;
+  double time_offset_s = 0;  // From 1 January to step index 0.
 
+  // `time_s` counts from step index 0.
   ForcingSample compute_sample(double time_s) const;
   // Upper bounds over all times, up to rounding.
   double get_max_target_deviation() const;  // From the interpolated records.

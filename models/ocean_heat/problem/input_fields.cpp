@@ -54,7 +54,10 @@ bool fill_missing_values(int nx, std::vector<double>& values) {
 
 }  // namespace
 
-Axis make_depth_axis(std::span<const double> depths_m) {
+Axis make_depth_axis(std::span<const double> depths_m, std::span<const double> bounds_m) {
+  if (!bounds_m.empty()) {
+    return {{depths_m.begin(), depths_m.end()}, {bounds_m.begin(), bounds_m.end()}};
+  }
   constexpr double kMinThicknessM = 10;  // Applies to a single level only.
   Axis axis = make_axis_from_centres({depths_m.begin(), depths_m.end()},
                                      std::max(2 * depths_m[0], kMinThicknessM));
@@ -82,6 +85,13 @@ Grid make_spherical_grid(const Inputs& inputs, double default_cell_size_m, Axis 
                              half_width_m;
   }
   return grid;
+}
+
+std::vector<double> convert_faces_to_degrees(const Axis& axis) {
+  std::vector<double> degrees = axis.faces_m;
+  // Rounding to 1e-9 removes the error of the conversion to metres and back.
+  for (double& angle : degrees) angle = std::round(angle / kEarthCircumferenceM * 360e9) / 1e9;
+  return degrees;
 }
 
 void apply_temperature_mask(std::span<const double> temperatures, Grid& grid) {

@@ -10,11 +10,14 @@
 
 namespace parareal::ocean_heat {
 
-// Faces lie midway between the centres, and the first is the surface.
-Axis make_depth_axis(std::span<const double> depths_m);
+// Without `bounds_m`, faces lie midway between the centres, and the first is the surface.
+Axis make_depth_axis(std::span<const double> depths_m, std::span<const double> bounds_m = {});
 
 // A grid on the sphere that is wet everywhere. An axis of one value spans `default_cell_size_m`.
 Grid make_spherical_grid(const Inputs& inputs, double default_cell_size_m, Axis depth_axis);
+
+// The faces of a horizontal axis of such a grid.
+std::vector<double> convert_faces_to_degrees(const Axis& axis);
 
 // Ends each column above its first missing value of `temperatures`[nz][ny][nx].
 void apply_temperature_mask(std::span<const double> temperatures, Grid& grid);

@@ -60,6 +60,22 @@ Result<void> read_axis(const PararealConfig& config, const char* name, const Val
   return {};
 }
 
+Result<void> read_depth_bounds(const PararealConfig& config, Inputs& inputs) {
+  RETURN_IF_ERROR(read_axis(config, "depth_bounds", {0, 1e5, "m"}, inputs.depth_bounds));
+  const std::span<const double> bounds = inputs.depth_bounds;
+  if (bounds.empty()) return {};
+  bool is_valid = bounds.size() == inputs.depths.size() + 1 && bounds.front() == 0;
+  for (size_t level = 0; is_valid && level < inputs.depths.size(); ++level) {
+    is_valid = bounds[level] <= inputs.depths[level] && inputs.depths[level] <= bounds[level + 1];
+  }
+  if (is_valid) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "model.inputs.depth_bounds has {} values from {} m; expected {} values from 0 m "
+      "that enclose each depth",
+      bounds.size(), bounds.front(), inputs.depths.size() + 1);
+}
+
 }  // namespace
 
 Result<Inputs> read_inputs(const PararealConfig& config) {
@@ -67,6 +83,7 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
   RETURN_IF_ERROR(read_axis(config, "longitude", {-180, 540, "degrees east"}, inputs.longitudes));
   RETURN_IF_ERROR(read_axis(config, "latitude", {-90, 90, "degrees north"}, inputs.latitudes));
   RETURN_IF_ERROR(read_axis(config, "depth", {0, 1e5, "m"}, inputs.depths));
+  RETURN_IF_ERROR(read_depth_bounds(config, inputs));
   const int64_t nx = std::ssize(inputs.longitudes);
   const int64_t ny = std::ssize(inputs.latitudes);
   const int64_t nz = std::ssize(inputs.depths);
@@ -86,6 +103,8 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
                              inputs.northward_velocity));
   RETURN_IF_ERROR(read_array(config, "surface_temperature", {kAnySize, ny, nx}, kTemperatures,
                              inputs.surface_temperature));
+  RETURN_IF_ERROR(read_array(config, "velocity_potential", {kAnySize, ny, nx},
+                             {-1e12, 1e12, "m^2/s"}, inputs.velocity_potential));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},
                              inputs.initial_state));
   return inputs;

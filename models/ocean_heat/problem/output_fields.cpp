@@ -1,8 +1,59 @@
 #include "ocean_heat/problem/output_fields.h"
 
+#include <string>
 #include <vector>
 
+#include "ocean_heat/problem/input_fields.h"
+
 namespace parareal::ocean_heat {
+namespace {
+
+// Reports the bounds of each coordinate, and the cell areas.
+void describe_cells(const Problem& problem, const char* y_name, const char* x_name,
+                    PararealFieldCallback callback, void* host) {
+  const Grid& grid = problem.basin.grid;
+  const auto report_bounds = [&](const char* axis_name, const std::vector<double>& faces) {
+    const std::string name = std::string(axis_name) + "_bounds";
+    std::vector<double> bounds;
+    for (size_t index = 0; index + 1 < faces.size(); ++index) {
+      bounds.insert(bounds.end(), {faces[index], faces[index + 1]});
+    }
+    const PararealField field{PARAREAL_FIELD_BOUNDS,
+                              name.c_str(),
+                              nullptr,
+                              nullptr,
+                              {axis_name, "bound"},
+                              {bounds.data(), 2, {std::ssize(faces) - 1, 2}}};
+    callback(host, &field);
+  };
+  const bool is_planar = problem.longitudes.empty();
+  report_bounds("depth", grid.z.faces_m);
+  report_bounds(y_name, is_planar ? grid.y.faces_m : convert_faces_to_degrees(grid.y));
+  report_bounds(x_name, is_planar ? grid.x.faces_m : convert_faces_to_degrees(grid.x));
+
+  std::vector<double> areas_m2;
+  for (int y_index = 0; y_index < grid.ny; ++y_index) {
+    for (int x_index = 0; x_index < grid.nx; ++x_index) {
+      areas_m2.push_back(grid.get_area_m2(x_index, y_index));
+    }
+  }
+  const PararealField field{PARAREAL_FIELD_CELL_AREA,
+                            "cell_area",
+                            "m2",
+                            "cell_area",
+                            {y_name, x_name},
+                            {areas_m2.data(), 2, {grid.ny, grid.nx}}};
+  callback(host, &field);
+}
+
+void describe_start_time(const Clock& clock, PararealFieldCallback callback, void* host) {
+  const std::string units = "seconds since " + format_date(clock.start_date);
+  const PararealField field{PARAREAL_FIELD_START_TIME,     "time", units.c_str(), "time", {"time"},
+                            {&clock.time_offset_s, 1, {1}}};
+  callback(host, &field);
+}
+
+}  // namespace
 
 void describe_output_fields(const Problem& problem, PararealFieldCallback callback, void* host) {
   const Grid& grid = problem.basin.grid;
@@ -51,6 +102,8 @@ void describe_output_fields(const Problem& problem, PararealFieldCallback callba
         kHeatCapacityJM3K * grid.get_area_m2(x_index, y_index) * grid.z.get_width(level);
   });
   report_volume(PARAREAL_FIELD_INTEGRAL, "ocean_heat_content", "J", nullptr, values.data());
+  describe_cells(problem, y_name, x_name, callback, host);
+  describe_start_time(problem.clock, callback, host);
 }
 
 }  // namespace parareal::ocean_heat

@@ -5,7 +5,8 @@
 
 namespace parareal::ocean_heat {
 
-// Reports the temperature, its coordinates, the wet mask and the weights of ocean heat content.
+// Reports the temperature, its coordinates with their bounds, the start time, the cell areas, the
+// wet mask and the weights of ocean heat content.
 void describe_output_fields(const Problem& problem, PararealFieldCallback callback, void* host);
 
 }  // namespace parareal::ocean_heat

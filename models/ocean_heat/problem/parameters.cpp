@@ -1,5 +1,6 @@
 #include "ocean_heat/problem/parameters.h"
 
+#include <cmath>
 #include <limits>
 
 #include "common/limits.h"
@@ -10,6 +11,22 @@ namespace {
 
 constexpr int64_t kMaxCellCount = kMaxBlobSizeBytes / sizeof(double);
 constexpr int64_t kMaxAxisSize = 65536;
+
+// Neither getter has a valid default, so the service adds neither key to a job that omits it. Such
+// a job keeps the digest with which it is stored.
+Clock read_clock(const PararealConfig& config) {
+  Clock clock;
+  if (const char* text = config.get_text(&config, "start_date", nullptr)) {
+    if (const Result<Date> date = parse_start_date(text)) {
+      clock.start_date = *date;
+    } else {
+      config.report_error(&config, date.error().message.c_str());
+    }
+  }
+  const double offset_s = config.get_number(&config, "time_offset_s", std::nan(""), -1e21, 1e21);
+  if (!std::isnan(offset_s)) clock.time_offset_s = offset_s;
+  return clock;
+}
 
 }  // namespace
 
@@ -30,6 +47,7 @@ Parameters read_parameters(const PararealConfig& config) {
   parameters.weather = config.get_boolean(&config, "weather", parameters.weather) != 0;
   parameters.seed =
       config.get_integer(&config, "seed", parameters.seed, 0, std::numeric_limits<int64_t>::max());
+  parameters.clock = read_clock(config);
   return parameters;
 }
 

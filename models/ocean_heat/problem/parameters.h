@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "common/result.h"
+#include "ocean_heat/problem/clock.h"
 #include "parareal/model.h"
 
 namespace parareal::ocean_heat {
@@ -23,6 +24,7 @@ struct Parameters {
   bool convection = true;
   bool weather = false;
   int64_t seed = 0;
+  Clock clock = {};
 };
 
 // `config` records invalid values itself; their defaults are returned.

@@ -3,39 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "ocean_heat/problem/current_adjustment.h"
 #include "ocean_heat/problem/generated_currents.h"
 #include "ocean_heat/problem/input_fields.h"
 #include "ocean_heat/support/portable_math.h"
 
 namespace parareal::ocean_heat {
 namespace {
-
-Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs,
-                       const BasinShape& shape) {
-  const bool is_planar = inputs.longitudes.empty();
-  const int64_t nx = is_planar ? parameters.grid[0] : std::ssize(inputs.longitudes);
-  const int64_t ny = is_planar ? parameters.grid[1] : std::ssize(inputs.latitudes);
-  const int64_t nz = inputs.depths.empty() ? parameters.grid[2] : std::ssize(inputs.depths);
-  RETURN_IF_ERROR(check_grid_size(nx, ny, nz));
-  Axis depth_axis = inputs.depths.empty()
-                        ? generate_depth_axis(static_cast<int>(nz), parameters.depth_m)
-                        : make_depth_axis(inputs.depths);
-  Grid grid = is_planar ? make_planar_grid(static_cast<int>(nx), static_cast<int>(ny),
-                                           parameters.dx_m, std::move(depth_axis))
-                        : make_spherical_grid(inputs, parameters.dx_m, std::move(depth_axis));
-  if (!inputs.initial_temperature.empty()) apply_temperature_mask(inputs.initial_temperature, grid);
-  if (!inputs.bathymetry.empty()) apply_bathymetry(inputs.bathymetry, grid);
-  if (inputs.initial_temperature.empty() && inputs.bathymetry.empty()) {
-    apply_bathymetry(generate_bathymetry(grid, shape, parameters.depth_m), grid);
-  }
-  if (grid.count_wet_cells() == 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the {} x {} x {} grid has no wet cell; expected a column whose bathymetry "
-                      "exceeds the first level's depth of {} m and that has an initial temperature",
-                      nx, ny, nz, grid.z.centres_m[0]);
-  }
-  return grid;
-}
 
 Mixing make_mixing(const Parameters& parameters) {
   constexpr double kRestoredLayerThicknessM = 10;
@@ -63,6 +37,19 @@ std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs
   return means;
 }
 
+Result<void> adjust_currents(const Grid& grid, std::span<const double> potential,
+                             FaceVelocities& velocities) {
+  if (potential.empty()) return {};
+  if (std::ssize(potential) != grid.get_cell_count() ||
+      std::ranges::any_of(potential, [](double value) { return std::isnan(value); })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.velocity_potential has {} values; expected {}, none missing",
+                      potential.size(), grid.get_cell_count());
+  }
+  subtract_potential_gradient(grid, potential, velocities);
+  return {};
+}
+
 }  // namespace
 
 void Problem::write_initial_state(std::span<double> state) const {
@@ -74,26 +61,57 @@ void Problem::write_initial_state(std::span<double> state) const {
   });
 }
 
+Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs) {
+  const bool is_planar = inputs.longitudes.empty();
+  const int64_t nx = is_planar ? parameters.grid[0] : std::ssize(inputs.longitudes);
+  const int64_t ny = is_planar ? parameters.grid[1] : std::ssize(inputs.latitudes);
+  const int64_t nz = inputs.depths.empty() ? parameters.grid[2] : std::ssize(inputs.depths);
+  RETURN_IF_ERROR(check_grid_size(nx, ny, nz));
+  Axis depth_axis = inputs.depths.empty()
+                        ? generate_depth_axis(static_cast<int>(nz), parameters.depth_m)
+                        : make_depth_axis(inputs.depths, inputs.depth_bounds);
+  Grid grid = is_planar ? make_planar_grid(static_cast<int>(nx), static_cast<int>(ny),
+                                           parameters.dx_m, std::move(depth_axis))
+                        : make_spherical_grid(inputs, parameters.dx_m, std::move(depth_axis));
+  if (!inputs.initial_temperature.empty()) apply_temperature_mask(inputs.initial_temperature, grid);
+  if (!inputs.bathymetry.empty()) apply_bathymetry(inputs.bathymetry, grid);
+  if (inputs.initial_temperature.empty() && inputs.bathymetry.empty()) {
+    apply_bathymetry(generate_bathymetry(grid, generate_shape(parameters.seed), parameters.depth_m),
+                     grid);
+  }
+  if (grid.count_wet_cells() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} x {} x {} grid has no wet cell; expected a column whose bathymetry "
+                      "exceeds the first level's depth of {} m and that has an initial temperature",
+                      nx, ny, nz, grid.z.centres_m[0]);
+  }
+  return grid;
+}
+
+FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
+                                        const Inputs& inputs) {
+  return inputs.has_currents() ? interpolate_currents(grid, inputs)
+                               : generate_currents(grid, parameters.peak_current_m_s);
+}
+
 Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs) {
   const BasinShape shape = generate_shape(parameters.seed);
-  Result<Grid> grid = make_grid(parameters, inputs, shape);
+  Result<Grid> grid = make_grid(parameters, inputs);
   RETURN_IF_ERROR(grid);
 
   const std::vector<double> surface_means = compute_surface_means(*grid, inputs);
   const bool has_input_targets = !inputs.surface_temperature.empty();
-  const bool has_input_currents =
-      !inputs.eastward_velocity.empty() || !inputs.northward_velocity.empty();
   auto records =
       make_target_records(*grid, has_input_targets ? inputs.surface_temperature : surface_means);
   RETURN_IF_ERROR(records);
   Forcing forcing = make_forcing(*grid, *std::move(records));
   forcing.has_seasonal_heating = !has_input_targets;
-  forcing.has_seasonal_currents = !has_input_currents;
+  forcing.has_seasonal_currents = !inputs.has_currents();
   forcing.has_weather = parameters.weather;
+  forcing.time_offset_s = parameters.clock.compute_forcing_offset_s();
 
-  FaceVelocities velocities = has_input_currents
-                                  ? interpolate_currents(*grid, inputs)
-                                  : generate_currents(*grid, parameters.peak_current_m_s);
+  FaceVelocities velocities = make_unadjusted_currents(*grid, parameters, inputs);
+  RETURN_IF_ERROR(adjust_currents(*grid, inputs.velocity_potential, velocities));
   InitialTemperature initial_temperature =
       inputs.initial_temperature.empty()
           ? InitialTemperature(GeneratedTemperature(*grid, shape, surface_means))
@@ -102,7 +120,8 @@ Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs)
                                 std::move(forcing), parameters.dt_s),
                  .initial_temperature = std::move(initial_temperature),
                  .longitudes = {inputs.longitudes.begin(), inputs.longitudes.end()},
-                 .latitudes = {inputs.latitudes.begin(), inputs.latitudes.end()}};
+                 .latitudes = {inputs.latitudes.begin(), inputs.latitudes.end()},
+                 .clock = parameters.clock};
 }
 
 }  // namespace parareal::ocean_heat

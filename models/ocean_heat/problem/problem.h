@@ -22,6 +22,7 @@ struct Problem {
   // In degrees; empty on a planar grid.
   std::vector<double> longitudes;
   std::vector<double> latitudes;
+  Clock clock = {};
 
   // For wet cells.
   double get_initial_temperature(int x_index, int y_index, int level) const {
@@ -32,6 +33,12 @@ struct Problem {
   }
   void write_initial_state(std::span<double> state) const;
 };
+
+Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs);
+
+// The given or generated currents, before `inputs.velocity_potential` adjusts them.
+FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
+                                        const Inputs& inputs);
 
 Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs = {});
 

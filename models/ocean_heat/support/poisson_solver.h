@@ -1,0 +1,26 @@
+// The five-point Poisson equation on a masked rectangle with closed boundaries.
+#pragma once
+
+#include <vector>
+
+#include "common/result.h"
+
+namespace parareal::ocean_heat {
+
+// For each cell c: the sum over its faces of conductance * (x[c] - x[neighbour]) = sources[c].
+// All arrays are [row][column].
+struct PoissonProblem {
+  int column_count = 0;
+  // Nonnegative; 0 at a closed face, and so in the first column and the first row respectively.
+  std::vector<double> west_conductances;
+  std::vector<double> south_conductances;
+  // They sum to 0, up to rounding, over each set of connected cells.
+  std::vector<double> sources;
+};
+
+// Returns x with no residual above `residual_tolerance`. Uses only correctly rounded operations in
+// a fixed order, so every CPU computes the same bits.
+Result<std::vector<double>> solve_poisson_problem(const PoissonProblem& problem,
+                                                  double residual_tolerance);
+
+}  // namespace parareal::ocean_heat
