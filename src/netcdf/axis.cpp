@@ -27,7 +27,7 @@ std::optional<AxisKind> identify_axis_by_name(const std::string& name) {
   if (is_one_of(name, {"lon", "longitude"})) return kLongitude;
   if (is_one_of(name, {"lat", "latitude"})) return kLatitude;
   if (is_one_of(name, {"depth", "lev", "level", "z"})) return kDepth;
-  if (is_one_of(name, {"time", "month", "t"})) return kTime;
+  if (is_one_of(name, {"month", "t", "date", "dayofyear"}) || name.ends_with("time")) return kTime;
   return std::nullopt;
 }
 
@@ -37,9 +37,48 @@ double widen_decimal(double value) {
   return std::stod(fmt::to_string(static_cast<float>(value)));
 }
 
-Result<void> convert_to_depth(const Variable& variable, std::vector<double>& coordinates) {
-  const Result<UnitConversion> conversion =
+Result<UnitConversion> parse_depth_units(const Variable& variable) {
+  const std::string description = get_normalized_attribute(variable, "standard_name") + " " +
+                                  get_normalized_attribute(variable, "long_name");
+  Result<UnitConversion> conversion =
       parse_units(Quantity::kLength, variable.get_text_attribute("units"));
+  if (conversion || (!contains_any(description, {"sigma", "scoordinate"}) &&
+                     variable.get_text_attribute("formula_terms").empty())) {
+    return conversion;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "standard_name=\"{}\" with units=\"{}\" is a terrain-following coordinate; "
+                    "expected depths: interpolate the variable to fixed depths first",
+                    variable.get_text_attribute("standard_name"),
+                    variable.get_text_attribute("units"));
+}
+
+// Adds the bounds of a depth axis, from CF's `bounds` [n][2] or Ferret's `edges` [n + 1].
+Result<Axis> add_depth_bounds(const Variable& variable, Axis axis) {
+  std::optional<Variable> bounds = variable.find_bounds_variable("bounds");
+  const size_t stride = bounds ? 2 : 1;
+  if (!bounds) bounds = variable.find_related_variable(variable.get_text_attribute("edges"));
+  if (!bounds) return axis;
+  Result<std::vector<double>> values = bounds->read_all_values();
+  RETURN_IF_ERROR(values);
+  if (stride == 1 && values->size() != axis.coordinates.size() + 1) return axis;
+  const Result<UnitConversion> conversion = parse_depth_units(variable);
+  RETURN_IF_ERROR(conversion);
+  for (double& value : *values) {
+    if (bounds->is_single_precision()) value = widen_decimal(value);
+    value = round_coordinate(conversion->convert(value));
+  }
+  // The top of the first level may lie above the surface, so the sign is that of all values.
+  const double sign = std::reduce(values->begin(), values->end()) < 0 ? -1 : 1;
+  for (const size_t index : axis.file_indexes) {
+    axis.bounds.push_back(
+        std::minmax({sign * (*values)[stride * index], sign * (*values)[stride * index + 1]}));
+  }
+  return axis;
+}
+
+Result<void> convert_to_depth(const Variable& variable, std::vector<double>& coordinates) {
+  const Result<UnitConversion> conversion = parse_depth_units(variable);
   RETURN_IF_ERROR(conversion);
   const auto [minimum, maximum] = std::ranges::minmax(coordinates);
   const bool is_upward = get_normalized_attribute(variable, "positive") == "up";
@@ -56,10 +95,14 @@ Result<void> check_degrees(AxisKind kind, const Variable& variable,
                            const std::vector<double>& coordinates) {
   const std::string units = get_normalized_attribute(variable, "units");
   const bool is_rotated = get_normalized_attribute(variable, "standard_name").starts_with("grid");
-  if (is_rotated || !(units.empty() || is_angle(units, {"", "e", "east", "n", "north"}))) {
+  const bool has_degrees =
+      units.empty() ? is_geographic(variable) : is_angle(units, {"", "e", "east", "n", "north"});
+  if (is_rotated || !has_degrees) {
     return make_error(ErrorCode::kInvalidArgument,
                       "units=\"{}\", standard_name=\"{}\"; expected geographic degrees_east or "
-                      "degrees_north, not a rotated or projected grid",
+                      "degrees_north, not an index axis or a rotated or projected grid: set the "
+                      "attribute `units` if the values are such degrees, or else convert the grid, "
+                      "for example with `cdo remapbil`",
                       variable.get_text_attribute("units"),
                       variable.get_text_attribute("standard_name"));
   }
@@ -122,11 +165,27 @@ std::optional<AxisKind> identify_axis(const Dimension& dimension,
   const std::string axis = get_normalized_attribute(*coordinate_variable, "axis");
   if (is_angle(units, {"e", "east"}) || axis == "x") return kLongitude;
   if (is_angle(units, {"n", "north"}) || axis == "y") return kLatitude;
-  if (contains_any(units, {"since"}) || axis == "t") return kTime;
-  if (!coordinate_variable->get_text_attribute("positive").empty() || axis == "z") return kDepth;
+  if (contains_any(units, {"since", "%y%m"}) || axis == "t" ||
+      !coordinate_variable->get_numeric_attribute("cycle_length").empty()) {
+    return kTime;
+  }
+  if (!coordinate_variable->get_text_attribute("positive").empty() || axis == "z" ||
+      !coordinate_variable->get_text_attribute("formula_terms").empty()) {
+    return kDepth;
+  }
   const auto kind =
       identify_axis_by_name(get_normalized_attribute(*coordinate_variable, "standard_name"));
   return kind ? kind : identify_axis_by_name(normalize_spelling(coordinate_variable->get_name()));
+}
+
+bool is_geographic(const Variable& variable) {
+  const auto is_horizontal = [](const std::string& name) {
+    const std::optional<AxisKind> kind = identify_axis_by_name(normalize_spelling(name));
+    return kind == kLongitude || kind == kLatitude;
+  };
+  return is_angle(get_normalized_attribute(variable, "units"), {"e", "east", "n", "north"}) ||
+         is_horizontal(variable.get_text_attribute("standard_name")) ||
+         is_horizontal(variable.get_name());
 }
 
 Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variable) {
@@ -147,13 +206,14 @@ Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variabl
                                  : check_degrees(kind, coordinate_variable, *coordinates));
   std::ranges::transform(*coordinates, coordinates->begin(), round_coordinate);
 
-  const Axis axis = make_sorted_axis(*coordinates);
+  Axis axis = make_sorted_axis(*coordinates);
   if (const auto repeated = std::ranges::adjacent_find(axis.coordinates);
       repeated != axis.coordinates.end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the value {} occurs twice; expected distinct coordinates", *repeated);
   }
-  if (kind != kLongitude) return axis;
+  if (kind == kDepth) return add_depth_bounds(coordinate_variable, std::move(axis));
+  if (kind == kLatitude) return axis;
   std::ranges::transform(*coordinates, coordinates->begin(), wrap_longitude);
   return unwrap_longitude_axis(remove_repeated_longitudes(make_sorted_axis(*coordinates)));
 }

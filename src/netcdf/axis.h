@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/result.h"
@@ -21,11 +22,17 @@ struct Axis {
   std::vector<double> coordinates;
   std::vector<size_t> file_indexes;  // Of each coordinate.
   bool is_periodic = false;
+  // The top and bottom of each level, if the file gives them. NaN marks a missing one.
+  std::vector<std::pair<double, double>> bounds;
 };
 
 // Classifies a dimension by its coordinate variable, if it has one, or else by its name.
 std::optional<AxisKind> identify_axis(const Dimension& dimension,
                                       const std::optional<Variable>& coordinate_variable);
+
+// Whether its units, standard name or name say that a variable is a longitude or a latitude. The
+// attribute `axis` does not: index axes and projected axes have it too.
+bool is_geographic(const Variable& variable);
 
 // Reads a depth, latitude or longitude axis. A longitude axis starts in [-180, 180) and continues
 // past 180 if it crosses the date line.

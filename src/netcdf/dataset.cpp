@@ -14,9 +14,6 @@
 namespace parareal::netcdf {
 namespace {
 
-// Bounds the memory of one read to 1 GiB.
-constexpr double kMaxReadValueCount = 1 << 27;
-
 // The value of unwritten elements. Byte types have none: their whole range is data.
 std::optional<double> get_default_fill_value(nc_type type) {
   switch (type) {
@@ -43,6 +40,33 @@ std::optional<double> get_default_fill_value(nc_type type) {
 
 double get_first_or(const std::vector<double>& values, double default_value) {
   return values.empty() ? default_value : values.front();
+}
+
+struct VariablePath {
+  std::string path;  // Without a leading slash.
+  int group_id;
+  int variable_id;
+};
+
+std::vector<VariablePath> list_variables(int file_id) {
+  std::vector<VariablePath> variables;
+  std::vector<std::pair<int, std::string>> groups = {{file_id, ""}};
+  char name[NC_MAX_NAME + 1] = {};
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const auto [group_id, prefix] = groups[index];
+    for (int id = 0; nc_inq_varname(group_id, id, name) == NC_NOERR; ++id) {
+      variables.push_back({prefix + name, group_id, id});
+    }
+    int child_count = 0;
+    nc_inq_grps(group_id, &child_count, nullptr);
+    std::vector<int> child_ids(child_count);
+    nc_inq_grps(group_id, nullptr, child_ids.data());
+    for (const int child_id : child_ids) {
+      nc_inq_grpname(child_id, name);
+      groups.emplace_back(child_id, prefix + name + "/");
+    }
+  }
+  return variables;
 }
 
 }  // namespace
@@ -112,6 +136,58 @@ std::vector<double> Variable::get_stored_values(const char* attribute_name) cons
   return values;
 }
 
+std::optional<Variable> Variable::find_related_variable(const std::string& name) const {
+  int group_id = file_id_;
+  int variable_id = 0;
+  while (nc_inq_varid(group_id, name.c_str(), &variable_id) != NC_NOERR) {
+    if (nc_inq_grp_parent(group_id, &group_id) != NC_NOERR) return std::nullopt;
+  }
+  return Variable(group_id, variable_id);
+}
+
+std::optional<Variable> Variable::find_bounds_variable(const char* attribute_name) const {
+  std::optional<Variable> bounds = find_related_variable(get_text_attribute(attribute_name));
+  std::vector<Dimension> expected_dimensions = dimensions_;
+  expected_dimensions.push_back({"", 2});
+  if (bounds && std::ranges::equal(bounds->dimensions_, expected_dimensions, {}, &Dimension::length,
+                                   &Dimension::length)) {
+    return bounds;
+  }
+  return std::nullopt;
+}
+
+bool Variable::is_packed_integer() const {
+  return type_ != NC_FLOAT && type_ != NC_DOUBLE && get_attribute_type("scale_factor") != NC_NAT;
+}
+
+std::array<double, 2> Variable::get_valid_range() const {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  const bool has_range = get_numeric_attribute("valid_range").size() == 2;
+  const bool is_reversed = get_first_or(get_numeric_attribute("scale_factor"), 1) < 0;
+  std::array<double, 2> range = {-kInfinity, kInfinity};
+  for (const int side : {0, 1}) {
+    const char* name = has_range ? "valid_range" : side == 0 ? "valid_min" : "valid_max";
+    // The valid range of a packed variable is in packed values only if it has an integer type.
+    const nc_type type = get_attribute_type(name);
+    const bool is_unpacked = is_packed_integer() && (type == NC_FLOAT || type == NC_DOUBLE);
+    std::vector<double> limits =
+        is_unpacked ? get_numeric_attribute(name) : get_stored_values(name);
+    if (limits.empty()) continue;
+    if (is_unpacked) {
+      range[side] = limits[has_range ? side : 0] + (side == 0 ? -2 : 2) * get_packing_error();
+    } else {
+      unpack_values(limits);
+      range[is_reversed ? 1 - side : side] = limits[has_range ? side : 0];
+    }
+  }
+  return range;
+}
+
+double Variable::get_packing_error() const {
+  return is_packed_integer() ? std::abs(get_first_or(get_numeric_attribute("scale_factor"), 0)) / 2
+                             : 0;
+}
+
 void Variable::mask_missing_values(std::span<double> values) const {
   std::vector<double> missing_values = get_stored_values("_FillValue");
   if (const auto fill_value = get_default_fill_value(type_);
@@ -119,27 +195,10 @@ void Variable::mask_missing_values(std::span<double> values) const {
     missing_values.push_back(*fill_value);
   }
   std::ranges::copy(get_stored_values("missing_value"), std::back_inserter(missing_values));
-
-  // The valid range of an integer variable is in packed values only if it has the packed type. A
-  // floating-point range is in unpacked values, which the caller's own range check covers.
-  const bool is_packed_integer =
-      type_ != NC_FLOAT && type_ != NC_DOUBLE && get_attribute_type("scale_factor") != NC_NAT;
-  const auto get_limits = [&](const char* name) {
-    const nc_type type = get_attribute_type(name);
-    const bool is_unpacked = is_packed_integer && (type == NC_FLOAT || type == NC_DOUBLE);
-    return is_unpacked ? std::vector<double>() : get_stored_values(name);
-  };
-  constexpr double kLargest = std::numeric_limits<double>::max();
-  std::vector<double> range = get_limits("valid_range");
-  if (range.size() != 2) {
-    range = {get_first_or(get_limits("valid_min"), -kLargest),
-             get_first_or(get_limits("valid_max"), kLargest)};
-  }
-
   for (double& value : values) {
     value = convert_to_stored_value(value);
-    const bool is_valid = std::isfinite(value) && value >= range[0] && value <= range[1] &&
-                          std::ranges::find(missing_values, value) == missing_values.end();
+    const bool is_valid =
+        std::isfinite(value) && std::ranges::find(missing_values, value) == missing_values.end();
     if (!is_valid) value = std::numeric_limits<double>::quiet_NaN();
   }
 }
@@ -198,14 +257,14 @@ size_t count_values(std::span<const size_t> shape) {
   return std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies());
 }
 
-Result<void> check_read_size(std::span<const size_t> shape) {
+Result<void> check_read_size(std::span<const size_t> shape, double max_value_count) {
   double value_count = 1;
   for (const size_t length : shape) value_count *= static_cast<double>(length);
-  if (value_count <= kMaxReadValueCount) return {};
+  if (value_count <= max_value_count) return {};
   return make_error(ErrorCode::kResourceExhausted,
                     "the job needs {} values of the file; expected at most {:.0f} in total: select "
                     "a smaller model.region or use a coarser file",
-                    fmt::join(shape, " x "), kMaxReadValueCount);
+                    fmt::join(shape, " x "), max_value_count);
 }
 
 Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path) {
@@ -213,6 +272,12 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
   std::error_code error;
   const std::filesystem::path local_path = std::filesystem::canonical(path, error);
   const uintmax_t size_bytes = error ? 0 : std::filesystem::file_size(local_path, error);
+  if (error && path.filename().string().find_first_of("*?[{") != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot open the file: {}; path names one file and takes no wildcards: join "
+                      "several files first, for example with `cdo mergetime`",
+                      error.message());
+  }
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "cannot open the file: {}", error.message());
   }
@@ -232,24 +297,20 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
 
 Dataset::~Dataset() { nc_close(file_id_); }
 
-std::optional<Variable> Dataset::find_variable(const std::string& name) const {
-  int variable_id = 0;
-  if (nc_inq_varid(file_id_, name.c_str(), &variable_id) != NC_NOERR) return std::nullopt;
-  return Variable(file_id_, variable_id);
-}
-
 Result<Variable> Dataset::get_variable(const std::string& name) const {
-  if (std::optional<Variable> variable = find_variable(name)) return *variable;
-  std::vector<std::string> names;
-  std::vector<int> matching_ids;
-  char candidate[NC_MAX_NAME + 1];
-  for (int id = 0; nc_inq_varname(file_id_, id, candidate) == NC_NOERR; ++id) {
-    names.emplace_back(candidate);
-    if (boost::iequals(names.back(), name)) matching_ids.push_back(id);
+  const std::string path = name.substr(name.starts_with('/') ? 1 : 0);
+  std::vector<std::string> paths;
+  std::vector<Variable> matches;
+  for (const VariablePath& candidate : list_variables(file_id_)) {
+    if (candidate.path == path) return Variable(candidate.group_id, candidate.variable_id);
+    if (boost::iequals(candidate.path, path)) {
+      matches.emplace_back(candidate.group_id, candidate.variable_id);
+    }
+    paths.push_back(candidate.path);
   }
-  if (matching_ids.size() == 1) return Variable(file_id_, matching_ids.front());
+  if (matches.size() == 1) return matches.front();
   return make_error(ErrorCode::kInvalidArgument, "no such variable; expected one of: {}",
-                    fmt::join(names, ", "));
+                    fmt::join(paths, ", "));
 }
 
 }  // namespace parareal::netcdf

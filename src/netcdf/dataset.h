@@ -1,6 +1,7 @@
 // Read access to a NetCDF file.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -19,8 +20,8 @@ struct Dimension {
 
 size_t count_values(std::span<const size_t> shape);
 
-// Fails if an array of this shape exceeds the limit on the values read for one input.
-Result<void> check_read_size(std::span<const size_t> shape);
+// The default limit bounds the memory of one read to 1 GiB.
+Result<void> check_read_size(std::span<const size_t> shape, double max_value_count = 0x1p27);
 
 // Valid while its Dataset is open.
 class Variable {
@@ -35,13 +36,23 @@ class Variable {
   std::string get_text_attribute(const char* name) const;
   std::vector<double> get_numeric_attribute(const char* name) const;
 
-  // Reads a hyperslab and unpacks it. Missing values, as CF 1.8 section 2.5.1 defines them, and
-  // infinite ones become NaN.
+  // Searches the variable's group, and then that group's ancestors.
+  std::optional<Variable> find_related_variable(const std::string& name) const;
+  // Returns the variable that the attribute names, if it has two values for each of this one.
+  std::optional<Variable> find_bounds_variable(const char* attribute_name) const;
+
+  // Both are in unpacked values. The range is infinite where the variable declares none.
+  std::array<double, 2> get_valid_range() const;
+  double get_packing_error() const;
+
+  // Reads a hyperslab and unpacks it. Fill values, missing values and infinite ones become NaN.
+  // The valid range is not applied.
   Result<std::vector<double>> read_values(std::span<const size_t> start,
                                           std::span<const size_t> count) const;
   Result<std::vector<double>> read_all_values() const;
 
  private:
+  bool is_packed_integer() const;
   int get_attribute_type(const char* name) const;
   std::vector<double> get_stored_values(const char* attribute_name) const;
   double convert_to_stored_value(double value) const;
@@ -66,8 +77,8 @@ class Dataset {
   Dataset& operator=(const Dataset&) = delete;
   ~Dataset();
 
-  std::optional<Variable> find_variable(const std::string& name) const;
-  // Also accepts another letter case if only one variable matches. The error lists the variables.
+  // `name` may be a path such as "/ocean/sst". Also accepts another letter case if only one
+  // variable matches. The error lists the variables.
   Result<Variable> get_variable(const std::string& name) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "netcdf/text.h"
 #include "netcdf/time_axis.h"
 
 namespace parareal::netcdf {
@@ -15,6 +16,15 @@ Result<Value> add_axis_context(AxisKind kind, const Variable& variable, Result<V
                     variable.get_name(), result.error().message);
 }
 
+// Whether a variable counts 0, 1, 2, ... or 1, 2, 3, ...
+bool has_index_values(const Variable& variable) {
+  const Result<std::vector<double>> values = variable.read_all_values();
+  return values && (values->front() == 0 || values->front() == 1) &&
+         std::ranges::adjacent_find(*values, [](double previous, double value) {
+           return value != previous + 1;
+         }) == values->end();
+}
+
 }  // namespace
 
 Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
@@ -24,26 +34,79 @@ Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
   RETURN_IF_ERROR(variable);
   GriddedVariable result(*std::move(dataset), *std::move(variable));
   RETURN_IF_ERROR(result.identify_axes());
+  RETURN_IF_ERROR(result.check_horizontal_coordinates());
   return result;
 }
 
-// Returns the variable named after the dimension, or else an auxiliary coordinate along it.
+std::vector<Variable> GriddedVariable::list_auxiliary_coordinates() const {
+  std::vector<Variable> coordinates;
+  std::istringstream names(variable_.get_text_attribute("coordinates"));
+  for (std::string name; names >> name;) {
+    if (auto coordinate = variable_.find_related_variable(name)) coordinates.push_back(*coordinate);
+  }
+  return coordinates;
+}
+
+// Returns the variable named after the dimension, or else an auxiliary coordinate along it. A
+// longitude or latitude precedes an index axis.
 std::optional<Variable> GriddedVariable::find_coordinate_variable(
     const Dimension& dimension) const {
-  std::istringstream names(dimension.name + " " + variable_.get_text_attribute("coordinates"));
-  for (std::string name; names >> name;) {
-    std::optional<Variable> candidate = dataset_->find_variable(name);
-    if (candidate && candidate->get_dimensions().size() == 1 &&
-        candidate->get_dimensions().front().name == dimension.name &&
-        identify_axis(dimension, candidate)) {
-      return candidate;
+  std::vector<Variable> candidates = list_auxiliary_coordinates();
+  if (const std::optional<Variable> variable = variable_.find_related_variable(dimension.name)) {
+    candidates.insert(candidates.begin(), *variable);
+  }
+  std::erase_if(candidates, [&](const Variable& candidate) {
+    return candidate.get_dimensions().size() != 1 ||
+           candidate.get_dimensions().front().name != dimension.name ||
+           !identify_axis(dimension, candidate);
+  });
+  if (candidates.empty()) return std::nullopt;
+  const auto geographic = std::ranges::find_if(candidates, is_geographic);
+  return geographic == candidates.end() ? candidates.front() : *geographic;
+}
+
+Error GriddedVariable::make_dimension_error(const Dimension& dimension) const {
+  if (positions_[kLongitude] && positions_[kLatitude]) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "dimension \"{0}\" is not identifiable and has {1} points; expected a depth or "
+        "time coordinate with CF units. Reduce any other dimension first, for example "
+        "with xarray's .mean(\"{0}\", keep_attrs=True) or .isel({0}=0)",
+        dimension.name, dimension.length);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "dimension \"{}\" is not identifiable; expected a one-dimensional "
+                    "longitude, latitude, depth or time coordinate with CF units. Convert a "
+                    "curvilinear or unstructured grid first, for example with `cdo remapbil`",
+                    dimension.name);
+}
+
+// Refuses axes that are not in degrees east and north, although their names or values allow it.
+Result<void> GriddedVariable::check_horizontal_coordinates() const {
+  int index_axis_count = 0;
+  for (const AxisKind kind : {kLongitude, kLatitude}) {
+    const Result<Variable> axis = get_coordinate_variable(kind);
+    const std::string units = axis ? normalize_spelling(axis->get_text_attribute("units")) : "";
+    if (!units.empty() && is_geographic(*axis)) continue;
+    if (axis && units.empty() && has_index_values(*axis)) ++index_axis_count;
+    for (const Variable& coordinate : list_auxiliary_coordinates()) {
+      if (coordinate.get_dimensions().size() < 2 || !is_geographic(coordinate)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the coordinate \"{}\" is two-dimensional; expected one-dimensional "
+                        "longitude and latitude. Convert a curvilinear grid first, for example "
+                        "with `cdo remapbil`",
+                        coordinate.get_name());
     }
   }
-  return std::nullopt;
+  if (index_axis_count < 2) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "both horizontal axes count their points and have no units; expected degrees: "
+                    "replace the index axes, or set their units to degrees_east and degrees_north");
 }
 
 Result<void> GriddedVariable::identify_axes() {
   const std::vector<Dimension>& dimensions = variable_.get_dimensions();
+  const Dimension* unknown_dimension = nullptr;
   for (size_t position = 0; position < dimensions.size(); ++position) {
     const Dimension& dimension = dimensions[position];
     if (dimension.length == 0) {
@@ -51,20 +114,17 @@ Result<void> GriddedVariable::identify_axes() {
     }
     const std::optional<AxisKind> kind =
         identify_axis(dimension, find_coordinate_variable(dimension));
-    if (!kind && dimension.length == 1) continue;
-    if (!kind) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "dimension \"{}\" is not identifiable; expected a one-dimensional "
-                        "longitude, latitude, depth or time coordinate with CF units. Convert a "
-                        "curvilinear or unstructured grid first, for example with `cdo remapbil`",
-                        dimension.name);
+    if (!kind && dimension.length > 1 && unknown_dimension == nullptr) {
+      unknown_dimension = &dimension;
     }
+    if (!kind) continue;
     if (positions_[*kind]) {
       return make_error(ErrorCode::kInvalidArgument, "dimensions \"{}\" and \"{}\" are both {}",
                         dimensions[*positions_[*kind]].name, dimension.name, kAxisNames[*kind]);
     }
     positions_[*kind] = position;
   }
+  if (unknown_dimension != nullptr) return make_dimension_error(*unknown_dimension);
   for (const AxisKind kind : {kLongitude, kLatitude}) {
     if (get_length(kind) < 2) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -96,43 +156,44 @@ Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
   return add_axis_context(kind, *variable, read_spatial_axis(kind, *variable));
 }
 
-// A mean over an interval belongs at its centre, wherever the file puts the time stamp.
-Result<std::vector<double>> GriddedVariable::read_years(const Variable& time, size_t first_index,
-                                                        size_t record_count) const {
-  Result<std::vector<double>> times =
-      time.read_values(std::array{first_index}, std::array{record_count});
-  RETURN_IF_ERROR(times);
-  const std::optional<Variable> bounds = dataset_->find_variable(time.get_text_attribute("bounds"));
-  if (bounds && bounds->get_dimensions().size() == 2 && bounds->get_dimensions()[1].length == 2) {
-    const Result<std::vector<double>> limits = bounds->read_values(
-        std::array{first_index, size_t{0}}, std::array{record_count, size_t{2}});
-    RETURN_IF_ERROR(limits);
-    for (size_t index = 0; index < record_count; ++index) {
-      (*times)[index] = ((*limits)[2 * index] + (*limits)[2 * index + 1]) / 2;
-    }
-  }
-  return convert_to_years(*times, time.get_text_attribute("units"),
-                          time.get_text_attribute("calendar"));
+// Unless the job gives it, it follows from the variable's cell_methods (CF 1.9 section 7.3).
+TimeStamp GriddedVariable::get_time_stamp(const InputOptions& options) const {
+  if (options.time_stamp != TimeStamp::kUnknown || !positions_[kTime]) return options.time_stamp;
+  const std::string methods = normalize_spelling(variable_.get_text_attribute("cell_methods"));
+  const std::string name = normalize_spelling(variable_.get_dimensions()[*positions_[kTime]].name);
+  if (contains_any(methods, {"time:mean", name + ":mean"})) return TimeStamp::kUnknownInMean;
+  return contains_any(methods, {"time:point", name + ":point"}) ? TimeStamp::kUnknownInPoint
+                                                                : TimeStamp::kUnknown;
 }
 
-Result<Axis> GriddedVariable::read_annual_axis(size_t first_index, size_t record_count) const {
+Result<Axis> GriddedVariable::read_annual_axis(const InputOptions& options, size_t first_index,
+                                               size_t record_count, Warnings& warnings) const {
   const Result<Variable> time = get_coordinate_variable(kTime);
   RETURN_IF_ERROR(time);
-  const Result<std::vector<double>> years = read_years(*time, first_index, record_count);
-  Result<Axis> axis = add_axis_context(
-      kTime, *time, years ? make_annual_axis(*years) : Result<Axis>(years.error()));
-  RETURN_IF_ERROR(axis);
-  for (size_t& index : axis->file_indexes) index += first_index;
-  return axis;
+  return add_axis_context(kTime, *time,
+                          netcdf::read_annual_axis(*time, first_index, record_count,
+                                                   get_time_stamp(options), warnings));
+}
+
+Result<std::string> GriddedVariable::read_record_date(const InputOptions& options,
+                                                      Warnings& warnings) const {
+  Result<Variable> time = get_coordinate_variable(kTime);
+  // Selecting one record with xarray leaves a scalar coordinate.
+  for (const Variable& coordinate : list_auxiliary_coordinates()) {
+    if (!time && get_length(kTime) <= 1 && coordinate.get_dimensions().empty() &&
+        identify_axis({}, coordinate) == kTime &&
+        coordinate.get_text_attribute("standard_name") != "forecast_reference_time") {
+      time = coordinate;
+    }
+  }
+  if (!time) return std::string();
+  const auto index = static_cast<size_t>(options.time_indexes ? options.time_indexes->first : 0);
+  return add_axis_context(
+      kTime, *time, netcdf::read_record_date(*time, index, get_time_stamp(options), warnings));
 }
 
 std::vector<GriddedVariable::IndexRun> GriddedVariable::compact_indexes(AxisWeights& weights) {
-  std::vector<size_t> indexes;
-  for (const auto& point_weights : weights) {
-    for (const Weight& weight : point_weights) indexes.push_back(weight.index);
-  }
-  std::ranges::sort(indexes);
-  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  const std::vector<size_t> indexes = list_source_indexes(weights);
   for (auto& point_weights : weights) {
     for (Weight& weight : point_weights) {
       weight.index = std::ranges::lower_bound(indexes, weight.index) - indexes.begin();

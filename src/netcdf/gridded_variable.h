@@ -24,7 +24,10 @@ class GriddedVariable {
 
   Result<Axis> read_axis(AxisKind kind) const;
   // The file indexes of the result count from the start of the time dimension.
-  Result<Axis> read_annual_axis(size_t first_index, size_t record_count) const;
+  Result<Axis> read_annual_axis(const InputOptions& options, size_t first_index,
+                                size_t record_count, Warnings& warnings) const;
+  // The date of the one record that `options` selects; empty if the file gives it none.
+  Result<std::string> read_record_date(const InputOptions& options, Warnings& warnings) const;
 
   // Reads only the values that `weights` refer to, and changes the weights' indexes from the
   // file's to those of the result.
@@ -43,11 +46,13 @@ class GriddedVariable {
       : dataset_(std::move(dataset)), variable_(std::move(variable)) {}
 
   static std::vector<IndexRun> compact_indexes(AxisWeights& weights);
+  std::vector<Variable> list_auxiliary_coordinates() const;
+  Result<void> check_horizontal_coordinates() const;
+  Error make_dimension_error(const Dimension& dimension) const;
   std::optional<Variable> find_coordinate_variable(const Dimension& dimension) const;
   Result<void> identify_axes();
   Result<Variable> get_coordinate_variable(AxisKind kind) const;
-  Result<std::vector<double>> read_years(const Variable& time, size_t first_index,
-                                         size_t record_count) const;
+  TimeStamp get_time_stamp(const InputOptions& options) const;
   Result<void> read_block(const Block& block, Field& field) const;
 
   std::unique_ptr<Dataset> dataset_;

@@ -81,12 +81,12 @@ TEST_F(InputErrorsTest, DetectsATruncatedFileInEveryFormat) {
 
 TEST_F(InputErrorsTest, RefusesOversizedInputBeforeReadingIt) {
   TestFile file = make_surface_file("m", nullptr);
-  file.axes = {make_latitudes(make_sequence(0, 0.002, 20000)),
-               make_longitudes(make_sequence(0, 0.002, 20000))};
+  file.axes = {make_latitudes(make_sequence(0, 0.0004, 100000)),
+               make_longitudes(make_sequence(0, 0.0004, 100000))};
   add_input("bathymetry", file);
-  expect_error("20000 x 20000 values; expected at most 16777216");
+  expect_error("100000 x 100000 values; expected at most 16777216");
   model["region"] = {{"longitude", {0, 39}}, {"latitude", {0, 39}}, {"resolution_degrees", 1}};
-  expect_error("19501 x 19501 values of the file; expected at most 134217728");
+  expect_error("97501 x 97501 values of the file; expected at most 8589934592");
 }
 
 }  // namespace

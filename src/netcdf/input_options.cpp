@@ -43,6 +43,12 @@ class TableReader {
     return table_[key].is_string() ? table_[key].get<std::string>() : "";
   }
 
+  std::optional<bool> get_boolean(const std::string& key) {
+    if (!table_.contains(key)) return std::nullopt;
+    require(table_[key].is_boolean(), key, "true or false");
+    return table_[key] == true;
+  }
+
   // Returns a list of numbers, or a single number as a list, if each lies in `range` and
   // `is_valid(list)` holds. Otherwise, and if the key is absent, the result is empty.
   template <typename Predicate>
@@ -97,12 +103,29 @@ bool is_longitude_range(const std::vector<double>& limits) {
   return limits.size() == 2 && width > 0 && width <= 360;
 }
 
+TimeStamp read_time_stamp(TableReader& reader) {
+  const std::string text = normalize_spelling(reader.get_text("time_stamp"));
+  if (text == "start") return TimeStamp::kStart;
+  if (is_one_of(text, {"centre", "center"})) return TimeStamp::kCentre;
+  if (text == "end") return TimeStamp::kEnd;
+  reader.require(text.empty(), "time_stamp", R"("start", "centre" or "end")");
+  return TimeStamp::kUnknown;
+}
+
+std::optional<std::vector<double>> read_missing_values(const json& table, TableReader& reader) {
+  if (!table.contains("missing_value")) return std::nullopt;
+  if (table["missing_value"] == json::array()) return std::vector<double>();
+  return reader.get_numbers("missing_value", {-1e308, 1e308}, "at most 16 numbers",
+                            [](const auto& list) { return list.size() <= 16; });
+}
+
 }  // namespace
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
   TableReader reader(table, "model.inputs." + name,
-                     {"path", "variable", "units", "positive", "time_index"});
+                     {"path", "variable", "units", "positive", "time_index", "time_stamp",
+                      "missing_value", "use_valid_range"});
   const std::string path = reader.get_text("path");
   InputOptions options{.name = name,
                        .path = job_directory / path,
@@ -111,7 +134,10 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                        .positive = normalize_spelling(reader.get_text("positive")),
                        .time_indexes = make_interval(reader.get_numbers(
                            "time_index", {0, 1e9},
-                           "an integer or [first, last], ascending integers", is_index_range))};
+                           "an integer or [first, last], ascending integers", is_index_range)),
+                       .time_stamp = read_time_stamp(reader),
+                       .missing_values = read_missing_values(table, reader),
+                       .use_valid_range = reader.get_boolean("use_valid_range")};
   reader.require(!path.empty(), "path", "the path of a NetCDF file");
   reader.require(!options.variable.empty(), "variable", "the name of a variable in the file");
   reader.require(is_one_of(options.positive, {"", "up", "down"}), "positive", R"("up" or "down")");
@@ -144,9 +170,13 @@ Result<Region> parse_region(const json& table) {
   return region;
 }
 
+std::string add_input_context(const InputOptions& options, const std::string& message) {
+  return fmt::format("model.inputs.{} (variable \"{}\" of {}): {}", options.name, options.variable,
+                     options.path.string(), message);
+}
+
 Error add_input_context(const InputOptions& options, const Error& error) {
-  return make_error(error.code, "model.inputs.{} (variable \"{}\" of {}): {}", options.name,
-                    options.variable, options.path.string(), error.message);
+  return {error.code, add_input_context(options, error.message)};
 }
 
 }  // namespace parareal::netcdf

@@ -15,6 +15,20 @@ namespace parareal::netcdf {
 struct Interval {
   double first;
   double last;
+
+  bool contains(double value) const { return value >= first && value <= last; }
+};
+
+using Warnings = std::vector<std::string>;
+
+// Where a record's time lies in the interval that the record stands for.
+enum class TimeStamp {
+  kUnknown,
+  kUnknownInMean,   // The file says that the records are means.
+  kUnknownInPoint,  // The file says that they are instants, which time bounds override.
+  kStart,
+  kCentre,
+  kEnd
 };
 
 struct InputOptions {
@@ -24,6 +38,10 @@ struct InputOptions {
   std::string units;     // Overrides the variable's attribute if not empty.
   std::string positive;  // "up", "down" or empty.
   std::optional<Interval> time_indexes;
+  TimeStamp time_stamp = TimeStamp::kUnknown;
+  // In the file's units. If it is set, undeclared fill values are not inferred.
+  std::optional<std::vector<double>> missing_values = {};
+  std::optional<bool> use_valid_range = {};
 };
 
 struct Region {
@@ -40,6 +58,7 @@ Result<InputOptions> parse_input_options(const std::string& name, const nlohmann
 Result<Region> parse_region(const nlohmann::json& table);
 
 // Prefixes the message with the input's key, file and variable.
+std::string add_input_context(const InputOptions& options, const std::string& message);
 Error add_input_context(const InputOptions& options, const Error& error);
 
 }  // namespace parareal::netcdf

@@ -19,17 +19,19 @@ struct OceanFieldType {
   std::string_view units;
   // A value outside this range indicates wrong units or an undeclared fill value.
   Interval plausible_range;
+  // The values that occur in the ocean.
+  Interval realistic_range;
   bool has_depth = false;
   bool has_annual_cycle = false;
 };
 
 // The first type that a job gives defines the grid.
 inline constexpr std::array<OceanFieldType, 5> kOceanFieldTypes = {{
-    {"initial_temperature", Quantity::kTemperature, "degC", {-10, 60}, true},
-    {"eastward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, true},
-    {"northward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, true},
-    {"bathymetry", Quantity::kLength, "m", {-12000, 12000}},
-    {"surface_temperature", Quantity::kTemperature, "degC", {-90, 60}, false, true},
+    {"initial_temperature", Quantity::kTemperature, "degC", {-10, 60}, {-3, 40}, true},
+    {"eastward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true},
+    {"northward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true},
+    {"bathymetry", Quantity::kLength, "m", {-12000, 12000}, {-11000, 11000}},
+    {"surface_temperature", Quantity::kTemperature, "degC", {-90, 60}, {-3, 40}, false, true},
 }};
 
 struct OceanField {
@@ -44,8 +46,13 @@ using TargetGrid = std::array<std::vector<double>, kAxisKindCount>;
 // Fails if an array of this shape exceeds the size limit of a blob.
 Result<void> check_input_size(std::span<const int64_t> shape);
 
+// Omits the axes that arrays of this type lack.
+std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape);
+
 // Bathymetry is positive down and missing on land. A field with an annual cycle has equally spaced
-// records, of which record k of n is centred at (k + 0.5) / n years.
-Result<InputArray> read_ocean_field(const OceanField& field, const TargetGrid& grid);
+// records, of which record k of n is centred at (k + 0.5) / n years. `bathymetry` is the job's, or
+// null.
+Result<RegriddedField> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                        const RegriddedField* bathymetry, Warnings& warnings);
 
 }  // namespace parareal::netcdf

@@ -4,10 +4,11 @@
 #include <parareal/model.h>
 
 #include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "netcdf/ocean_field.h"
+#include "netcdf/target_grid.h"
+#include "netcdf/value_mask.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -33,106 +34,97 @@ Result<std::vector<OceanField>> open_ocean_fields(const std::vector<InputOptions
   return fields;
 }
 
-// The centres of the equal cells that tile `limits` with a width closest to `resolution`.
-std::vector<double> make_regular_coordinates(Interval limits, double resolution) {
-  const double extent = limits.last - limits.first;
-  const int count = std::max(1, static_cast<int>(std::round(extent / resolution)));
-  std::vector<double> coordinates(count);
-  for (int index = 0; index < count; ++index) {
-    coordinates[index] = round_coordinate(limits.first + (index + 0.5) * extent / count);
-  }
-  return coordinates;
+void append_warnings(const InputOptions& options, const Warnings& warnings, Warnings& target) {
+  for (const std::string& warning : warnings) target.push_back(add_input_context(options, warning));
 }
 
-Result<std::vector<double>> select_file_coordinates(const OceanField& reference, AxisKind kind,
-                                                    const std::optional<Interval>& limits) {
-  const Result<Axis> axis = reference.source.read_axis(kind);
-  if (!axis) return add_input_context(reference.options, axis.error());
-  if (!limits) return axis->coordinates;
-  std::vector<double> coordinates =
-      kind == kLongitude ? align_longitude_axis(*axis, limits->first, limits->last).coordinates
-                         : axis->coordinates;
-  std::erase_if(coordinates, [&](double coordinate) {
-    const bool is_repeated = kind == kLongitude && coordinate >= limits->first + 360;
-    return coordinate < limits->first || coordinate > limits->last || is_repeated;
-  });
-  if (!coordinates.empty()) return coordinates;
-  return add_input_context(
-      reference.options,
-      make_error(ErrorCode::kInvalidArgument,
-                 "model.region selects {} {:g} to {:g}; expected an overlap with the file's points "
-                 "from {:g} to {:g}",
-                 kAxisNames[kind], limits->first, limits->last, axis->coordinates.front(),
-                 axis->coordinates.back()));
+// Adds the grid's arrays to `inputs`.
+Result<TargetGrid> define_grid(const OceanField& reference, const Region& region,
+                               ModelInputs& inputs) {
+  Warnings warnings;
+  Result<TargetGrid> grid = make_target_grid(reference, region, warnings);
+  RETURN_IF_ERROR(grid);
+  const auto add_array = [&](const char* name, const std::vector<double>& values) {
+    if (!values.empty()) inputs.arrays[name] = {{std::ssize(values)}, values};
+  };
+  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
+    add_array(kAxisNames[kind], (*grid)[kind]);
+  }
+  if (reference.type.has_depth && region.levels_m.empty()) {
+    const Result<std::vector<double>> bounds =
+        select_depth_bounds(reference, (*grid)[kDepth].size(), warnings);
+    RETURN_IF_ERROR(bounds);
+    add_array("depth_bounds", *bounds);
+  }
+  append_warnings(reference.options, warnings, inputs.warnings);
+  return grid;
 }
 
-Result<std::vector<double>> select_horizontal_coordinates(const OceanField& reference,
-                                                          AxisKind kind, const Region& region) {
-  const std::optional<Interval>& limits = kind == kLongitude ? region.longitude : region.latitude;
-  Result<std::vector<double>> coordinates =
-      region.resolution_degrees ? make_regular_coordinates(*limits, *region.resolution_degrees)
-                                : select_file_coordinates(reference, kind, limits);
-  RETURN_IF_ERROR(coordinates);
-  if (coordinates->size() < 2) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.region.{} contains 1 grid point; expected at least 2",
-                      kAxisNames[kind]);
-  }
-  if (kind == kLongitude && coordinates->front() >= 180) {
-    for (double& coordinate : *coordinates) coordinate = round_coordinate(coordinate - 360);
-  }
-  return coordinates;
-}
-
-Result<std::vector<double>> select_levels(const OceanField& reference, const Region& region) {
-  if (region.max_depth_m && (!region.levels_m.empty() || !reference.type.has_depth)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.region.max_depth_m={} selects levels of a three-dimensional input; "
-                      "expected such an input and no model.region.levels_m",
-                      *region.max_depth_m);
-  }
-  if (!region.levels_m.empty() || !reference.type.has_depth) return region.levels_m;
-  return select_file_coordinates(
-      reference, kDepth,
-      region.max_depth_m ? std::optional(Interval{0, *region.max_depth_m}) : std::nullopt);
-}
-
-Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
+TargetGrid get_existing_grid(const InputArrays& arrays) {
   TargetGrid grid;
-  for (const AxisKind kind : {kLongitude, kLatitude, kDepth}) {
-    Result<std::vector<double>> coordinates =
-        kind == kDepth ? select_levels(reference, region)
-                       : select_horizontal_coordinates(reference, kind, region);
-    RETURN_IF_ERROR(coordinates);
-    grid[kind] = *std::move(coordinates);
+  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
+    if (arrays.contains(kAxisNames[kind])) grid[kind] = arrays.at(kAxisNames[kind]).values;
   }
   return grid;
 }
 
-Result<InputArrays> read_ocean_inputs(const std::vector<InputOptions>& inputs,
-                                      const Region& region) {
-  const Result<std::vector<OceanField>> fields = open_ocean_fields(inputs);
-  RETURN_IF_ERROR(fields);
-  const Result<TargetGrid> grid = make_target_grid(fields->front(), region);
-  RETURN_IF_ERROR(grid);
-
-  InputArrays arrays;
-  for (const OceanField& field : *fields) {
-    Result<InputArray> array = read_ocean_field(field, *grid);
-    if (!array) return add_input_context(field.options, array.error());
-    arrays[field.options.name] = *std::move(array);
+std::optional<RegriddedField> get_existing_bathymetry(const InputArrays& arrays) {
+  if (!arrays.contains("bathymetry")) return std::nullopt;
+  RegriddedField bathymetry{{}, arrays.at("bathymetry").values, {}};
+  for (const double depth_m : bathymetry.values) {
+    bathymetry.valid_fractions.push_back(depth_m > 0 ? 1 : 0);
   }
-  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
-    const std::vector<double>& coordinates = (*grid)[kind];
-    if (!coordinates.empty()) arrays[kAxisNames[kind]] = {{std::ssize(coordinates)}, coordinates};
-  }
-  return arrays;
+  return bathymetry;
 }
 
-Result<InputArray> read_plain_input(const InputOptions& options) {
-  if (!options.units.empty() || !options.positive.empty() || options.time_indexes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the keys units, positive and time_index apply only to ocean-heat");
+void read_initial_date(const OceanField& field, ModelInputs& inputs) {
+  Warnings warnings;
+  const Result<std::string> date = field.source.read_record_date(field.options, warnings);
+  if (date) {
+    inputs.initial_date = *date;
+  } else {
+    warnings.push_back(fmt::format("{}. The run starts on 1 January unless model.start_date is set",
+                                   date.error().message));
+  }
+  append_warnings(field.options, warnings, inputs.initial_date_warnings);
+}
+
+Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
+                                      const Region& region, const InputArrays& existing_arrays) {
+  Result<std::vector<OceanField>> fields = open_ocean_fields(options);
+  RETURN_IF_ERROR(fields);
+  ModelInputs inputs;
+  const Result<TargetGrid> grid = existing_arrays.empty()
+                                      ? define_grid(fields->front(), region, inputs)
+                                      : get_existing_grid(existing_arrays);
+  RETURN_IF_ERROR(grid);
+
+  // The bathymetry shows which values of the other fields lie on land.
+  const auto is_bathymetry = [](const OceanField& field) {
+    return field.type.name == "bathymetry";
+  };
+  std::ranges::stable_partition(*fields, is_bathymetry);
+  std::optional<RegriddedField> bathymetry = get_existing_bathymetry(existing_arrays);
+  for (const OceanField& field : *fields) {
+    Warnings warnings;
+    Result<RegriddedField> values =
+        read_ocean_field(field, *grid, bathymetry ? &*bathymetry : nullptr, warnings);
+    if (!values) return add_input_context(field.options, values.error());
+    append_warnings(field.options, warnings, inputs.warnings);
+    if (is_bathymetry(field)) bathymetry = *values;
+    if (field.type.name == "initial_temperature") read_initial_date(field, inputs);
+    inputs.arrays[field.options.name] = {get_array_shape(field.type, values->shape),
+                                         std::move(values->values)};
+  }
+  return inputs;
+}
+
+Result<InputArray> read_plain_input(const InputOptions& options, Warnings& warnings) {
+  if (!options.units.empty() || !options.positive.empty() || options.time_indexes ||
+      options.time_stamp != TimeStamp::kUnknown) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the keys units, positive, time_index and time_stamp apply only to ocean-heat");
   }
   const Result<std::unique_ptr<Dataset>> dataset = Dataset::open(options.path);
   RETURN_IF_ERROR(dataset);
@@ -147,17 +139,20 @@ Result<InputArray> read_plain_input(const InputOptions& options) {
   RETURN_IF_ERROR(check_input_size(shape));
   Result<std::vector<double>> values = variable->read_all_values();
   RETURN_IF_ERROR(values);
+  ValueMask mask(*variable, options, /*is_realistic=*/[](double) { return false; });
+  mask.mask_values(*values);
+  append_warnings(options, mask.get_warnings(), warnings);
   return InputArray{shape, *std::move(values)};
 }
 
-Result<InputArrays> read_plain_inputs(const std::vector<InputOptions>& inputs) {
-  InputArrays arrays;
+Result<ModelInputs> read_plain_inputs(const std::vector<InputOptions>& inputs) {
+  ModelInputs result;
   for (const InputOptions& options : inputs) {
-    Result<InputArray> array = read_plain_input(options);
+    Result<InputArray> array = read_plain_input(options, result.warnings);
     if (!array) return add_input_context(options, array.error());
-    arrays[options.name] = *std::move(array);
+    result.arrays[options.name] = *std::move(array);
   }
-  return arrays;
+  return result;
 }
 
 Result<std::vector<InputOptions>> parse_inputs(const nlohmann::json& table,
@@ -177,9 +172,10 @@ Result<std::vector<InputOptions>> parse_inputs(const nlohmann::json& table,
 
 }  // namespace
 
-Result<InputArrays> read_model_inputs(nlohmann::json& model_table,
-                                      const std::filesystem::path& job_directory) {
-  if (!model_table.is_object()) return InputArrays();
+Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
+                                      const std::filesystem::path& job_directory,
+                                      const InputArrays& grid) {
+  if (!model_table.is_object()) return ModelInputs();
   const Result<std::vector<InputOptions>> inputs =
       parse_inputs(model_table.value("inputs", nlohmann::json::object()), job_directory);
   RETURN_IF_ERROR(inputs);
@@ -188,14 +184,14 @@ Result<InputArrays> read_model_inputs(nlohmann::json& model_table,
     return read_plain_inputs(*inputs);
   }
   if (inputs->empty()) {
-    if (!model_table.contains("region")) return InputArrays();
+    if (!model_table.contains("region")) return ModelInputs();
     return make_error(ErrorCode::kInvalidArgument,
                       "model.region selects part of the input files; expected model.inputs too");
   }
   const Result<Region> region = parse_region(model_table.value("region", nlohmann::json::object()));
   RETURN_IF_ERROR(region);
   model_table.erase("region");
-  return read_ocean_inputs(*inputs, *region);
+  return read_ocean_inputs(*inputs, *region, grid);
 }
 
 }  // namespace parareal::netcdf

@@ -89,21 +89,34 @@ void accumulate_stencil(const Field& source, const Stencil& stencil, size_t offs
   }
 }
 
-double interpolate_point(const Field& source, const Stencil& stencil) {
+void append_point(const Field& source, const Stencil& stencil, RegriddedField& target) {
   WeightedSum sum;
   accumulate_stencil<0>(source, stencil, 0, 1, sum);
-  if (2 * sum.valid_weight < sum.total_weight) return std::numeric_limits<double>::quiet_NaN();
-  return sum.value / sum.valid_weight;
+  target.values.push_back(2 * sum.valid_weight < sum.total_weight
+                              ? std::numeric_limits<double>::quiet_NaN()
+                              : sum.value / sum.valid_weight);
+  target.valid_fractions.push_back(static_cast<float>(sum.valid_weight / sum.total_weight));
 }
 
 }  // namespace
+
+std::vector<size_t> list_source_indexes(const AxisWeights& weights) {
+  std::vector<size_t> indexes;
+  for (const auto& point_weights : weights) {
+    for (const Weight& weight : point_weights) indexes.push_back(weight.index);
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  return indexes;
+}
 
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
                                     std::span<const double> target) {
   const Axis axis = kind == kLongitude ? align_longitude_axis(source, target.front(), target.back())
                     : source.is_periodic ? repeat_axis(source, 1, -1, 1)
                                          : source;
-  const std::vector<double> edges = compute_edges(axis.coordinates);
+  std::vector<double> edges = compute_edges(axis.coordinates);
+  if (!axis.bounds.empty()) edges.back() = std::max(edges.back(), axis.bounds.back().second);
   RETURN_IF_ERROR(check_coverage(kind, edges, target));
   const std::vector<double> target_edges = compute_edges(target);
   const double match_fraction = kind == kTime ? kTemporalMatchFraction : kSpatialMatchFraction;
@@ -123,16 +136,15 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
   return weights;
 }
 
-Field apply_weights(const Field& source, const GridWeights& weights) {
-  Field target;
+RegriddedField apply_weights(const Field& source, const GridWeights& weights) {
+  RegriddedField target;
   std::ranges::transform(weights, target.shape.begin(), std::ranges::size);
   target.values.reserve(count_values(target.shape));
   for (const auto& time : weights[kTime]) {
     for (const auto& depth : weights[kDepth]) {
       for (const auto& latitude : weights[kLatitude]) {
         for (const auto& longitude : weights[kLongitude]) {
-          target.values.push_back(
-              interpolate_point(source, {&time, &depth, &latitude, &longitude}));
+          append_point(source, {&time, &depth, &latitude, &longitude}, target);
         }
       }
     }

@@ -20,11 +20,23 @@ struct Weight {
 using AxisWeights = std::vector<std::vector<Weight>>;
 using GridWeights = std::array<AxisWeights, kAxisKindCount>;
 
+using Shape = std::array<size_t, kAxisKindCount>;
+
 // A row-major array whose axes are in canonical order.
 struct Field {
-  std::array<size_t, kAxisKindCount> shape;
+  Shape shape;
   std::vector<double> values;
 };
+
+struct RegriddedField {
+  Shape shape;
+  std::vector<double> values;
+  // For each value, the share of its weight that source points with a value hold.
+  std::vector<float> valid_fractions;
+};
+
+// Returns the distinct indexes of `weights`, ascending.
+std::vector<size_t> list_source_indexes(const AxisWeights& weights);
 
 // Returns weights whose indexes are file indexes of `source`. Fails if a target point lies outside
 // the source's outermost cells.
@@ -35,6 +47,6 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
                                     std::span<const double> target);
 
 // A target point is missing if missing source points hold more than half of its weight.
-Field apply_weights(const Field& source, const GridWeights& weights);
+RegriddedField apply_weights(const Field& source, const GridWeights& weights);
 
 }  // namespace parareal::netcdf

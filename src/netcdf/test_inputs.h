@@ -45,7 +45,10 @@ class InputsTest : public TemporaryDirectoryTest {
 
   Result<InputArrays> read_inputs() {
     nlohmann::json table = model;
-    return read_model_inputs(table, directory);
+    const Result<ModelInputs> inputs = read_model_inputs(table, directory);
+    RETURN_IF_ERROR(inputs);
+    warnings = inputs->warnings;
+    return inputs->arrays;
   }
 
   std::vector<double> read_values(const std::string& name) {
@@ -68,6 +71,7 @@ class InputsTest : public TemporaryDirectoryTest {
   }
 
   nlohmann::json model = {{"name", "ocean-heat"}};
+  std::vector<std::string> warnings;  // Of the last read.
 };
 
 }  // namespace parareal::netcdf

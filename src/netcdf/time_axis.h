@@ -1,23 +1,24 @@
-// CF time coordinates as positions in a repeating year.
+// The time of each record of a variable. A mean lies at the centre of the interval that it
+// averages, wherever the file stamps it.
 #pragma once
 
-#include <span>
 #include <string>
-#include <vector>
 
 #include "common/result.h"
 #include "netcdf/axis.h"
+#include "netcdf/dataset.h"
+#include "netcdf/input_options.h"
+#include "netcdf/time_units.h"
 
 namespace parareal::netcdf {
 
-// Converts `times`, in `units` such as "days since 1950-01-01", to years with a fractional part:
-// 1950.5 is the middle of 1950. An empty `calendar` is "standard". Empty `units` or "month" denote
-// the month numbers 1 to 12.
-Result<std::vector<double>> convert_to_years(std::span<const double> times,
-                                             const std::string& units, const std::string& calendar);
+// Returns the periodic axis, with coordinates in [0, 1], of consecutive records of the coordinate
+// variable `time`. Fails unless they cover one year exactly once.
+Result<Axis> read_annual_axis(const Variable& time, size_t first_index, size_t record_count,
+                              TimeStamp time_stamp, Warnings& warnings);
 
-// Returns the periodic axis, with coordinates in [0, 1], of records at `years`. Fails unless they
-// cover one year exactly once.
-Result<Axis> make_annual_axis(std::span<const double> years);
+// Returns the date of one record as a valid model.start_date.
+Result<std::string> read_record_date(const Variable& time, size_t index, TimeStamp time_stamp,
+                                     Warnings& warnings);
 
 }  // namespace parareal::netcdf

@@ -1,6 +1,6 @@
 #include "cli/jobs/input_cache.h"
 
-#include "netcdf/ocean_inputs.h"
+#include <utility>
 
 namespace parareal::cli {
 namespace {
@@ -19,28 +19,33 @@ json extract_selection(json& model_table) {
 
 }  // namespace
 
-Result<void> InputCache::read_inputs(json& model_table, const std::filesystem::path& job_directory,
-                                     LoadedJob& job) {
+Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
+                                                    const std::filesystem::path& job_directory,
+                                                    LoadedJob& job,
+                                                    const netcdf::InputArrays& grid) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
       job.input_paths.push_back(job_directory / input["path"].get<std::string>());
     }
   }
   json selection = extract_selection(model_table);
-  const std::pair key(job_directory, selection);
+  std::pair key(job_directory, selection);
+  for (const auto& [name, array] : grid) {
+    key.second["grid"][name] = format_hex(compute_digest(array.values));
+  }
   if (!entries_.contains(key)) {
-    Result<netcdf::InputArrays> arrays = netcdf::read_model_inputs(selection, job_directory);
-    RETURN_IF_ERROR(arrays);
-    for (auto& [name, array] : *arrays) {
+    Result<netcdf::ModelInputs> inputs = netcdf::read_model_inputs(selection, job_directory, grid);
+    RETURN_IF_ERROR(inputs);
+    for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
       selection["inputs"][name] = job.add_array(array.shape, std::move(array.values));
     }
     share_arrays(job);
-    entries_.emplace(key, Entry{std::move(selection), job.arrays});
+    entries_.emplace(key, Entry{std::move(selection), job.arrays, *std::move(inputs)});
   }
   const Entry& entry = entries_.at(key);
   model_table.update(entry.model_table);
   job.arrays = entry.arrays;
-  return {};
+  return entry.inputs;
 }
 
 void InputCache::share_arrays(LoadedJob& job) {

@@ -6,15 +6,17 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/jobs/loaded_job.h"
+#include "netcdf/ocean_inputs.h"
 
 namespace parareal::cli {
 
 class InputCache {
  public:
   // Adds the arrays to `job`, and replaces the file references in `model_table`, its [model] table,
-  // by their digests.
-  Result<void> read_inputs(nlohmann::json& model_table, const std::filesystem::path& job_directory,
-                           LoadedJob& job);
+  // by their digests. The result holds no arrays. `grid` is as in netcdf::read_model_inputs.
+  Result<netcdf::ModelInputs> read_inputs(nlohmann::json& model_table,
+                                          const std::filesystem::path& job_directory,
+                                          LoadedJob& job, const netcdf::InputArrays& grid = {});
   // Replaces each array of `job` by an equal one of an earlier job, which saves its memory.
   void share_arrays(LoadedJob& job);
 
@@ -24,9 +26,10 @@ class InputCache {
   struct Entry {
     nlohmann::json model_table;  // The selection, with its file references replaced.
     Arrays arrays;
+    netcdf::ModelInputs inputs;  // Without its arrays.
   };
 
-  // By job directory and selection: the keys of the [model] table that determine the arrays.
+  // By job directory, grid and selection: the keys of the [model] table that determine the arrays.
   std::map<std::pair<std::filesystem::path, nlohmann::json>, Entry> entries_;
   Arrays shared_arrays_;
 };

@@ -6,7 +6,10 @@
 #include <algorithm>
 
 #include "cli/jobs/continuation.h"
+#include "cli/jobs/current_adjuster.h"
 #include "cli/jobs/input_cache.h"
+#include "cli/jobs/ocean_job.h"
+#include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/toml_file.h"
@@ -26,29 +29,42 @@ std::string get_user_name() {
   return user != nullptr ? user->pw_name : std::to_string(getuid());
 }
 
+// The work that the jobs of a batch share.
+struct BatchCaches {
+  InputCache inputs;
+  CurrentAdjuster currents;
+};
+
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
-                           InputCache& input_cache, LoadedJob& job) {
+                           BatchCaches& caches, LoadedJob& job) {
   document.emplace("name", path.stem().string());
   document.emplace("owner", get_user_name());
   document.emplace("model", json::object());
+  const json given_document = document;
+  std::vector<std::string> warnings;
   // parse_job refuses a [model] that is not a table.
   if (document["model"].is_object()) {
-    RETURN_IF_ERROR(input_cache.read_inputs(document["model"], path.parent_path(), job));
+    const Result<netcdf::ModelInputs> inputs =
+        caches.inputs.read_inputs(document["model"], path.parent_path(), job);
+    RETURN_IF_ERROR(inputs);
+    warnings = inputs->warnings;
+    apply_initial_date(*inputs, document, warnings);
     RETURN_IF_ERROR(resolve_continuation(document, path.parent_path(), connection, job));
   }
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
+  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
+  print_warnings(job.source, warnings);
+  print_warnings(job.source, find_ineffective_keys(given_document.at("model"), document["model"]));
   return validate_problem(job.get_problem());
 }
 
-Result<LoadedJob> load_job_file(const fs::path& path, Connection& connection,
-                                InputCache& input_cache) {
+Result<LoadedJob> load_job_file(const fs::path& path, Connection& connection, BatchCaches& caches) {
   Result<json> document = read_toml_file(path);
   RETURN_IF_ERROR(document);
   LoadedJob job{path, {}, {}, {}};
-  const Result<void> loaded =
-      load_document(*std::move(document), path, connection, input_cache, job);
+  const Result<void> loaded = load_document(*std::move(document), path, connection, caches, job);
   if (!loaded) return job.attribute_error(loaded.error());
   return job;
 }
@@ -69,19 +85,19 @@ Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) 
 }  // namespace
 
 Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection) {
-  InputCache input_cache;
-  return load_job_file(path, connection, input_cache);
+  BatchCaches caches;
+  return load_job_file(path, connection, caches);
 }
 
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection) {
   std::vector<LoadedJob> jobs;
-  InputCache input_cache;
+  BatchCaches caches;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<LoadedJob> job = load_job_file(path, connection, input_cache);
+    Result<LoadedJob> job = load_job_file(path, connection, caches);
     RETURN_IF_ERROR(job);
-    input_cache.share_arrays(*job);
+    caches.inputs.share_arrays(*job);
     jobs.push_back(*std::move(job));
   }
   RETURN_IF_ERROR(validate_with_installed_models(jobs));

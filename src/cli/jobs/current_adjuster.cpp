@@ -1,0 +1,115 @@
+#include "cli/jobs/current_adjuster.h"
+
+#include <algorithm>
+
+#include "cli/support/parallel.h"
+#include "job/job_json.h"
+#include "ocean_heat/ocean_heat.h"
+#include "ocean_heat/problem/current_adjustment.h"
+#include "ocean_heat/problem/problem.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kPotentialName = "velocity_potential";
+
+// Returns the keys and inputs of a [model] table on which the unadjusted currents depend.
+json select_current_keys(const json& model_table) {
+  json selection = model_table.value("inputs", json::object());
+  for (const char* name : {"surface_temperature", kInitialStateInputName, kPotentialName}) {
+    selection.erase(name);
+  }
+  for (const char* key : {"grid", "dx_m", "depth_m", "seed", "peak_current_m_s"}) {
+    if (model_table.contains(key)) selection[key] = model_table[key];
+  }
+  return selection;
+}
+
+}  // namespace
+
+Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
+    const PararealConfig& config) {
+  const ocean_heat::Parameters parameters = ocean_heat::read_parameters(config);
+  const Result<ocean_heat::Inputs> inputs = ocean_heat::read_inputs(config);
+  RETURN_IF_ERROR(inputs);
+  const Result<ocean_heat::Grid> grid = make_grid(parameters, *inputs);
+  RETURN_IF_ERROR(grid);
+  const ocean_heat::FaceVelocities velocities =
+      make_unadjusted_currents(*grid, parameters, *inputs);
+
+  std::vector<double> potential(grid->get_cell_count());
+  RETURN_IF_ERROR(run_in_parallel(grid->nz, get_core_count(), [&](int level) -> Result<void> {
+    const Result<std::vector<double>> values = compute_velocity_potential(*grid, velocities, level);
+    RETURN_IF_ERROR(values);
+    std::ranges::copy(*values, potential.begin() + level * grid->get_column_count());
+    return {};
+  }));
+
+  const ocean_heat::AdjustmentSize size = measure_adjustment(*grid, potential, velocities);
+  Adjustment adjustment;
+  if (size.max_change_m_s == 0) return adjustment;
+  LoadedJob owner;
+  adjustment.input = owner.add_array({grid->nz, grid->ny, grid->nx}, std::move(potential));
+  adjustment.arrays = std::move(owner.arrays);
+  // Rounding to float alone gives a change of about 1e-7.
+  if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {
+    adjustment.size_text =
+        fmt::format("{:.3g}% ({:.2g} of {:.2g} m/s root mean square, at most {:.2g} m/s)",
+                    100 * ratio, size.rms_change_m_s, size.rms_velocity_m_s, size.max_change_m_s);
+  }
+  return adjustment;
+}
+
+Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& document,
+                                              LoadedJob& job, std::vector<std::string>& warnings) {
+  // The generated currents on a plane have no divergence.
+  if (job.get_problem().model().name() != ocean_heat::get_model().name ||
+      !document.contains(json::json_pointer("/model/inputs/longitude"))) {
+    return {};
+  }
+  json& inputs = document["model"]["inputs"];
+  // Such a continuation equals one longer run, bit for bit.
+  const bool keeps_currents = given_document.value("continue_from", json()).is_string() &&
+                              select_current_keys(given_document.at("model")).empty();
+  if (keeps_currents && inputs.contains(kPotentialName)) return {};
+
+  const json key = select_current_keys(document["model"]);
+  if (!adjustments_.contains(key)) {
+    RETURN_IF_ERROR(visit_model_config(job.get_problem(), job.get_inputs(),
+                                       [&](const PararealConfig& config) -> Result<void> {
+                                         Result<Adjustment> adjustment = compute_adjustment(config);
+                                         RETURN_IF_ERROR(adjustment);
+                                         adjustments_.emplace(key, *std::move(adjustment));
+                                         return {};
+                                       }));
+  }
+  const Adjustment& adjustment = adjustments_.at(key);
+  const bool is_significant = !adjustment.size_text.empty();
+  if (keeps_currents) {
+    if (is_significant) {
+      warnings.push_back(fmt::format(
+          "the currents of the continued run do not conserve heat, because their divergent part is "
+          "{}; to remove it, give the velocity inputs or model.peak_current_m_s again",
+          adjustment.size_text));
+    }
+    return {};
+  }
+  if (is_significant &&
+      (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
+    warnings.push_back(
+        fmt::format("the given currents were adjusted by {} to conserve heat: the model has no "
+                    "vertical velocity and no flow through the edges of the region",
+                    adjustment.size_text));
+  }
+  inputs.erase(kPotentialName);
+  if (!adjustment.input.is_null()) inputs[kPotentialName] = adjustment.input;
+  job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
+  Result<pb::Job> parsed_job = parse_job(document);
+  RETURN_IF_ERROR(parsed_job);
+  job.job = *std::move(parsed_job);
+  return {};
+}
+
+}  // namespace parareal::cli

@@ -1,0 +1,35 @@
+// Gives ocean-heat jobs on a latitude-longitude grid the input velocity_potential, with which their
+// currents conserve heat. The client solves for it once, instead of each instance of the model.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/jobs/loaded_job.h"
+
+namespace parareal::cli {
+
+class CurrentAdjuster {
+ public:
+  // Updates model.inputs of `document` and `job`, which is parsed from it. `given_document` is the
+  // job file, before its inputs and continuation were resolved.
+  Result<void> adjust_currents(const nlohmann::json& given_document, nlohmann::json& document,
+                               LoadedJob& job, std::vector<std::string>& warnings);
+
+ private:
+  struct Adjustment {
+    nlohmann::json input;  // The entry of model.inputs; null if the currents have no divergence.
+    decltype(LoadedJob::arrays) arrays;
+    std::string size_text;  // Empty if the change is negligible.
+  };
+
+  static Result<Adjustment> compute_adjustment(const PararealConfig& config);
+
+  // By the keys and inputs that determine the currents.
+  std::map<nlohmann::json, Adjustment> adjustments_;
+};
+
+}  // namespace parareal::cli

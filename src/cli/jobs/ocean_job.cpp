@@ -1,0 +1,53 @@
+#include "cli/jobs/ocean_job.h"
+
+#include <fmt/format.h>
+
+#include "ocean_heat/ocean_heat.h"
+#include "scheme/model/model_instance.h"
+
+namespace parareal::cli {
+
+using nlohmann::json;
+
+void apply_initial_date(const netcdf::ModelInputs& inputs, json& document,
+                        std::vector<std::string>& warnings) {
+  if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0 ||
+      document.value("continue_from", json()).is_string()) {
+    return;
+  }
+  if (!inputs.initial_date.empty()) document["model"]["start_date"] = inputs.initial_date;
+  warnings.insert(warnings.end(), inputs.initial_date_warnings.begin(),
+                  inputs.initial_date_warnings.end());
+}
+
+std::vector<std::string> find_ineffective_keys(const json& given_table, const json& model_table) {
+  const json name = ocean_heat::get_model().name;
+  if (model_table.value("name", name) != name) return {};
+  const json inputs = model_table.value("inputs", json::object());
+  const bool has_temperature = inputs.contains("initial_temperature");
+  const bool has_floor = has_temperature || inputs.contains("bathymetry");
+  const bool has_levels = inputs.contains("depth");
+  const json::json_pointer level_count(has_levels ? "/inputs/depth/shape/0" : "/grid/2");
+  const bool has_one_level = model_table.contains(level_count) && model_table[level_count] == 1;
+
+  std::vector<std::string> warnings;
+  const auto check_key = [&](const char* key, bool is_ineffective, const char* reason) {
+    if (!is_ineffective || !given_table.contains(key)) return;
+    warnings.push_back(
+        fmt::format("model.{}={} has no effect, because {}", key, given_table[key].dump(), reason));
+  };
+  check_key("grid", has_levels, "model.inputs and model.region give the grid");
+  check_key("dx_m", inputs.contains("longitude"), "model.inputs and model.region give the grid");
+  check_key("depth_m", has_levels && has_floor, "model.inputs give the levels and the floor");
+  check_key("seed", has_temperature || (has_floor && inputs.contains(kInitialStateInputName)),
+            "neither the floor nor the initial state is generated");
+  check_key("peak_current_m_s",
+            inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"),
+            "model.inputs give the currents");
+  for (const char* key : {"vertical_diffusivity_m2_s", "convection"}) {
+    check_key(key, has_one_level, "the grid has one level");
+  }
+  return warnings;
+}
+
+}  // namespace parareal::cli

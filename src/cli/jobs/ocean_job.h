@@ -1,0 +1,22 @@
+// The client's part of an ocean-heat job: its start date, and the keys that have no effect.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "netcdf/ocean_inputs.h"
+
+namespace parareal::cli {
+
+// Sets model.start_date of `document` to the date of its initial temperature, unless the job has
+// its own clock: a start_date, a first_step or a run that it continues.
+void apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document,
+                        std::vector<std::string>& warnings);
+
+// Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
+// affect the result. `model_table` is that table with its inputs and continuation resolved.
+std::vector<std::string> find_ineffective_keys(const nlohmann::json& given_table,
+                                               const nlohmann::json& model_table);
+
+}  // namespace parareal::cli

@@ -1,0 +1,137 @@
+#include "netcdf/target_grid.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace parareal::netcdf {
+namespace {
+
+// The centres of the equal cells that tile `limits` with a width closest to `resolution`.
+std::vector<double> make_regular_coordinates(Interval limits, double resolution) {
+  const double extent = limits.last - limits.first;
+  const int count = std::max(1, static_cast<int>(std::round(extent / resolution)));
+  std::vector<double> coordinates(count);
+  for (int index = 0; index < count; ++index) {
+    coordinates[index] = round_coordinate(limits.first + (index + 0.5) * extent / count);
+  }
+  return coordinates;
+}
+
+// A coordinate that was rounded to float or to two decimals may miss a limit by this much.
+double compute_limit_tolerance(AxisKind kind, const Axis& axis, Interval limits) {
+  if (kind == kDepth) return 1e-4 * limits.last;
+  if (axis.coordinates.size() < 2) return 0;
+  return std::min(0.005, 0.05 * (axis.coordinates[1] - axis.coordinates[0]));
+}
+
+// The file is too small if the region has room for another point at the file's spacing.
+void check_region_coverage(AxisKind kind, std::span<const double> points, Interval limits,
+                           Warnings& warnings) {
+  constexpr double kSpacingFactor = 1.05;
+  const double last_spacing = points.back() - points[points.size() - 2];
+  if (points[0] - limits.first <= kSpacingFactor * (points[1] - points[0]) &&
+      limits.last - points.back() <= kSpacingFactor * last_spacing) {
+    return;
+  }
+  warnings.push_back(fmt::format(
+      "model.region.{} is {:g} to {:g}, but the file has points only from {:g} to {:g} in it, so "
+      "the grid ends there; use a larger file or a smaller region",
+      kAxisNames[kind], limits.first, limits.last, points.front(), points.back()));
+}
+
+Result<std::vector<double>> select_file_coordinates(const OceanField& reference, AxisKind kind,
+                                                    const std::optional<Interval>& limits) {
+  const Result<Axis> axis = reference.source.read_axis(kind);
+  if (!axis) return add_input_context(reference.options, axis.error());
+  if (!limits) return axis->coordinates;
+  std::vector<double> coordinates =
+      kind == kLongitude ? align_longitude_axis(*axis, limits->first, limits->last).coordinates
+                         : axis->coordinates;
+  const double tolerance = compute_limit_tolerance(kind, *axis, *limits);
+  const Interval range{limits->first - tolerance, limits->last + tolerance};
+  std::erase_if(coordinates, [&](double coordinate) {
+    return !range.contains(coordinate) || (kind == kLongitude && coordinate >= range.first + 360);
+  });
+  if (!coordinates.empty()) return coordinates;
+  return add_input_context(
+      reference.options,
+      make_error(ErrorCode::kInvalidArgument,
+                 "model.region selects {} {:g} to {:g}; expected an overlap with the file's points "
+                 "from {:g} to {:g}",
+                 kAxisNames[kind], limits->first, limits->last, axis->coordinates.front(),
+                 axis->coordinates.back()));
+}
+
+Result<std::vector<double>> select_horizontal_coordinates(const OceanField& reference,
+                                                          AxisKind kind, const Region& region,
+                                                          Warnings& warnings) {
+  const std::optional<Interval>& limits = kind == kLongitude ? region.longitude : region.latitude;
+  Result<std::vector<double>> coordinates =
+      region.resolution_degrees ? make_regular_coordinates(*limits, *region.resolution_degrees)
+                                : select_file_coordinates(reference, kind, limits);
+  RETURN_IF_ERROR(coordinates);
+  if (coordinates->size() < 2) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.region.{} contains 1 grid point; expected at least 2",
+                      kAxisNames[kind]);
+  }
+  if (limits) check_region_coverage(kind, *coordinates, *limits, warnings);
+  if (kind == kLongitude && coordinates->front() >= 180) {
+    for (double& coordinate : *coordinates) coordinate = round_coordinate(coordinate - 360);
+  }
+  return coordinates;
+}
+
+Result<std::vector<double>> select_levels(const OceanField& reference, const Region& region) {
+  if (region.max_depth_m && (!region.levels_m.empty() || !reference.type.has_depth)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.region.max_depth_m={} selects levels of a three-dimensional input; "
+                      "expected such an input and no model.region.levels_m",
+                      *region.max_depth_m);
+  }
+  if (!region.levels_m.empty() || !reference.type.has_depth) return region.levels_m;
+  return select_file_coordinates(
+      reference, kDepth,
+      region.max_depth_m ? std::optional(Interval{0, *region.max_depth_m}) : std::nullopt);
+}
+
+}  // namespace
+
+Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region,
+                                    Warnings& warnings) {
+  TargetGrid grid;
+  for (const AxisKind kind : {kLongitude, kLatitude, kDepth}) {
+    Result<std::vector<double>> coordinates =
+        kind == kDepth ? select_levels(reference, region)
+                       : select_horizontal_coordinates(reference, kind, region, warnings);
+    RETURN_IF_ERROR(coordinates);
+    grid[kind] = *std::move(coordinates);
+  }
+  return grid;
+}
+
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
+                                                Warnings& warnings) {
+  const Result<Axis> axis = reference.source.read_axis(kDepth);
+  if (!axis) return add_input_context(reference.options, axis.error());
+  if (axis->bounds.empty()) return std::vector<double>();
+  std::vector<double> faces_m = {0};
+  for (size_t level = 0; level < level_count; ++level) {
+    const auto [top_m, bottom_m] = axis->bounds[level];
+    const double depth_m = axis->coordinates[level];
+    const bool is_adjacent =
+        level == 0 || std::abs(top_m - faces_m.back()) < 0.01 * (bottom_m - top_m);
+    if (!(is_adjacent && faces_m.back() < bottom_m && std::max(top_m, faces_m.back()) <= depth_m &&
+          depth_m <= bottom_m)) {
+      warnings.push_back(fmt::format(
+          "the level at {:g} m has the bounds {:g} to {:g} m; expected bounds that enclose it and "
+          "adjoin those of the level above, so the model's layers end midway between the levels",
+          depth_m, top_m, bottom_m));
+      return std::vector<double>();
+    }
+    faces_m.push_back(bottom_m);
+  }
+  return faces_m;
+}
+
+}  // namespace parareal::netcdf

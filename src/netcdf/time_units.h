@@ -1,0 +1,32 @@
+// Decodes the values of a time coordinate.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/calendar.h"
+#include "common/result.h"
+
+namespace parareal::netcdf {
+
+// The coordinate variable's name, length and attributes.
+struct TimeEncoding {
+  std::string units;
+  std::string calendar = {};  // Empty for "standard".
+  std::string name = "time";
+  size_t length = 0;
+  double cycle_length = 0;  // Of a ROMS climatology, in `units`; else 0.
+};
+
+struct DecodedTimes {
+  Calendar calendar;
+  std::vector<double> day_numbers;
+};
+
+// Accepts "UNIT since DATE", dates as YYYYMMDD or YYYYMM, month numbers, days of the year and
+// positions in an annual cycle. The last three lie in year 1, and a month or day of the year is at
+// its centre.
+Result<DecodedTimes> decode_times(std::span<const double> times, const TimeEncoding& encoding);
+
+}  // namespace parareal::netcdf
