@@ -108,7 +108,10 @@ class Daemon {
     // The database comes first, since it holds the format version.
     auto database = MetadataDatabase::open(directory / "metadata.sqlite");
     RETURN_IF_ERROR(database);
-    RETURN_IF_ERROR(store_result((*database)->read_all(), stored_state.metadata));
+    if (const std::optional<Error>& damage = (*database)->get_initial_damage()) {
+      logger_.write_log(LogLevel::kError, damage->message);
+    }
+    stored_state.metadata = (*database)->take_initial_values();
     const auto share_bytes = static_cast<int64_t>(config_.disk_share * kMinFreeBytes);
     auto reserve =
         SpaceReserve::open(directory / "reserve", std::max(kMinReserveSizeBytes, share_bytes));

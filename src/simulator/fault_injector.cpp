@@ -62,6 +62,7 @@ void FaultInjector::start(Duration max_fault_duration) {
                                       &FaultInjector::roll_back_disk,
                                       &FaultInjector::destroy_node,
                                       &FaultInjector::corrupt_blobs,
+                                      &FaultInjector::corrupt_metadata,
                                       &FaultInjector::fill_disk,
                                       &FaultInjector::fail_syncs,
                                       &FaultInjector::stall_syncs,

@@ -73,6 +73,7 @@ class FaultInjector {
   void roll_back_disk();
   void destroy_node();
   void corrupt_blobs();
+  void corrupt_metadata();
   void fill_disk();
   void fail_syncs();
   void stall_syncs();

@@ -126,6 +126,16 @@ void FaultInjector::corrupt_blobs() {
   if (random_.draw_boolean(0.3)) node.scrub_blobs();
 }
 
+void FaultInjector::corrupt_metadata() {
+  SimulatedNode& node = draw_node();
+  if (!reserve_data_loss(node)) return;
+  loop_.log("FAULT corrupts the metadata of {}", node.get_name());
+  interrupt_node(node, CrashKind::kPowerLoss);
+  const double damaged_share = random_.draw_fraction() * random_.draw_fraction();
+  node.get_disk().corrupt_metadata(
+      [&](const std::string& /*key*/) { return random_.draw_boolean(damaged_share); });
+}
+
 void FaultInjector::fill_disk() {
   SimulatedNode& node = draw_node();
   loop_.log("FAULT fills the disk of {}", node.get_name());

@@ -64,6 +64,13 @@ void SimulatedDisk::corrupt_blob(const Digest& digest) {
   image_.blobs.at(digest).is_corrupt = true;
 }
 
+void SimulatedDisk::corrupt_metadata(const std::function<bool(const std::string&)>& is_damaged) {
+  DiskImage image = image_;
+  std::erase_if(image.metadata,
+                [&](const auto& row) { return row.first == kJoinKey || is_damaged(row.first); });
+  restore_image(std::move(image));
+}
+
 void SimulatedDisk::interrupt_writes(Random& random) {
   while (!queued_batches_.empty() && !is_full_ && random.draw_boolean(0.4)) commit_metadata();
   queued_batches_.clear();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <unordered_map>
@@ -47,6 +48,9 @@ class SimulatedDisk {
   bool is_full() const { return is_full_; }
   void set_full(bool is_full) { is_full_ = is_full; }
   void corrupt_blob(const Digest& digest);
+  // Leaves what MetadataDatabase salvages: the rows whose keys are not `is_damaged`. The node is
+  // not running.
+  void corrupt_metadata(const std::function<bool(const std::string& key)>& is_damaged);
   // The process dies: a prefix of the queued metadata is durable. The page cache survives.
   void interrupt_writes(Random& random);
   // Each unsynced blob is lost, torn or intact, and removals that were not fsynced may be undone.

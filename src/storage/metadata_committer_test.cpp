@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <sqlite3.h>
 
 #include "storage/test_support.h"
 #include "storage/testing/disk_faults.h"
@@ -35,7 +34,7 @@ class MetadataCommitterTest : public testing::Test {
 
   std::map<std::string, std::string> restart_and_read() {
     committer_.reset();
-    return *(*MetadataDatabase::open(path_))->read_all();
+    return (*MetadataDatabase::open(path_))->take_initial_values();
   }
 
   void expect_retries_during(const DiskFaults& faults) {
@@ -118,7 +117,7 @@ TEST_F(MetadataCommitterTest, CrashDoesNotReviveAFailedCommitThatALaterBatchUndi
   const TemporaryDirectory crash_image;
   std::filesystem::copy(directory_.get_path(), crash_image.get_path());
   const auto database = *MetadataDatabase::open(crash_image.get_path() / path_.filename());
-  EXPECT_THAT(*database->read_all(), IsEmpty());
+  EXPECT_THAT(database->take_initial_values(), IsEmpty());
 }
 
 TEST_F(MetadataCommitterTest, ReserveLetsABatchCommitOnAFullDisk) {
@@ -131,21 +130,6 @@ TEST_F(MetadataCommitterTest, ReserveLetsABatchCommitOverQuota) {
 
 TEST_F(MetadataCommitterTest, ReserveLetsABatchCommitWhenOnlyFsyncReportsAFullDisk) {
   expect_commit_from_reserve({.sync_error_number = ENOSPC}, &DiskFaults::should_fail_sync);
-}
-
-TEST_F(MetadataCommitterTest, OtherFormatVersionIsRefused) {
-  committer_.reset();
-  sqlite3* connection = nullptr;
-  ASSERT_EQ(sqlite3_open(path_.c_str(), &connection), SQLITE_OK);
-  ASSERT_EQ(sqlite3_exec(connection, "PRAGMA user_version = 99", nullptr, nullptr, nullptr), 0);
-  sqlite3_close(connection);
-  EXPECT_THAT(MetadataDatabase::open(path_).error().message, HasSubstr("format_version=99"));
-}
-
-TEST_F(MetadataCommitterTest, FileThatIsNoDatabaseIsRefused) {
-  committer_.reset();
-  std::ofstream(path_) << generate_content(8192);
-  EXPECT_THAT(MetadataDatabase::open(path_).error().message, HasSubstr("not a database"));
 }
 
 }  // namespace

@@ -1,10 +1,13 @@
 #include "storage/metadata_database.h"
 
-#include <sqlite3.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
+#include <tuple>
 
 #include "common/file.h"
+#include "protocol/core/metadata_writer.h"
 
 namespace parareal {
 namespace {
@@ -14,6 +17,7 @@ namespace {
 // fsyncs every commit.
 constexpr const char* kPragmas = R"(
   PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA cell_size_check = ON;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   PRAGMA secure_delete = OFF;
@@ -21,39 +25,58 @@ constexpr const char* kPragmas = R"(
   PRAGMA cache_size = -512;
   PRAGMA wal_autocheckpoint = 256;
 )";
+// With writable_schema, SQLite also reads a truncated file, and skips a malformed table.
+constexpr const char* kSalvagePragmas = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA cell_size_check = ON;
+  PRAGMA writable_schema = ON;
+)";
 
-constexpr const char* kSchema =
-    "CREATE TABLE metadata (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID";
-
-std::string get_column(sqlite3_stmt* statement, int column_index) {
-  const auto* data = static_cast<const char*>(sqlite3_column_blob(statement, column_index));
-  if (data == nullptr) return {};
-  return {data, static_cast<size_t>(sqlite3_column_bytes(statement, column_index))};
+Result<SqliteConnection> open_connection(const std::filesystem::path& path, const char* pragmas) {
+  Result<SqliteConnection> connection = SqliteConnection::open(path);
+  RETURN_IF_ERROR(connection);
+  RETURN_IF_ERROR(connection->execute_sql(pragmas));
+  return connection;
 }
 
-bool bind_parameter(sqlite3_stmt* statement, int parameter_index, const std::string& bytes) {
-  return sqlite3_bind_blob64(statement, parameter_index, bytes.data(), bytes.size(),
-                             SQLITE_STATIC) == SQLITE_OK;
-}
-
-// Returns the errno of the last failed system call on the write-ahead log, or 0.
-int get_log_error_number(sqlite3* connection) {
-  sqlite3_file* log = nullptr;
-  int error_number = 0;
-  sqlite3_file_control(connection, "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log));
-  if (log != nullptr && log->pMethods != nullptr) {
-    log->pMethods->xFileControl(log, SQLITE_FCNTL_LAST_ERRNO, &error_number);
+// Checksums depend on the format version, so an intact row shows that only the header is damaged.
+Result<MetadataValues> salvage_file(const std::filesystem::path& path) {
+  Result<SqliteConnection> connection = open_connection(path, kSalvagePragmas);
+  RETURN_IF_ERROR(connection);
+  Result<MetadataValues> values = salvage_rows(*connection);
+  if (!values || !values->empty()) return values;
+  const Result<std::string> version = connection->query_text("PRAGMA user_version");
+  if (version && std::stoi(*version) > kDiskFormatVersion && check_structure(*connection)) {
+    return make_error(ErrorCode::kConflict, "{} has format_version={}; expected at most {}",
+                      path.string(), *version, kDiskFormatVersion);
   }
-  return error_number;
+  return values;
 }
 
-// SQLITE_FULL covers only ENOSPC from a write. An exceeded quota, and ENOSPC from the fsync of a
-// file system that allocates late, are SQLITE_IOERR.
-bool is_out_of_space(sqlite3* connection) {
-  const int status = sqlite3_errcode(connection);
-  if (status != SQLITE_IOERR) return status == SQLITE_FULL;
-  const int error_number = get_log_error_number(connection);
-  return error_number == ENOSPC || error_number == EDQUOT;
+Result<void> write_file(const std::filesystem::path& path, const MetadataValues& values) {
+  unlink(path.c_str());
+  Result<SqliteConnection> connection = open_connection(path, "PRAGMA journal_mode = OFF");
+  RETURN_IF_ERROR(connection);
+  RETURN_IF_ERROR(create_metadata_table(*connection, values));
+  return sync_path(path);
+}
+
+// A crash leaves the old file, possibly without its log, or the new file without any log.
+Result<void> replace_damaged_file(const std::filesystem::path& path,
+                                  const std::filesystem::path& new_path) {
+  const std::string log_path = path.string() + "-wal";
+  const std::string damaged_path = path.string() + ".damaged";
+  const std::string damaged_log_path = damaged_path + "-wal";
+  unlink(damaged_path.c_str());
+  unlink(damaged_log_path.c_str());
+  // Only a diagnosis needs the damaged file, and some file systems have no hard links.
+  std::ignore = link(path.c_str(), damaged_path.c_str());
+  if (std::rename(log_path.c_str(), damaged_log_path.c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("rename", log_path);
+  }
+  RETURN_IF_ERROR(sync_path(path.parent_path()));
+  if (std::rename(new_path.c_str(), path.c_str()) != 0) return make_errno_error("rename", new_path);
+  return sync_path(path.parent_path());
 }
 
 }  // namespace
@@ -65,109 +88,79 @@ Result<std::unique_ptr<MetadataDatabase>> MetadataDatabase::open(
       !outcome && outcome.error().code != ErrorCode::kNotFound) {
     return outcome.error();
   }
-  sqlite3* connection = nullptr;
-  const int status =
-      sqlite3_open_v2(path.c_str(), &connection,
-                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
-  std::unique_ptr<MetadataDatabase> database(
-      new MetadataDatabase(path, Connection(connection, sqlite3_close)));
-  if (status != SQLITE_OK) return database->make_sqlite_error();
-  RETURN_IF_ERROR(database->initialize());
+  std::unique_ptr<MetadataDatabase> database(new MetadataDatabase(path));
+  Result<MetadataValues> values = database->load_values();
+  if (!values && values.error().code == ErrorCode::kDataLoss) {
+    values = database->rebuild_file(database->initial_damage_.emplace(values.error()));
+  }
+  RETURN_IF_ERROR(values);
+  database->initial_values_ = *std::move(values);
   return database;
 }
 
-MetadataDatabase::MetadataDatabase(std::filesystem::path path, Connection connection)
-    : path_(std::move(path)), connection_(std::move(connection)) {}
-
-Result<void> MetadataDatabase::initialize() {
-  RETURN_IF_ERROR(execute_sql(kPragmas));
-  RETURN_IF_ERROR(check_format_version());
-  // SQLite ignores the failure of its own directory fsync.
-  return sync_path(path_.parent_path());
-}
-
-Result<void> MetadataDatabase::check_format_version() {
-  const auto query = prepare_statement("PRAGMA user_version");
-  RETURN_IF_ERROR(query);
-  if (sqlite3_step(query->get()) != SQLITE_ROW) return make_sqlite_error();
-  const int version = sqlite3_column_int(query->get(), 0);
-  sqlite3_reset(query->get());
-  if (version == 0) {
-    RETURN_IF_ERROR(execute_sql("BEGIN"));
-    RETURN_IF_ERROR(execute_sql(kSchema));
-    RETURN_IF_ERROR(write_format_version());
-    return execute_sql("COMMIT");
+Result<void> MetadataDatabase::commit(const MetadataChanges& changes) {
+  const Result<void> outcome = apply_changes(changes);
+  has_failed_commit_ = !outcome;
+  if (outcome) return {};
+  Error error = outcome.error();
+  if (error.code == ErrorCode::kDataLoss) {
+    RETURN_IF_ERROR(rebuild_file(error));
+  } else if (connection_) {
+    RETURN_IF_ERROR(connection_->roll_back());
   }
-  if (version == kDiskFormatVersion) return {};
-  return make_error(ErrorCode::kConflict, "{} has format_version={}; expected {}", path_.string(),
-                    version, kDiskFormatVersion);
+  return error;
 }
 
-Result<void> MetadataDatabase::write_format_version() {
-  return execute_sql(fmt::format("PRAGMA user_version = {}", kDiskFormatVersion));
-}
-
-Result<std::map<std::string, std::string>> MetadataDatabase::read_all() {
-  const auto query = prepare_statement("SELECT key, value FROM metadata");
-  RETURN_IF_ERROR(query);
-  std::map<std::string, std::string> values;
-  int status = SQLITE_OK;
-  while ((status = sqlite3_step(query->get())) == SQLITE_ROW) {
-    values.emplace_hint(values.end(), get_column(query->get(), 0), get_column(query->get(), 1));
+Result<SqliteConnection*> MetadataDatabase::get_connection() {
+  if (connection_) return connection_.get();
+  Result<SqliteConnection> connection = open_connection(path_, kPragmas);
+  RETURN_IF_ERROR(connection);
+  // This read creates the log. SQLite ignores the failure of its own directory fsync.
+  RETURN_IF_ERROR(connection->query_text("PRAGMA user_version"));
+  RETURN_IF_ERROR(sync_path(path_.parent_path()));
+  if (connection->is_read_only() && access(path_.c_str(), W_OK) == 0) {
+    return Error{ErrorCode::kDataLoss, "the file's header has an unknown write version"};
   }
-  if (status != SQLITE_DONE) return make_sqlite_error();
+  connection_ = std::make_unique<SqliteConnection>(*std::move(connection));
+  return connection_.get();
+}
+
+Result<MetadataValues> MetadataDatabase::load_values() {
+  const Result<SqliteConnection*> connection = get_connection();
+  RETURN_IF_ERROR(connection);
+  const auto table_name = (*connection)->query_text("SELECT name FROM sqlite_schema");
+  RETURN_IF_ERROR(table_name);
+  const bool is_new = table_name->empty();
+  if (!is_new && !has_version_1_schema(**connection)) return read_verified_rows(**connection);
+  RETURN_IF_ERROR(check_structure(**connection));
+  Result<MetadataValues> values = is_new ? MetadataValues() : read_version_1_rows(**connection);
+  RETURN_IF_ERROR(values);
+  RETURN_IF_ERROR(create_metadata_table(**connection, *values));
   return values;
 }
 
-Result<void> MetadataDatabase::commit(const MetadataChanges& changes) {
-  auto outcome = apply_changes(changes);
-  has_failed_commit_ = !outcome;
-  // Depending on the error, SQLite may or may not have rolled back already.
-  if (!outcome && sqlite3_get_autocommit(connection_.get()) == 0) {
-    RETURN_IF_ERROR(execute_sql("ROLLBACK"));
-  }
-  return outcome;
+Result<MetadataValues> MetadataDatabase::rebuild_file(Error& damage) {
+  connection_.reset();
+  Result<MetadataValues> values = salvage_file(path_);
+  RETURN_IF_ERROR(values);
+  values->erase(kJoinKey);
+  const std::filesystem::path new_path = path_.string() + ".new";
+  RETURN_IF_ERROR(write_file(new_path, *values));
+  RETURN_IF_ERROR(replace_damaged_file(path_, new_path));
+  damage.message = fmt::format("rebuilt the damaged file {} from intact_row_count={}; cause: {}",
+                               path_.string(), values->size(), damage.message);
+  return values;
 }
 
 Result<void> MetadataDatabase::apply_changes(const MetadataChanges& changes) {
-  RETURN_IF_ERROR(execute_sql("BEGIN"));
+  const Result<SqliteConnection*> connection = get_connection();
+  RETURN_IF_ERROR(connection);
+  RETURN_IF_ERROR((*connection)->execute_sql("BEGIN"));
   // A commit whose fsync failed is still in the WAL file, where recovery would find it. Writing a
   // page overwrites it even if `changes` change nothing.
-  if (has_failed_commit_) RETURN_IF_ERROR(write_format_version());
-  const auto insertion = prepare_statement("REPLACE INTO metadata VALUES (?, ?)");
-  RETURN_IF_ERROR(insertion);
-  const auto deletion = prepare_statement("DELETE FROM metadata WHERE key = ?");
-  RETURN_IF_ERROR(deletion);
-  for (const auto& [key, value] : changes) {
-    sqlite3_stmt* statement = value ? insertion->get() : deletion->get();
-    if (!bind_parameter(statement, 1, key) || (value && !bind_parameter(statement, 2, *value)) ||
-        sqlite3_step(statement) != SQLITE_DONE) {
-      return make_sqlite_error();
-    }
-    sqlite3_reset(statement);
-  }
-  return execute_sql("COMMIT");
-}
-
-Result<void> MetadataDatabase::execute_sql(const std::string& sql) {
-  if (sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK) {
-    return {};
-  }
-  return make_sqlite_error();
-}
-
-Result<MetadataDatabase::Statement> MetadataDatabase::prepare_statement(const char* sql) {
-  sqlite3_stmt* statement = nullptr;
-  if (sqlite3_prepare_v2(connection_.get(), sql, -1, &statement, nullptr) != SQLITE_OK) {
-    return make_sqlite_error();
-  }
-  return Statement(statement, sqlite3_finalize);
-}
-
-Error MetadataDatabase::make_sqlite_error() const {
-  const bool is_disk_full = is_out_of_space(connection_.get());
-  return make_error(is_disk_full ? ErrorCode::kResourceExhausted : ErrorCode::kIo, "{}: {}",
-                    path_.string(), sqlite3_errmsg(connection_.get()));
+  if (has_failed_commit_) RETURN_IF_ERROR(write_format_version(**connection));
+  RETURN_IF_ERROR(update_metadata_table(**connection, changes));
+  return (*connection)->execute_sql("COMMIT");
 }
 
 }  // namespace parareal

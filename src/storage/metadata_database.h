@@ -1,51 +1,47 @@
-// A key-value table in SQLite.
+// A node's metadata file: its creation, migration, verification and repair.
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
-#include <string>
+#include <utility>
 
-#include "common/result.h"
-
-struct sqlite3;
-struct sqlite3_stmt;
+#include "storage/metadata_table.h"
 
 namespace parareal {
 
-// The version of the whole data directory; see docs/formats.md.
-inline constexpr int kDiskFormatVersion = 1;
-
-// An absent value erases its key.
-using MetadataChanges = std::map<std::string, std::optional<std::string>>;
-
+// A damaged file is replaced by one that has its intact rows, except for kJoinKey. The latest
+// damaged file is kept, with the suffix ".damaged".
+//
 // Every function blocks. Use it from one thread at a time.
 class MetadataDatabase {
  public:
-  // Creates the file if it is missing. On success, everything that `read_all` returns is durable.
+  // Creates, migrates or repairs the file as necessary. Fails with kConflict for a later format.
   static Result<std::unique_ptr<MetadataDatabase>> open(const std::filesystem::path& path);
 
-  Result<std::map<std::string, std::string>> read_all();
-  // Applies `changes` atomically and fsyncs them. A full disk gives kResourceExhausted.
+  // The rows that `open` found, verified and durable. A second call returns none.
+  MetadataValues take_initial_values() { return std::exchange(initial_values_, {}); }
+  // Describes the damage that `open` repaired, if any.
+  const std::optional<Error>& get_initial_damage() const { return initial_damage_; }
+
+  // Applies `changes` atomically and fsyncs them. A full disk gives kResourceExhausted. After
+  // kDataLoss, the file is repaired and a retry can succeed.
   Result<void> commit(const MetadataChanges& changes);
 
  private:
-  using Connection = std::unique_ptr<sqlite3, int (*)(sqlite3*)>;
-  using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
+  explicit MetadataDatabase(std::filesystem::path path) : path_(std::move(path)) {}
 
-  MetadataDatabase(std::filesystem::path path, Connection connection);
-
-  Result<void> initialize();
-  Result<void> check_format_version();
-  Result<void> write_format_version();
-  Result<void> execute_sql(const std::string& sql);
-  Result<Statement> prepare_statement(const char* sql);
+  // Opens the file unless it is open.
+  Result<SqliteConnection*> get_connection();
+  Result<MetadataValues> load_values();
+  // Returns the rows of the new file, and appends what it did to the message of `damage`.
+  Result<MetadataValues> rebuild_file(Error& damage);
   Result<void> apply_changes(const MetadataChanges& changes);
-  Error make_sqlite_error() const;
 
   const std::filesystem::path path_;
-  const Connection connection_;
+  std::unique_ptr<SqliteConnection> connection_;
+  MetadataValues initial_values_;
+  std::optional<Error> initial_damage_;
   bool has_failed_commit_ = false;
 };
 

@@ -48,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     local.add_argument("--nodes", type=int, default=7, choices=range(5, 129), metavar="5..128")
     local.add_argument("--heartbeat-interval-ms", type=int, default=200)
+    local.add_argument(
+        "--corruptions", type=int, help="inject only this many corruptions of data directories"
+    )
     check = commands.add_parser("check", parents=[checking], help="check a recorded history")
     check.add_argument(
         "--inventory",
@@ -114,7 +117,11 @@ def main() -> int:
             arguments.history,
             arguments.nodes,
             arguments.heartbeat_interval_ms,
-            arguments.duration_s,
+            lambda injector: (
+                injector.inject_corruptions(arguments.corruptions)
+                if arguments.corruptions
+                else injector.inject_faults(arguments.duration_s)
+            ),
         )
     else:
         inventories = [

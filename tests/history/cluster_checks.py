@@ -58,7 +58,9 @@ def check_holders(operations: list[Operation], runs: Timelines) -> Iterator[str]
         for node in operation.response["nodes"]
     }
     audit_start_s = _get_audit_start_time(operations)
-    wipes = [each for each in operations if each.request.get("action") == "wipe_disk"]
+    # Corruption retires a disk if it destroys the disk's ID.
+    wiping_actions = ("wipe_disk", "corrupt_disk")
+    wipes = [each for each in operations if each.request.get("action") in wiping_actions]
     for run in runs.values():
         submission_s = min(
             each.start_s for each in operations if each.request.get("job") == run.job

@@ -3,10 +3,13 @@
 import contextlib
 import json
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from .client_config import ClientConfig, read_client_config
+
+_JOIN_TIMEOUT_S = 120
 
 
 class LocalNode:
@@ -14,16 +17,25 @@ class LocalNode:
         self.name = name
         self.data_directory = data_directory
         self._daemon_executable = daemon_executable
+        self._log_path = data_directory.with_name("node.log")
         self.start_process()
 
     def start_process(self) -> None:
         directory = self.data_directory.parent
-        with (directory / "node.log").open("a") as log_file:
+        with self._log_path.open("a") as log_file:
+            self._log_offset = log_file.tell()
             self.process = subprocess.Popen(
                 [self._daemon_executable, "--config", directory / "node.toml"],
                 stdout=log_file,
                 stderr=log_file,
             )
+
+    def wait_until_joined(self) -> None:
+        deadline_s = time.monotonic() + _JOIN_TIMEOUT_S
+        while b"joined the cluster" not in self._log_path.read_bytes()[self._log_offset :]:
+            if time.monotonic() > deadline_s:
+                raise RuntimeError(f"node {self.name} has not joined after {_JOIN_TIMEOUT_S} s")
+            time.sleep(0.05)
 
     def kill_process(self) -> None:
         """Raises if the node has exited by itself, which no injected fault justifies."""

@@ -1,4 +1,4 @@
-"""Seeded faults on a local cluster: kills, pauses, wiped and rolled-back disks, corrupt blobs."""
+"""Seeded faults on a local cluster: kills, pauses, and wiped, rolled-back and corrupt disks."""
 
 import contextlib
 import itertools
@@ -10,11 +10,12 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from .corruption import corrupt_data_directory
 from .inventory import list_blob_files
 from .local_cluster import LocalNode
 from .operations import HistoryWriter, read_clock
 
-# The guarantees assume that a majority of each run's five record holders keeps its disk.
+# The guarantees assume that a majority of each run's record holders keeps its disk.
 _DISK_FAULT_NODE_COUNT = 2
 # In heartbeat intervals. The range includes outages on both sides of the takeover timeout of 6.
 _MAX_OUTAGE = 12
@@ -35,7 +36,14 @@ class FaultInjector:
 
     def inject_faults(self, duration_s: float) -> None:
         """Returns with all nodes running. Halfway through, it kills all of them at once."""
-        disk_faults = [self._roll_back_disk, self._corrupt_blobs, self._wipe_disk]
+        disk_faults = [
+            self._corrupt_disk,
+            self._roll_back_disk,
+            self._corrupt_disk,
+            self._corrupt_blobs,
+            self._corrupt_disk,
+            self._wipe_disk,
+        ]
         sequences = [
             self._draw_faults(disk_faults, self._nodes[:_DISK_FAULT_NODE_COUNT]),
             self._draw_faults(
@@ -51,6 +59,14 @@ class FaultInjector:
         # A restart has the copies verified at once; the scrub would take another minute.
         for node in self._nodes[:_DISK_FAULT_NODE_COUNT]:
             self._kill_node(node, outage_s=0)
+
+    def inject_corruptions(self, corruption_count: int) -> None:
+        """Corrupts one data directory after another, and injects no other fault."""
+        for _ in range(corruption_count):
+            time.sleep(self._generator.uniform(0, _MAX_GAP) * self._heartbeat_interval_s)
+            node = self._generator.choice(self._nodes[:_DISK_FAULT_NODE_COUNT])
+            self._history.append_note("fault", action="corrupt_disk", node=node.name)
+            self._corrupt_disk(node, 0)
 
     def _draw_faults(
         self, faults: Sequence[Callable[[LocalNode, float], None]], nodes: list[LocalNode]
@@ -103,6 +119,13 @@ class FaultInjector:
         with _stop_node(node):
             shutil.rmtree(node.data_directory)
             snapshot_directory.rename(node.data_directory)
+
+    def _corrupt_disk(self, node: LocalNode, _outage_s: float) -> None:
+        node.wait_until_joined()
+        with _stop_node(node):
+            kind = corrupt_data_directory(node.data_directory, self._generator)
+        self._history.append_note("fault", action=f"corrupt_disk/{kind}", node=node.name)
+        node.wait_until_joined()
 
     def _corrupt_blobs(self, node: LocalNode, _outage_s: float) -> None:
         """Truncates or overwrites some blobs of a running node."""

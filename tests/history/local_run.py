@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from .cluster_checks import check_deleted_blobs, check_disk_copies
@@ -20,7 +21,7 @@ def record_local_history(
     history_path: Path,
     node_count: int,
     heartbeat_interval_ms: int,
-    duration_s: float,
+    inject_faults: Callable[[FaultInjector], None],
 ) -> None:
     """The nodes' logs and disks remain in `cluster/` beside `history_path`."""
     directory = history_path.with_name("cluster")
@@ -33,7 +34,7 @@ def record_local_history(
         ),
     ):
         injector = FaultInjector(nodes, history, options.seed, heartbeat_interval_ms / 1000)
-        record_history(config, options, history, lambda: injector.inject_faults(duration_s))
+        record_history(config, options, history, lambda: inject_faults(injector))
         history.append(_wait_for_disks(history_path, nodes, options.recovery_timeout_s))
 
 

@@ -35,7 +35,13 @@ def operations(tmp_path_factory):
         seed=1,
         recovery_timeout_s=180,
     )
-    record_local_history(options, path, node_count=7, heartbeat_interval_ms=200, duration_s=15)
+    record_local_history(
+        options,
+        path,
+        node_count=7,
+        heartbeat_interval_ms=200,
+        inject_faults=lambda injector: injector.inject_faults(duration_s=15),
+    )
     for data_directory in path.parent.glob("cluster/*/data"):
         shutil.rmtree(data_directory)
     return read_history(path)

@@ -5,6 +5,8 @@
 namespace parareal {
 namespace {
 
+constexpr Intervals kRecoveredBlobTimeout{30};
+
 std::string get_pin_key(const std::string& run_id, const Digest& digest) {
   return kPinKeyPrefix + run_id + "/" + format_hex(digest);
 }
@@ -23,6 +25,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
       context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
     }
   }
+  for (const auto& [digest, expiry_time] : expiry_times_) recovered_digests_.insert(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
@@ -60,6 +63,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest) {
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
   pins_by_run_id_[run_id].insert(digest);
   expiry_times_.erase(digest);
+  if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
   pb::StoredPin pin;
   pin.set_run_id(run_id);
   pin.set_digest(digest);
@@ -114,7 +118,17 @@ void BlobTable::handle_lost(const Digest& digest) {
   notify(digest);
 }
 
+void BlobTable::retain_recovered_blobs() {
+  const Runtime& runtime = context_.runtime;
+  if (!context_.is_ready || !context_.is_caught_up) recovery_progress_time_ = runtime.get_time();
+  if (runtime.has_elapsed(recovery_progress_time_, kRecoveredBlobTimeout)) {
+    recovered_digests_.clear();
+  }
+  for (const Digest& digest : recovered_digests_) touch(digest);
+}
+
 void BlobTable::remove_expired_blobs() {
+  retain_recovered_blobs();
   const Runtime& runtime = context_.runtime;
   std::erase_if(expiry_times_, [&](const auto& entry) {
     const auto& [digest, expiry_time] = entry;

@@ -54,6 +54,7 @@ class BlobTable {
     std::vector<std::pair<const DeferredCall*, Callback>> callbacks;
   };
 
+  void retain_recovered_blobs();
   void unpin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);
 
@@ -62,6 +63,10 @@ class BlobTable {
   // Only of unpinned blobs, so that a sweep does not visit the stored results.
   std::map<Digest, Instant> expiry_times_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
+  // The blobs that had no pin at the start, which damaged or old metadata may have lost. They are
+  // kept until the node has caught up and the record holders have stopped pinning them again.
+  std::set<Digest> recovered_digests_;
+  Instant recovery_progress_time_ = context_.runtime.get_time();
   std::unordered_map<Digest, Watchers> watchers_;
   uint64_t last_sync_id_ = 0;
   bool has_lost_pin_ = false;

@@ -9,6 +9,10 @@
 
 namespace parareal {
 
+// Present once the node has joined a cluster. The repair of damaged metadata erases it, since the
+// roster and the catalog may then lack entries until they are merged with those of a member.
+inline constexpr const char* kJoinKey = "join";
+
 class MetadataWriter {
  public:
   explicit MetadataWriter(Runtime& runtime);

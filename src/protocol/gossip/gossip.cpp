@@ -10,7 +10,6 @@ constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
 // Bounds the connections that a first seed with an empty disk opens in one tick.
 constexpr int kFormerMemberPullCount = 8;
-constexpr const char* kJoinKey = "join";
 
 }  // namespace
 

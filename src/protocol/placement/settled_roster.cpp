@@ -18,6 +18,8 @@ constexpr size_t kMaxAskedNodeCount = 64;
 SettledRoster::SettledRoster(const Membership& membership, MetadataWriter& metadata,
                              const StoredState& stored_state)
     : membership_(membership), metadata_(metadata) {
+  // A settled roster is valid only together with a whole catalog.
+  if (!stored_state.metadata.contains(kJoinKey)) return;
   for (auto& value : load_messages<pb::SettledRoster>(stored_state, kSettledRosterKey)) {
     set_value(std::move(value));
   }

@@ -16,6 +16,7 @@ constexpr Intervals kActivityTimeout{1};
 RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs,
                              BlobRestorer& copies, const StoredState& stored_state)
     : context_(context), blobs_(blobs), copies_(copies) {
+  erase_orphaned_slices(context.metadata, stored_state);
   for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
     const std::string run_id = stored.decided().summary().run_id();
     if (!is_valid_register(stored.decided(), run_id)) continue;

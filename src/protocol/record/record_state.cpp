@@ -6,6 +6,20 @@
 #include "protocol/runs/run_directory.h"
 
 namespace parareal {
+namespace {
+
+constexpr const char* kSliceKeyPrefix = "saved/";
+
+}  // namespace
+
+void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state) {
+  const size_t prefix_size = std::string_view(kSliceKeyPrefix).size();
+  for (const auto& [key, value] : stored_state.metadata) {
+    if (!key.starts_with(kSliceKeyPrefix)) continue;
+    const std::string run_id = key.substr(prefix_size, key.rfind('/') - prefix_size);
+    if (!stored_state.metadata.contains(kRecordKeyPrefix + run_id)) metadata.erase(key);
+  }
+}
 
 bool is_valid_register(const pb::Register& value, const std::string& run_id) {
   return value.summary().run_id() == run_id && !value.summary().holders().empty() &&
@@ -89,7 +103,9 @@ void RecordState::erase_slices() {
   }
 }
 
-std::string RecordState::get_slice_key_prefix() const { return "saved/" + get_run_id() + "/"; }
+std::string RecordState::get_slice_key_prefix() const {
+  return kSliceKeyPrefix + get_run_id() + "/";
+}
 
 bool RecordState::set_slice(const pb::SavedSlice& slice) {
   const int index = slice.certificate().slice_index();

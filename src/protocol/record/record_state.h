@@ -11,6 +11,9 @@ namespace parareal {
 
 inline constexpr const char* kRecordKeyPrefix = "record/";
 
+// Erases the stored slices of each record whose register was lost with damaged metadata.
+void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state);
+
 // Whether `value` can be a run's register. Version 0 has no definition.
 bool is_valid_register(const pb::Register& value, const std::string& run_id);
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second);

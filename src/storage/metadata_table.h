@@ -1,0 +1,36 @@
+// The checksummed key-value table in a metadata file. docs/formats.md describes its format.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "storage/sqlite_connection.h"
+
+namespace parareal {
+
+// The version of the whole data directory.
+inline constexpr int kDiskFormatVersion = 2;
+
+using MetadataValues = std::map<std::string, std::string>;
+// An absent value erases its key.
+using MetadataChanges = std::map<std::string, std::optional<std::string>>;
+
+// Replaces the table, of any format version, by one that has `values`, in one transaction.
+Result<void> create_metadata_table(SqliteConnection& connection, const MetadataValues& values);
+// The caller begins and ends the transaction.
+Result<void> update_metadata_table(SqliteConnection& connection, const MetadataChanges& changes);
+Result<void> write_format_version(SqliteConnection& connection);
+
+// Fails with kDataLoss if SQLite's integrity check fails.
+Result<void> check_structure(SqliteConnection& connection);
+// Also fails with kDataLoss if the schema is damaged, or a row is altered, missing or stale.
+Result<MetadataValues> read_verified_rows(SqliteConnection& connection);
+// Returns the rows of a damaged file that are reachable and match their checksums.
+Result<MetadataValues> salvage_rows(SqliteConnection& connection);
+
+bool has_version_1_schema(SqliteConnection& connection);
+// Version 1 has no checksums, so its rows cannot be verified.
+Result<MetadataValues> read_version_1_rows(SqliteConnection& connection);
+
+}  // namespace parareal
