@@ -40,6 +40,7 @@ module parareal_model
     integer(c_int32_t) :: middle_solver_index
     integer(c_int32_t) :: relaxation_solver_index
     type(parareal_tiling) :: tiling = parareal_tiling()
+    integer(c_int32_t) :: accuracy_level_count = 0
   end type
 
   ! PararealModel.
@@ -54,6 +55,7 @@ module parareal_model
     type(c_funptr) :: describe_fields = c_null_funptr
     type(c_funptr) :: advance_tile = c_null_funptr
     type(c_ptr) :: coarse_version = c_null_ptr
+    type(c_funptr) :: estimate_coarse = c_null_funptr
   end type
 
   abstract interface

@@ -17,6 +17,7 @@ extern "C" {
 #define PARAREAL_MODEL_ABI_VERSION 2
 #define PARAREAL_MAX_RANK 4
 #define PARAREAL_MAX_COARSE_SOLVER_COUNT 8
+#define PARAREAL_MAX_ACCURACY_LEVEL_COUNT 16
 /* The `solver_index` with which `advance_tile` selects the fine solver. */
 #define PARAREAL_FINE_SOLVER_INDEX (-1)
 /* The work of one pass of vector algebra over a full state, in fine steps. */
@@ -97,6 +98,10 @@ typedef struct PararealModelInfo {
    * times. The slice on which it is slowest sets the pace. */
   int32_t relaxation_solver_index;
   PararealTiling tiling;
+  /* Further full-state coarse solvers, from the most accurate to the cheapest, among which a run
+   * chooses from its measured errors. Level i has the solver index coarse_solver_count + i. They
+   * require `estimate_coarse`, and `advance_tile` must support them if the model has it. */
+  int32_t accuracy_level_count;
 } PararealModelInfo;
 
 typedef enum PararealFieldRole {
@@ -248,6 +253,12 @@ typedef struct PararealModel {
   /* Optional; NULL means that `version` covers the coarse solvers too. Change it whenever their
    * output bits, work or order change. That fails unfinished runs, and affects no saved result. */
   const char* coarse_version;
+
+  /* Optional. Predicts, quickly and deterministically, the `*work` that `advance_coarse` would
+   * report for these steps, and its typical `*defect`: the max-norm distance of its output from the
+   * fine solver's. The service chooses a job's scheme from both; no error bound relies on them. */
+  int32_t (*estimate_coarse)(void* instance, int32_t solver_index, int64_t first_step_index,
+                             int64_t step_count, double* work, double* defect);
 } PararealModel;
 
 /* The one symbol that a model's shared library exports. */

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "scheme/model/growth_probe.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/problem/problem.h"
 
@@ -21,9 +22,6 @@ struct Sample {
 
 // Fails if the model does, or if the output is not finite.
 Result<State> solve_fine(ModelInstance& model, State state, StepRange steps);
-
-// Divides `steps` into up to four consecutive parts of uneven length. The first has one step.
-std::vector<StepRange> split_steps(StepRange steps);
 
 bool is_bitwise_equal(std::span<const double> left, std::span<const double> right);
 

@@ -128,6 +128,11 @@ Result<double> validate_work(double work, std::string_view function_name) {
                     function_name, work);
 }
 
+// The table of ABI version 1 ends before `estimate_coarse`.
+bool has_coarse_estimates(const PararealModel& model) {
+  return model.abi_version >= 2 && model.estimate_coarse != nullptr;
+}
+
 std::string copy_text(const char* text) { return text == nullptr ? "" : text; }
 
 struct FieldCollector {
@@ -222,6 +227,14 @@ Result<void> ModelInstance::validate_info() const {
                       "model {} has coarse_solver_count={}; expected 0 to {}, and 0 without "
                       "advance_coarse",
                       model_.name, info_.coarse_solver_count, PARAREAL_MAX_COARSE_SOLVER_COUNT);
+  }
+  const int max_level_count =
+      model_.advance_coarse && has_coarse_estimates(model_) ? PARAREAL_MAX_ACCURACY_LEVEL_COUNT : 0;
+  if (info_.accuracy_level_count < 0 || info_.accuracy_level_count > max_level_count) {
+    return make_error(ErrorCode::kModelFailure,
+                      "model {} has accuracy_level_count={}; expected 0 to {}, and 0 without "
+                      "advance_coarse and estimate_coarse",
+                      model_.name, info_.accuracy_level_count, PARAREAL_MAX_ACCURACY_LEVEL_COUNT);
   }
   const int64_t max_reduced_count =
       model_.restrict_state && model_.prolong_state ? info_.value_count : 0;
@@ -359,11 +372,44 @@ Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double>
   return validate_work(work, "advance_coarse");
 }
 
+Result<void> ModelInstance::advance_fine_checked(std::span<double> state, int64_t first_step_index,
+                                                 int64_t step_count) {
+  RETURN_IF_ERROR(advance_fine(state, first_step_index, step_count));
+  if (is_within_range(state)) return {};
+  return make_error(
+      ErrorCode::kModelFailure,
+      "advance_fine gave a non-finite value for first_step_index={} and step_count={}",
+      first_step_index, step_count);
+}
+
+int64_t ModelInstance::get_reduced_value_count(int solver_index) const {
+  return solver_index < info_.coarse_solver_count
+             ? info_.coarse_solvers[solver_index].reduced_value_count
+             : 0;
+}
+
+Result<CoarseEstimate> ModelInstance::estimate_coarse(int solver_index, int64_t first_step_index,
+                                                      int64_t step_count) {
+  if (!has_coarse_estimates(model_)) {
+    const double relative_cost = std::max(0.0, info_.coarse_solvers[solver_index].relative_cost);
+    return CoarseEstimate{relative_cost * static_cast<double>(step_count), std::nullopt};
+  }
+  double work = 0;
+  double defect = 0;
+  RETURN_IF_ERROR(check_status(
+      model_.estimate_coarse(instance_, solver_index, first_step_index, step_count, &work, &defect),
+      "estimate_coarse"));
+  RETURN_IF_ERROR(validate_work(work, "estimate_coarse"));
+  if (std::isfinite(defect) && defect >= 0) return CoarseEstimate{work, defect};
+  return make_error(ErrorCode::kModelFailure,
+                    "estimate_coarse reported defect={}; expected a finite number >= 0", defect);
+}
+
 bool ModelInstance::can_split_solver(int solver_index) const {
   if (info_.tiling.shape[0] == 0) return false;
+  if (solver_index >= info_.coarse_solver_count) return solver_index < get_coarse_solver_count();
   return solver_index == PARAREAL_FINE_SOLVER_INDEX ||
-         (solver_index >= 0 && solver_index < info_.coarse_solver_count &&
-          info_.tiling.can_split_coarse_solver[solver_index] != 0);
+         (solver_index >= 0 && info_.tiling.can_split_coarse_solver[solver_index] != 0);
 }
 
 Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_index,

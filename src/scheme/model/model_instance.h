@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,6 +32,11 @@ struct ModelField {
   std::vector<double> values;
 };
 
+struct CoarseEstimate {
+  double work;  // In fine steps.
+  std::optional<double> defect;
+};
+
 // Calls `visit` with the config that the model's `create` would receive. Fails if `visit` fails or
 // reads an invalid value.
 Result<void> visit_model_config(const pb::Problem& problem,
@@ -55,7 +61,19 @@ class ModelInstance {
   Result<std::vector<ModelField>> describe_fields();
   Result<void> write_initial_state(std::span<double> state);
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
+  // As advance_fine, and fails if the output is not finite.
+  Result<void> advance_fine_checked(std::span<double> state, int64_t first_step_index,
+                                    int64_t step_count);
 
+  // Includes the accuracy levels.
+  int get_coarse_solver_count() const {
+    return info_.coarse_solver_count + info_.accuracy_level_count;
+  }
+  // 0 for a solver of the full state.
+  int64_t get_reduced_value_count(int solver_index) const;
+  // The model's prediction or, if it makes none, the declared cost without a defect.
+  Result<CoarseEstimate> estimate_coarse(int solver_index, int64_t first_step_index,
+                                         int64_t step_count);
   // `state` is the solver's reduced state if it has one. Returns the cost in fine steps.
   Result<double> advance_coarse(int solver_index, std::span<double> state, int64_t first_step_index,
                                 int64_t step_count);

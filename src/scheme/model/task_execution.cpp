@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "scheme/model/growth_probe.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 
@@ -55,6 +56,8 @@ class TaskExecution {
         return compute_reduced_defect();
       case pb::TASK_KIND_LIFT:
         return lift_reduced_state();
+      case pb::TASK_KIND_PROBE:
+        return run_probe();
       default:
         return make_error(ErrorCode::kInvalidArgument, "unknown task kind={}",
                           static_cast<int>(task_.kind()));
@@ -147,6 +150,20 @@ class TaskExecution {
     return add_estimate(*std::move(state), "the lifted state");
   }
 
+  Result<void> run_probe() {
+    RETURN_IF_ERROR(check_full_inputs(1));
+    RETURN_IF_ERROR(check_start_state(model_, inputs_[0]));
+    const pb::Probe& probe = task_.probe();
+    std::vector<pb::Perturbation> long_perturbations;
+    if (probe.has_long_perturbation()) long_perturbations.push_back(probe.long_perturbation());
+    const Result<GrowthProbeResult> result =
+        probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
+    RETURN_IF_ERROR(result);
+    add_work(result->work);
+    output_.result.set_contradiction(result->violation.value_or(""));
+    return {};
+  }
+
   void combine_states(State& state, std::span<const double> operand, auto operation) {
     add_work(kAlgebraPassWork * static_cast<double>(state.size()) /
              static_cast<double>(get_value_count()));
@@ -191,9 +208,7 @@ class TaskExecution {
 
   size_t get_value_count() const { return model_.get_info().value_count; }
 
-  size_t get_reduced_count() const {
-    return model_.get_info().coarse_solvers[task_.solver_index()].reduced_value_count;
-  }
+  size_t get_reduced_count() const { return model_.get_reduced_value_count(task_.solver_index()); }
 
   Result<void> check_full_inputs(size_t input_count) const {
     const auto is_full = [this](auto input) { return input.size() == get_value_count(); };
@@ -221,7 +236,7 @@ class TaskExecution {
   }
 
   Result<void> check_solver_index() const {
-    const int solver_count = model_.get_info().coarse_solver_count;
+    const int solver_count = model_.get_coarse_solver_count();
     if (task_.solver_index() >= 0 && task_.solver_index() < solver_count) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "solver_index={} is invalid; the model has {} coarse solvers",
@@ -243,9 +258,12 @@ TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const 
 }
 
 Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task) {
-  if (task.slice_index() >= 0 && task.slice_index() < problem.slice_count()) return {};
-  return make_error(ErrorCode::kInvalidArgument, "slice_index={} is invalid; expected 0 to {}",
-                    task.slice_index(), problem.slice_count() - 1);
+  for (const int slice_index : {task.slice_index(), task.probe().slice_index()}) {
+    if (slice_index >= 0 && slice_index < problem.slice_count()) continue;
+    return make_error(ErrorCode::kInvalidArgument, "slice_index={} is invalid; expected 0 to {}",
+                      slice_index, problem.slice_count() - 1);
+  }
+  return {};
 }
 
 Result<void> check_start_state(const ModelInstance& model, std::span<const double> state) {

@@ -164,6 +164,7 @@ const PararealModel& get_test_model() {
       .describe_fields = nullptr,
       .advance_tile = nullptr,
       .coarse_version = nullptr,
+      .estimate_coarse = nullptr,
   };
   return kModel;
 }

@@ -1,0 +1,144 @@
+#include "scheme/model/growth_probe.h"
+
+#include <algorithm>
+#include <array>
+#include <random>
+#include <utility>
+
+#include "scheme/certificate/certificate.h"
+#include "scheme/problem/state_algebra.h"
+
+namespace parareal {
+namespace {
+
+using State = std::vector<double>;
+
+// Of split_steps: the first three steps.
+constexpr size_t kShortPartCount = 2;
+constexpr std::array<const char*, pb::Perturbation_ARRAYSIZE> kPerturbationNames = {
+    "last-bit", "uniform", "single-value", "random", "evolved"};
+
+double get_magnitude(std::span<const double> state) {
+  const auto [minimum, maximum] = std::ranges::minmax(state);
+  return std::max(-minimum, maximum);
+}
+
+class GrowthProbe {
+ public:
+  GrowthProbe(ModelInstance& model, const pb::Problem& problem, int slice_index,
+              std::span<const double> start_state,
+              std::span<const pb::Perturbation> long_perturbations)
+      : model_(model),
+        slice_index_(slice_index),
+        start_state_(start_state),
+        long_perturbations_(long_perturbations),
+        bound_(get_growth_bound(problem, slice_index)),
+        parts_(split_steps(get_step_range(problem, slice_index))),
+        magnitude_(get_magnitude(start_state)),
+        size_(std::max({problem.tolerance(), 1e-9 * magnitude_, 1e-30})) {}
+
+  Result<GrowthProbeResult> run_perturbations() {
+    const size_t count = start_state_.size();
+    std::mt19937_64 engine(slice_index_);
+    State signs(count), impulse(count);
+    for (double& sign : signs) sign = engine() % 2 == 0 ? 1 : -1;
+    impulse[engine() % count] = -1;
+    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_LAST_BIT, signs, 0x1p-52 * magnitude_));
+    result_.max_growth = 0;  // Rounding dominates that solve.
+    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_UNIFORM, State(count, 1.0), size_));
+    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_SINGLE_VALUE, impulse, size_));
+    // The evolved difference approaches the fastest-growing direction.
+    const Result<State> evolved = solve_perturbed(pb::PERTURBATION_RANDOM, signs, size_);
+    RETURN_IF_ERROR(evolved);
+    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_EVOLVED, *evolved, size_));
+    return result_;
+  }
+
+ private:
+  // Adds `direction`, scaled to the max norm `size`. Returns the difference after the last step.
+  Result<State> solve_perturbed(pb::Perturbation perturbation, const State& direction,
+                                double size) {
+    const double norm = get_magnitude(direction);
+    if (norm == 0) return direction;
+    State state(start_state_.begin(), start_state_.end());
+    for (size_t index = 0; index < direction.size(); ++index) {
+      state[index] += size * (direction[index] / norm);
+    }
+    clamp_state(state, model_.get_value_range());
+    const double start_distance = compute_distance(state, start_state_);
+    if (start_distance == 0) return State(state.size());
+    const size_t part_count = std::ranges::count(long_perturbations_, perturbation) > 0
+                                  ? parts_.size()
+                                  : std::min(kShortPartCount, parts_.size());
+    RETURN_IF_ERROR(extend_references(part_count));
+    for (size_t index = 0; index < part_count; ++index) {
+      RETURN_IF_ERROR(advance_state(state, parts_[index]));
+      record_distance(perturbation, start_distance, compute_distance(state, references_[index]),
+                      parts_[index]);
+    }
+    std::ranges::transform(state, references_[part_count - 1], state.begin(), std::minus<>());
+    return state;
+  }
+
+  Result<void> extend_references(size_t part_count) {
+    while (references_.size() < part_count) {
+      State state = references_.empty() ? State(start_state_.begin(), start_state_.end())
+                                        : references_.back();
+      RETURN_IF_ERROR(advance_state(state, parts_[references_.size()]));
+      references_.push_back(std::move(state));
+    }
+    return {};
+  }
+
+  Result<void> advance_state(State& state, StepRange steps) {
+    result_.work += static_cast<double>(steps.step_count);
+    return model_.advance_fine_checked(state, steps.first_step_index, steps.step_count);
+  }
+
+  void record_distance(pb::Perturbation perturbation, double start_distance, double distance,
+                       StepRange part) {
+    result_.max_growth = std::max(result_.max_growth, distance / start_distance);
+    if (result_.violation ||
+        !contradicts_growth_bound(bound_, compute_jump(start_distance), distance)) {
+      return;
+    }
+    result_.violation = fmt::format(
+        "a {} perturbation of d={:.6g} in slice {} grew to {:.6g} by step {}; expected at most "
+        "L * d + r with L={:.6g} and r={:.3g}",
+        kPerturbationNames[perturbation], start_distance, slice_index_, distance,
+        part.first_step_index + part.step_count, bound_.lipschitz_bound, bound_.rounding_bound);
+  }
+
+  ModelInstance& model_;
+  int slice_index_;
+  std::span<const double> start_state_;
+  std::span<const pb::Perturbation> long_perturbations_;
+  GrowthBound bound_;
+  std::vector<StepRange> parts_;
+  double magnitude_;
+  double size_;
+  std::vector<State> references_;  // The unperturbed state after each part.
+  GrowthProbeResult result_;
+};
+
+}  // namespace
+
+Result<GrowthProbeResult> probe_growth(ModelInstance& model, const pb::Problem& problem,
+                                       int slice_index, std::span<const double> start_state,
+                                       const std::vector<pb::Perturbation>& long_perturbations) {
+  return GrowthProbe(model, problem, slice_index, start_state, long_perturbations)
+      .run_perturbations();
+}
+
+std::vector<StepRange> split_steps(StepRange steps) {
+  std::vector<StepRange> parts;
+  int64_t offset = 0;
+  for (const int64_t end : std::set<int64_t>{1, 3, steps.step_count / 3, steps.step_count}) {
+    if (end <= offset || end > steps.step_count) continue;
+    parts.push_back({steps.first_step_index + offset, end - offset});
+    offset = end;
+  }
+  return parts;
+}
+
+}  // namespace parareal
