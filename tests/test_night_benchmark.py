@@ -8,7 +8,8 @@ import pytest
 from harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
 from night_benchmark.cluster import compute_cost_scales
 from night_benchmark.options import parse_options
-from night_benchmark.workload import choose_cases
+from night_benchmark.timing import compute_floor_s
+from night_benchmark.workload import choose_cases, make_night_jobs
 
 SMALL_NIGHT = ["--runs", 3, "--grid", "12x12x4", "--steps", 4000, "--slices", 24]
 
@@ -76,3 +77,32 @@ def test_termination_during_the_start_stops_the_nodes(tmp_path):
         night.terminate()
         assert night.wait(TIMEOUT_S) != 0
     assert not any(map(is_process_running, collect_process_ids()))
+
+
+def test_floor_counts_late_arrivals():
+    assert compute_floor_s([0, 1], [30, 10], speed_sum=10) == 4
+    assert compute_floor_s([0, 5], [30, 10], speed_sum=10) == 6
+
+
+def test_uneven_night_follows_its_seed(tmp_path):
+    def draw_night(seed):
+        arguments = ["--night", "uneven", "--runs", "4", "--grid", "12x12x4", "--seed", str(seed)]
+        return make_night_jobs(parse_options(arguments), tmp_path)
+
+    jobs = draw_night(1)
+    assert jobs == draw_night(1) != draw_night(2)
+    step_counts = [job.step_count for job in jobs]
+    assert max(step_counts) / min(step_counts) == pytest.approx(10, rel=1e-3)
+    assert sum(step_counts) == pytest.approx(4 * 200_000, abs=4)
+    assert sum(job.tolerance == 0 for job in jobs) == 1
+    assert sum(job.arrival_fraction > 0 for job in jobs) == 1
+    assert sum("inputs" in job.model for job in jobs) == 1
+
+
+@pytest.mark.parametrize("night", ["uneven", "native", "plug-in"])
+def test_random_night_is_checked_and_compared_with_floor(night):
+    size = ["--runs", 4, "--nodes", 3, "--grid", "12x12x4", "--steps", 800, "--slices", 8]
+    report = run_night("--night", night, *size, "--step-cost-us", 100)
+    assert (report["verified_count"], report["miss_count"]) == (4, 0)
+    assert report["floor_ratio"] == pytest.approx(report["makespan_s"] / report["floor_s"])
+    assert all(run["predicted_work_ratio"] >= 1 for run in report["runs"])

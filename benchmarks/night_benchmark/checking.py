@@ -1,13 +1,8 @@
 """Checks runs against the serial solve."""
 
 import hashlib
-import os
-from concurrent.futures import ThreadPoolExecutor
 
-from night_benchmark.client import Client, CommandError, Document
-
-# Each check is one serial solve, which holds about 1 GB at full size.
-MAX_PARALLEL_CHECK_COUNT = 16
+from night_benchmark.client import Client, CommandError, Document, map_in_parallel
 
 
 def compute_trajectory_digest(client: Client, run_id: str) -> str:
@@ -33,10 +28,7 @@ def check_run(client: Client, run_id: str) -> Document:
 
 def check_runs(client: Client, runs: list[Document]) -> list[Document]:
     """Returns each of `runs` with the fields of check_run added."""
-    thread_count = min(len(os.sched_getaffinity(0)), MAX_PARALLEL_CHECK_COUNT)
-    with ThreadPoolExecutor(thread_count) as executor:
-        checks = [executor.submit(check_run, client, run["run_id"]) for run in runs]
-    return [run | check.result() for run, check in zip(runs, checks, strict=True)]
+    return map_in_parallel(lambda run: run | check_run(client, run["run_id"]), runs)
 
 
 def select_shard(client: Client, label: str, shard_index: int, shard_count: int) -> list[Document]:

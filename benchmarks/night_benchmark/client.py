@@ -1,13 +1,27 @@
 """Calls the `parareal` executable, as a user does."""
 
 import json
+import os
 import subprocess
 import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 Document = dict[str, Any]
+Item = TypeVar("Item")
+Value = TypeVar("Value")
+
+# A command that creates a model holds about 1 GB at full size.
+MAX_PARALLEL_COMMAND_COUNT = 16
+
+
+def map_in_parallel(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Value]:
+    thread_count = min(len(os.sched_getaffinity(0)), MAX_PARALLEL_COMMAND_COUNT)
+    with ThreadPoolExecutor(thread_count) as executor:
+        return list(executor.map(function, items))
 
 
 class CommandError(Exception):
@@ -44,17 +58,22 @@ class Client:
                 raise
         if process.returncode != 0 and not (process.returncode == 1 and output):
             raise CommandError(
-                f"parareal {arguments[0]} exited with {process.returncode}. {errors or ''}"
+                f"parareal {arguments[0]} exited with {process.returncode}. {errors or output}"
             )
         return [json.loads(line) for line in output.splitlines()]
 
     def list_runs(self) -> list[Document]:
         return list(self.call("list")[0]["runs"])
 
-    def time_jobs(self, job_paths: list[Path], shows_progress: bool = False) -> TimedRuns:
+    def measure_time_s(self, *arguments: object) -> float:
+        """Returns the lesser of a command's wall and CPU time, which discounts other load."""
+        command = [str(self.executable), *map(str, arguments)]
         start_time_s = time.monotonic()
-        submitted = self.call("submit", *job_paths, shows_progress=shows_progress)
-        submission_duration_s = time.monotonic() - start_time_s
-        run_ids = [status["run_id"] for status in submitted]
-        statuses = self.call("wait", *run_ids, shows_progress=shows_progress)
-        return TimedRuns(statuses, submission_duration_s, time.monotonic() - start_time_s)
+        with subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+        ) as process:
+            _, wait_status, usage = os.wait4(process.pid, 0)
+            process.returncode = os.waitstatus_to_exitcode(wait_status)
+        if process.returncode != 0:
+            raise CommandError(f"{' '.join(command)} exited with {process.returncode}")
+        return min(time.monotonic() - start_time_s, float(usage.ru_utime + usage.ru_stime))

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -27,6 +28,15 @@ def compute_cost_scales(node_count: int, speed_spread: float) -> list[float]:
     return [mean_speed / speed for speed in speeds]
 
 
+def get_speed_sum(options: argparse.Namespace, cluster: Cluster) -> float:
+    """Local slots that compute, instead of sleeping, cannot be faster than the host's cores."""
+    if options.speed_sum:
+        return float(options.speed_sum)
+    if cluster.local_nodes and (options.cost_mode == "spin" or not options.step_cost_us):
+        return min(cluster.solve_slot_count, len(os.sched_getaffinity(0)))
+    return cluster.solve_slot_count
+
+
 def describe_cluster(client: Client, local_nodes: list[Document]) -> Cluster:
     members = client.call("cluster", "status")[0]["nodes"]
     active = [member for member in members if member["alive"] and member["mode"] == "active"]
@@ -35,7 +45,7 @@ def describe_cluster(client: Client, local_nodes: list[Document]) -> Cluster:
 
 @contextlib.contextmanager
 def open_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Cluster]:
-    executable = options.build_directory / "bin" / "parareal"
+    executable = options.executable
     if options.config:
         yield describe_cluster(Client(executable, options.config), [])
         return

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from night_benchmark.client import Client, TimedRuns
 from night_benchmark.cluster import Cluster
+from night_benchmark.timing import time_job
 
 POLL_INTERVAL_S = 1
 
@@ -67,5 +68,5 @@ def disturb_night(
     disturbances = Disturbances(time.monotonic() - start_time_s)
     inject_faults(options, cluster, disturbances)
     if urgent_job_path:
-        disturbances.urgent_run = cluster.client.time_jobs([urgent_job_path])
+        disturbances.urgent_run = time_job(cluster.client, urgent_job_path)
     return disturbances

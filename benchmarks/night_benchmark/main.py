@@ -11,21 +11,36 @@ from pathlib import Path
 
 from night_benchmark.checking import check_runs, select_shard
 from night_benchmark.client import CommandError, Document, TimedRuns
-from night_benchmark.cluster import Cluster, open_cluster
+from night_benchmark.cluster import Cluster, get_speed_sum, open_cluster
 from night_benchmark.disturbances import Disturbances, disturb_night, signal_nodes
+from night_benchmark.jobs import write_job
 from night_benchmark.options import parse_options
 from night_benchmark.report import compute_figures, format_report, make_report, summarize_run
-from night_benchmark.workload import write_night_jobs, write_urgent_job
+from night_benchmark.timing import (
+    compute_arrival_times_s,
+    evaluate_forecast,
+    find_serial_durations_s,
+    record_forecasts,
+    time_arrivals,
+    time_job,
+)
+from night_benchmark.workload import make_night_jobs, make_urgent_job
 
 
-def time_disturbed_night(
-    options: argparse.Namespace, cluster: Cluster, job_paths: list[Path], urgent_path: Path | None
-) -> tuple[TimedRuns, Disturbances]:
+def time_night(
+    options: argparse.Namespace,
+    cluster: Cluster,
+    job_paths: list[Path],
+    arrival_times_s: list[float],
+    urgent_path: Path | None,
+) -> tuple[TimedRuns, Disturbances | None]:
+    if not (options.kill_fraction or options.pause_fraction or urgent_path):
+        return time_arrivals(cluster.client, job_paths, arrival_times_s), None
     night_ended = threading.Event()
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(disturb_night, options, cluster, urgent_path, night_ended)
         try:
-            night = cluster.client.time_jobs(job_paths, shows_progress=True)
+            night = time_arrivals(cluster.client, job_paths, arrival_times_s)
         finally:
             night_ended.set()
     disturbances = future.result()
@@ -46,18 +61,27 @@ def measure_night(
     options: argparse.Namespace, cluster: Cluster, directory: Path
 ) -> tuple[Document, list[Document]]:
     """Returns the figures, and the final status of every run."""
-    job_paths = write_night_jobs(options, directory)
-    has_faults = options.kill_fraction or options.pause_fraction
-    if not (has_faults or options.urgent):
-        night = cluster.client.time_jobs(job_paths, shows_progress=True)
-        return compute_figures(options, cluster, night) | trace_night(
-            options, cluster
-        ), night.statuses
+    jobs = make_night_jobs(options, directory)
+    job_paths = [write_job(options, directory, job) for job in jobs]
+    arrival_times_s = compute_arrival_times_s(options, jobs, get_speed_sum(options, cluster))
+    urgent_path = (
+        write_job(options, directory, make_urgent_job(options)) if options.urgent else None
+    )
+    plan = None if options.no_plan else cluster.client.call("plan", *job_paths)[0]
+    with record_forecasts(cluster.client) as forecasts:
+        night, disturbances = time_night(options, cluster, job_paths, arrival_times_s, urgent_path)
+    print(f"the night took {night.duration_s:.1f} s", file=sys.stderr)
 
-    urgent_path = write_urgent_job(options, directory) if options.urgent else None
-    night, disturbances = time_disturbed_night(options, cluster, job_paths, urgent_path)
-    figures = compute_figures(options, cluster, night) | trace_night(options, cluster)
-    if has_faults:
+    figures = trace_night(options, cluster)
+    durations_s = find_serial_durations_s(options, jobs, directory)
+    durations_by_name = dict(zip((job.name for job in jobs), durations_s, strict=True))
+    figures |= compute_figures(options, cluster, night, arrival_times_s, durations_by_name)
+    figures["forecast"] = evaluate_forecast(forecasts, night)
+    if plan:
+        figures["plan"] = plan | {"ratio": plan["duration_s"] / night.duration_s}
+    if disturbances is None:
+        return figures, night.statuses
+    if options.kill_fraction or options.pause_fraction:
         figures["faults"] = {
             "time_s": disturbances.start_time_s,
             "killed_nodes": disturbances.killed_nodes,
@@ -65,7 +89,7 @@ def measure_night(
         }
     if not (urgent_path and disturbances.urgent_run):
         return figures, night.statuses
-    idle_run = cluster.client.time_jobs([urgent_path], shows_progress=True)
+    idle_run = time_job(cluster.client, urgent_path)
     figures["urgent"] = {
         "duration_s": disturbances.urgent_run.duration_s,
         "idle_duration_s": idle_run.duration_s,
@@ -83,7 +107,7 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
                 raise CommandError(f"this shard has no run with --label={options.label}")
         else:
             figures, statuses = measure_night(options, cluster, directory)
-        runs = [summarize_run(status) for status in statuses]
+        runs = [summarize_run(status, figures.get("plan")) for status in statuses]
         if not options.no_check:
             print(f"checking {len(runs)} runs against the serial solve", file=sys.stderr)
             runs = check_runs(cluster.client, runs)

@@ -4,7 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
-from night_benchmark.workload import CASES
+from night_benchmark.workload import CASES, NIGHTS
 
 STANDARD_RUN_COUNT = 40
 NODES_PER_RUN = 12.8
@@ -45,17 +45,35 @@ def parse_shard(text: str) -> tuple[int, int]:
 
 def add_workload_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("workload").add_argument
+    add("--night", choices=NIGHTS, default="standard", help="default: %(default)s")
     add("--runs", type=parse_count, help="default: 40, or one per 12.8 nodes")
     add("--case", choices=CASES, help="only this case, instead of the standard mix")
     add("--grid", type=parse_grid, default="32x32x8", help="default: %(default)s")
     add("--steps", type=parse_count, default=200_000, help="default: %(default)s")
     add("--slices", type=parse_count, default=512, help="default: %(default)s")
-    add("--tolerance", type=float, default=1e-3, help="in kelvin; default: %(default)s")
+    add("--tolerance", type=float, help="of every run; default: the night's own")
+    add(
+        "--sequential",
+        action="store_const",
+        const=0.0,
+        dest="tolerance",
+        help="solve every run's slices in sequence, by a tolerance of 0",
+    )
+    add("--no-zero-tolerance", action="store_true", help="give that run an ordinary tolerance")
+    add("--no-splitting", action="store_true", help="set splitting = false in every job")
+    add("--max-gang-size", type=parse_count, help="set this key in every job")
+    add("--no-tile-interface", action="store_true", help="the plug-in declares no tiling")
+    add(
+        "--data-directory",
+        type=Path,
+        default="/usr/share/ferret-vis/data",
+        help="holds the real input; default: %(default)s",
+    )
     add("--schedule", choices=["throughput", "latency"], default="throughput")
     add("--step-cost-us", type=parse_positive_number, default=5000, help="default: %(default)s")
     add("--cost-mode", choices=["sleep", "spin"], default="sleep")
-    add("--first-seed", type=int, default=1, help="run I has this seed plus I; default: 1")
-    add("--owners", type=parse_count, default=1, help="owner K has a share of runs of 1/K")
+    add("--first-seed", "--seed", type=int, default=1, help="draws the night; default: 1")
+    add("--owners", type=parse_count, help="owner K has a share of runs of 1/K")
     for table in ("model", "scheme"):
         add(f"--{table}", action="append", default=[], metavar="KEY=VALUE", help="a line of TOML")
 
@@ -69,8 +87,12 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     add(
         "--speed-spread",
         type=parse_positive_number,
-        default=1,
         help="the fastest local node's speed over the slowest one's, at equal total capacity",
+    )
+    add(
+        "--speed-sum",
+        type=parse_positive_number,
+        help="the sum of 1 / cost_scale over all slots, for the floor; default: their number",
     )
     add(
         "--build-directory",
@@ -111,6 +133,12 @@ def add_output_options(parser: argparse.ArgumentParser) -> None:
         metavar="I/N",
         help="submit nothing, and check every Nth run with the label, from the Ith on",
     )
+    add("--no-plan", action="store_true", help="do not ask `plan` for its prediction first")
+    add(
+        "--serial-duration-s",
+        type=parse_positive_number,
+        help="of each run of the native night; default: time each serial solve on this host",
+    )
     add("--trace", type=Path, help="write the task trace here, and report the critical path")
     add("--json", action="store_true", help="print the report as JSON")
 
@@ -129,13 +157,27 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     if options.check_only and not options.config:
         parser.error("--check-only requires --config")
     if options.config and (
-        options.kill_fraction or options.pause_fraction or options.speed_spread != 1
+        options.kill_fraction or options.pause_fraction or options.speed_spread not in (None, 1)
     ):
         parser.error("--kill-fraction, --pause-fraction and --speed-spread exclude --config")
+    if options.case and options.night != "standard":
+        parser.error("--case requires --night standard")
+    apply_night_defaults(options)
+    return options
+
+
+def apply_night_defaults(options: argparse.Namespace) -> None:
+    options.executable = options.build_directory / "bin" / "parareal"
+    is_uneven = options.night == "uneven"
+    options.owners = options.owners or (5 if is_uneven else 1)
+    options.speed_spread = options.speed_spread or (2 if is_uneven and not options.config else 1)
+    if options.night == "native":
+        options.step_cost_us = 0
+        if not options.config:
+            options.nodes = options.nodes or len(os.sched_getaffinity(0))
     if options.runs is None:
         options.runs = (
             max(1, round(options.nodes / NODES_PER_RUN)) if options.nodes else STANDARD_RUN_COUNT
         )
     if options.nodes is None:
         options.nodes = round(options.runs * NODES_PER_RUN)
-    return options

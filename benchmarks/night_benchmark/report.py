@@ -1,33 +1,50 @@
 """Derives the night's figures and formats them."""
 
 import argparse
+import operator
 import os
 import statistics
 
 from night_benchmark.client import Document, TimedRuns
-from night_benchmark.cluster import Cluster
+from night_benchmark.cluster import Cluster, get_speed_sum
+from night_benchmark.timing import compute_floor_s
 
 REPORT_VERSION = 1
 FULL_SERIAL_DURATION_H = 30
-RUN_KEYS = ("run_id", "name", "state", "error", "work_ratio", "error_bound", "tolerance")
+FULL_FLOOR_H = FULL_SERIAL_DURATION_H * 40 / 512
+RUN_KEYS = ("run_id", "name", "state", "error", "work_ratio", "error_bound", "tolerance", "scheme")
 SETTING_KEYS = (
     *("runs", "case", "grid", "steps", "slices", "tolerance", "schedule", "step_cost_us"),
-    *("cost_mode", "first_seed", "owners", "model", "scheme", "speed_spread"),
+    *("cost_mode", "first_seed", "owners", "model", "scheme", "speed_spread", "night"),
+    *("no_zero_tolerance", "no_splitting", "max_gang_size", "no_tile_interface"),
 )
 
 
-def summarize_run(status: Document) -> Document:
+def summarize_run(status: Document, plan: Document | None) -> Document:
     run = {key: status[key] for key in RUN_KEYS if key in status}
+    for job in plan["jobs"] if plan else []:
+        if job["name"] == run["name"]:
+            run["predicted_work_ratio"] = job["work_ratio"]
     if "finished_at_ms" in status:
         run["duration_s"] = (status["finished_at_ms"] - status["submitted_at_ms"]) / 1000
     return run
 
 
-def compute_figures(options: argparse.Namespace, cluster: Cluster, night: TimedRuns) -> Document:
+def compute_figures(
+    options: argparse.Namespace,
+    cluster: Cluster,
+    night: TimedRuns,
+    arrival_times_s: list[float],
+    serial_durations_s: dict[str, float],
+) -> Document:
     """Utilization counts the work that the results needed, not hedged or repeated solves."""
-    serial_duration_s = options.steps * options.step_cost_us / 1e6
-    work_ratios = [status["work_ratio"] for status in night.statuses]
-    capacity_s = cluster.solve_slot_count * night.duration_s
+    serial_duration_s = statistics.mean(serial_durations_s.values())
+    speed_sum = get_speed_sum(options, cluster)
+    floor_s = compute_floor_s(arrival_times_s, list(serial_durations_s.values()), speed_sum)
+    serial_makespan_s = max(
+        floor_s, *map(operator.add, arrival_times_s, serial_durations_s.values())
+    )
+    work_s = sum(run["work_ratio"] * serial_durations_s[run["name"]] for run in night.statuses)
     return {
         "settings": {key: getattr(options, key) for key in SETTING_KEYS},
         "node_count": cluster.node_count,
@@ -37,9 +54,13 @@ def compute_figures(options: argparse.Namespace, cluster: Cluster, night: TimedR
         "submission_duration_s": night.submission_duration_s,
         "makespan_s": night.duration_s,
         "scaled_makespan_h": FULL_SERIAL_DURATION_H * night.duration_s / serial_duration_s,
-        "speed_up": serial_duration_s / night.duration_s,
-        "work_ratio": statistics.mean(work_ratios),
-        "utilization": sum(work_ratios) * serial_duration_s / capacity_s,
+        "floor_s": floor_s,
+        "floor_ratio": night.duration_s / floor_s,
+        "scaled_night_h": FULL_FLOOR_H * night.duration_s / floor_s,
+        "serial_makespan_s": serial_makespan_s,
+        "speed_up": serial_makespan_s / night.duration_s,
+        "work_ratio": work_s / sum(serial_durations_s.values()),
+        "utilization": work_s / (speed_sum * night.duration_s),
     }
 
 
@@ -60,12 +81,16 @@ def format_number(value: float | None, specification: str) -> str:
 
 
 def format_runs(runs: list[Document]) -> list[str]:
-    row = "{:<20} {:<10} {:>8} {:>5} {:>11} {:>11}  {}".format
-    return [row("run", "state", "time, s", "W", "true error", "bound", "check")] + [
+    row = "{:<25} {:<9} {:>9} {:<11} {:>8} {:>9} {:>5} {:>10} {:>9}  {}".format
+    titles = ("run", "state", "tolerance", "scheme", "time, s", "planned W", "W", "true error")
+    return [row(*titles, "bound", "check")] + [
         row(
             run["name"],
             run["state"],
+            format_number(run.get("tolerance"), "g"),
+            run.get("scheme", {}).get("method", "-"),
             format_number(run.get("duration_s"), ".1f"),
+            format_number(run.get("predicted_work_ratio"), ".2f"),
             format_number(run.get("work_ratio"), ".2f"),
             format_number(run.get("true_error"), ".2e"),
             format_number(run.get("error_bound"), ".2e"),
@@ -79,13 +104,16 @@ def format_figures(report: Document) -> list[str]:
     settings = report["settings"]
     core_count = report["host_core_count"]
     return [
+        f"night        {settings['night']}, seed {settings['first_seed']}",
         f"setup        {settings['runs']} runs of {settings['steps']} steps in {settings['slices']}"
         f" slices on {'x'.join(map(str, settings['grid']))}; {report['node_count']} nodes"
         + (f" on one host with {core_count} cores" if core_count else ""),
         f"cost         {settings['step_cost_us']:g} us per step in {settings['cost_mode']} mode,"
-        f" so a serial run takes {report['serial_duration_s']:.1f} s",
+        f" and the mean serial run takes {report['serial_duration_s']:.1f} s",
         f"makespan     {report['makespan_s']:.1f} s"
         f" (submission {report['submission_duration_s']:.1f} s)",
+        f"floor        {report['floor_s']:.1f} s; makespan / floor = {report['floor_ratio']:.3f},"
+        f" or {report['scaled_night_h']:.2f} h for a floor of {FULL_FLOOR_H:.2f} h",
         f"scaled       {report['scaled_makespan_h']:.2f} h for {FULL_SERIAL_DURATION_H} h runs",
         f"speed-up     {report['speed_up']:.2f}x over one machine per run",
         f"W            {report['work_ratio']:.3f}",
@@ -97,6 +125,13 @@ def format_report(report: Document) -> str:
     lines = [*format_runs(report["runs"]), ""]
     if "makespan_s" in report:
         lines += format_figures(report)
+    if plan := report.get("plan"):
+        lines.append(f"plan         {plan['duration_s']:.1f} s: {plan['ratio']:.2f}x the makespan")
+    if forecast := report.get("forecast"):
+        lines.append(
+            f"forecast     {forecast['makespan_s']:.1f} s for {forecast['run_count']} runs, made"
+            f" after {forecast['time_s']:.1f} s: {forecast['ratio']:.2f}x their makespan"
+        )
     if path := report.get("critical_path"):
         shares = ", ".join(f"{name} {share:.1%}" for name, share in path["shares"].items())
         lines.append(f"last run     {shares} of its critical path of {path['duration_s']:.1f} s")
@@ -111,8 +146,8 @@ def format_report(report: Document) -> str:
             f" on the idle cluster: {urgent['slowdown']:.2f}x"
         )
     lines += [
-        f"errors       true {format_number(report['true_error'], '.2e')} K,"
-        f" certified bound {format_number(report['error_bound'], '.2e')} K",
+        f"errors       true {format_number(report['true_error'], '.2e')},"
+        f" certified bound {format_number(report['error_bound'], '.2e')}",
         f"checked      {report['verified_count']} of {len(report['runs'])} runs against the serial"
         f" solve; {report['miss_count']} misses",
     ]

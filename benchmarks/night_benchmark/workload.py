@@ -1,11 +1,20 @@
-"""The job files of a night."""
+"""The jobs of each night."""
 
 import argparse
-import json
 import random
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+
+from night_benchmark.jobs import Job
+from night_benchmark.random_jobs import draw_jobs
+
+NIGHTS = ("standard", "mixed", "uneven", "native", "plug-in")
+RUNS_PER_ZERO_TOLERANCE = 40
+UNEVEN_SIZE_SPREAD = 10
+RUNS_PER_LATE_ARRIVAL = 4
+MAX_ARRIVAL_FRACTION = 0.6
+MAX_SLICE_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -38,68 +47,56 @@ def choose_cases(run_count: int) -> list[str]:
     return apportion({name: case.standard_run_count for name, case in CASES.items()}, run_count)
 
 
-def format_table(defaults: Mapping[str, object], overrides: list[str]) -> str:
-    """Each of `overrides` is a line KEY=VALUE of TOML."""
-    values = {key: json.dumps(value) for key, value in defaults.items()}
-    for line in overrides:
-        key, _, value = line.partition("=")
-        values[key.strip()] = value
-    return "".join(f"{key} = {value}\n" for key, value in values.items())
-
-
-def write_job(
-    options: argparse.Namespace, directory: Path, name: str, case: Case, seed: int, **keys: str
-) -> Path:
-    job = {
-        "name": name,
-        "steps": options.steps,
-        "slices": options.slices,
-        "tolerance": options.tolerance,
-        "schedule": options.schedule,
-        **keys,
-    }
+def make_standard_job(options: argparse.Namespace, name: str, case_name: str, index: int) -> Job:
+    case = CASES[case_name]
     model = {
         "grid": options.grid,
         "horizontal_diffusivity_m2_s": case.horizontal_diffusivity_m2_s,
         "peak_current_m_s": case.peak_current_m_s,
         "weather": case.weather,
-        "seed": seed,
+        "seed": options.first_seed + index,
     }
-    cost = {"step_cost_us": options.step_cost_us, "mode": options.cost_mode}
-    path = directory / f"{name}.toml"
-    path.write_text(
-        f"{format_table(job, [])}\n[model]\n{format_table(model, options.model)}\n"
-        f"[scheme]\n{format_table({}, options.scheme)}\n[cost]\n{format_table(cost, [])}"
-    )
-    return path
+    return Job(f"{options.label}-{name}-{case_name}", options.steps, options.slices, model)
 
 
-def write_night_jobs(options: argparse.Namespace, directory: Path) -> list[Path]:
+def make_standard_jobs(options: argparse.Namespace) -> list[Job]:
     case_names = [options.case] * options.runs if options.case else choose_cases(options.runs)
-    owner_weights = {f"analyst-{rank}": 1 / rank for rank in range(1, options.owners + 1)}
-    owners = apportion(owner_weights, options.runs)
-    random.Random(options.first_seed).shuffle(owners)
     return [
-        write_job(
-            options,
-            directory,
-            f"{options.label}-{index:03}-{case_name}",
-            CASES[case_name],
-            options.first_seed + index,
-            owner=owners[index],
-        )
+        make_standard_job(options, f"{index:03}", case_name, index)
         for index, case_name in enumerate(case_names)
     ]
 
 
-def write_urgent_job(options: argparse.Namespace, directory: Path) -> Path:
-    return write_job(
-        options,
-        directory,
-        f"{options.label}-urgent-AN",
-        CASES["AN"],
-        options.first_seed + options.runs,
-        owner="forecaster",
-        priority="urgent",
-        schedule=options.urgent,
-    )
+def spread_sizes_and_arrivals(jobs: list[Job], generator: random.Random) -> None:
+    """Keeps the total of the steps, and the steps per slice."""
+    sizes = [UNEVEN_SIZE_SPREAD ** (index / max(len(jobs) - 1, 1)) for index in range(len(jobs))]
+    generator.shuffle(sizes)
+    for job, size in zip(jobs, sizes, strict=True):
+        scale = size * len(sizes) / sum(sizes)
+        job.step_count = max(1, round(job.step_count * scale))
+        job.slice_count = min(max(1, round(job.slice_count * scale)), MAX_SLICE_COUNT)
+    for job in generator.sample(jobs, len(jobs) // RUNS_PER_LATE_ARRIVAL):
+        job.arrival_fraction = generator.uniform(0, MAX_ARRIVAL_FRACTION)
+
+
+def make_night_jobs(options: argparse.Namespace, directory: Path) -> list[Job]:
+    generator = random.Random(options.first_seed)
+    is_standard = options.night == "standard"
+    jobs = make_standard_jobs(options) if is_standard else draw_jobs(options, directory)
+    owner_weights = {f"analyst-{rank}": 1 / rank for rank in range(1, options.owners + 1)}
+    owners = apportion(owner_weights, options.runs)
+    generator.shuffle(owners)
+    for job, owner in zip(jobs, owners, strict=True):
+        job.keys["owner"] = owner
+    if options.night == "uneven":
+        spread_sizes_and_arrivals(jobs, generator)
+    if options.night in ("mixed", "uneven", "native") and not options.no_zero_tolerance:
+        for index in range(0, len(jobs), RUNS_PER_ZERO_TOLERANCE):
+            generator.choice(jobs[index : index + RUNS_PER_ZERO_TOLERANCE]).tolerance = 0
+    return jobs
+
+
+def make_urgent_job(options: argparse.Namespace) -> Job:
+    job = make_standard_job(options, "urgent", "AN", options.runs)
+    job.keys = {"owner": "forecaster", "priority": "urgent", "schedule": options.urgent}
+    return job
