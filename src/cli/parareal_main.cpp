@@ -1,3 +1,5 @@
+#include <cstdlib>
+
 #include "cli/commands/commands.h"
 
 namespace parareal::cli {
@@ -33,5 +35,7 @@ void add_commands(Command& root) {
 }  // namespace parareal::cli
 
 int main(int argument_count, char** arguments) {
+  // HDF5 fails on a file system without locks. Output needs none: it is renamed when complete.
+  setenv("HDF5_USE_FILE_LOCKING", "FALSE", /*replace=*/0);
   return parareal::cli::run_command_line(argument_count, arguments, parareal::cli::add_commands);
 }

@@ -82,9 +82,12 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_size
 
 Result<void> write_new_file(const std::filesystem::path& path, std::span<const std::byte> content,
                             mode_t mode) {
-  const auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
+  auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
   RETURN_IF_ERROR(file);
-  if (!write_exactly(file->get(), content)) return make_errno_error("write", path);
+  // A network file system may report a failed write only in close(2).
+  if (!write_exactly(file->get(), content) || close(file->release()) != 0) {
+    return make_errno_error("write", path);
+  }
   return {};
 }
 
@@ -96,8 +99,11 @@ std::filesystem::path add_temporary_suffix(const std::filesystem::path& path) {
 Result<void> sync_path(const std::filesystem::path& path) {
   const auto file = open_file(path, O_RDONLY);
   RETURN_IF_ERROR(file);
-  if (fsync(file->get()) != 0) return make_errno_error("fsync", path);
-  return {};
+  if (fsync(file->get()) == 0) return {};
+  // Some file systems have no fsync for directories.
+  struct stat status{};
+  if (errno == EINVAL && fstat(file->get(), &status) == 0 && S_ISDIR(status.st_mode)) return {};
+  return make_errno_error("fsync", path);
 }
 
 Result<void> create_directories_durably(const std::filesystem::path& path) {
