@@ -41,6 +41,13 @@ def test_run_uses_configured_cluster(cluster, make_job, tmp_path):
     assert compute_digests(tmp_path / "a") == [event["sha256"] for event in events]
 
 
+def test_failed_write_does_not_lose_the_other_results(cluster, make_job, tmp_path):
+    (tmp_path / "a.nc").mkdir()
+    jobs = [make_job(name="a"), make_job(name="b")]
+    assert "a.nc" in cluster.run("run", *jobs, "--output", tmp_path, exit_code=2).stderr
+    assert (tmp_path / "b.nc").exists()
+
+
 def test_same_request_id_is_same_run_and_refuses_another_job(cluster, make_job):
     jobs = [make_job(), make_job(slices=5)]
     first, second = (

@@ -16,14 +16,18 @@ shift
 readonly startup_timeout_s=300
 
 mkdir -p "$output_directory/logs"
-cluster_directory=$(mktemp -d "$output_directory/cluster.XXXXXX")
-trap 'rm -rf "$cluster_directory"' EXIT
+# The key and the token never reach the shared file system: the tasks get them in their environment.
+cluster_directory=$(mktemp -d)
+config_directory=$(mktemp -d "$output_directory/config.XXXXXX")
+trap 'rm -rf "$cluster_directory" "$config_directory"' EXIT
 
+# --all includes hidden partitions.
+slurm_names=()
 hosts=()
 while read -r slurm_name host; do
+  slurm_names+=("$slurm_name")
   hosts+=("$host")
-  ln -s "hosts/$host" "$cluster_directory/node-$slurm_name"
-done < <(sinfo --noheader --Node --nodes "$SLURM_JOB_NODELIST" --format '%N %o' | sort -u)
+done < <(sinfo --all --noheader --Node --nodes "$SLURM_JOB_NODELIST" --format '%N %o' | sort -u)
 
 # Ports depend on the allocation, so that two clusters can share a host.
 port=$((20000 + 2 * (SLURM_JOB_ID % 5000)))
@@ -32,21 +36,32 @@ parareal cluster init --directory "$cluster_directory" --data-directory data --p
   --api-port $((port + 1)) --solve-slots "$SLURM_CPUS_PER_TASK" "${init_options[@]}" "${hosts[@]}" \
   > /dev/null
 export PARAREAL_CONFIG=$cluster_directory/client.toml
+for index in "${!hosts[@]}"; do
+  cp "$cluster_directory/hosts/${hosts[index]}/parareald.toml" \
+    "$config_directory/${slurm_names[index]}.toml"
+done
 
 # Runs on each host. The node's data stays on the host's own disk, under TMPDIR.
 run_node() {
   node_directory=$(mktemp -d)
   trap 'rm -rf "$node_directory"' EXIT
   trap : TERM # Slurm signals parareald too; its exit status becomes the task's.
-  cp "$1/node-$SLURMD_NODENAME"/* "$node_directory"
+  cp "$1/$SLURMD_NODENAME.toml" "$node_directory/parareald.toml"
+  umask 077
+  echo "$NODE_CERTIFICATE" > "$node_directory/cluster.crt"
+  echo "$NODE_KEY" > "$node_directory/cluster.key"
+  echo "$NODE_TOKEN" > "$node_directory/token"
+  unset NODE_KEY NODE_TOKEN
   parareald --config "$node_directory/parareald.toml"
 }
 export -f run_node
 
-# The loss of a host must not end the other tasks.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task "$SLURM_CPUS_PER_TASK" \
-  --output "$output_directory/logs/node-%t.log" bash -c 'run_node "$@"' run_node "$cluster_directory" &
-trap 'scancel --signal=TERM "$SLURM_JOB_ID.0"; wait; rm -rf "$cluster_directory"' EXIT
+# The loss of a host must not end the other tasks. --export overrides that of sbatch.
+NODE_CERTIFICATE=$(< "$cluster_directory/cluster.crt") NODE_KEY=$(< "$cluster_directory/cluster.key") \
+  NODE_TOKEN=$(< "$cluster_directory/token") \
+  srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task "$SLURM_CPUS_PER_TASK" \
+  --output "$output_directory/logs/node-%t.log" bash -c 'run_node "$@"' run_node "$config_directory" &
+trap 'rm -rf "$cluster_directory" "$config_directory"; scancel --signal=TERM "$SLURM_JOB_ID.0"; wait' EXIT
 
 until (($(parareal cluster status 2> /dev/null | grep -cw alive) == ${#hosts[@]})); do
   if ((SECONDS > startup_timeout_s)); then

@@ -124,25 +124,29 @@ struct RunCommand {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
     std::vector<std::string> run_ids;
+    std::vector<ReadOptions> read_options;
     RETURN_IF_ERROR(submit_jobs(**client, jobs, "", [&](const json& status) {
       run_ids.push_back(status.at("run_id"));
+      read_options.emplace_back().problem_sha256 = status.at("problem_sha256");
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     }));
-    Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids);
+    // A write error is deferred, because returning deletes a temporary cluster with the other runs.
+    Result<void> write_outcome;
+    const auto write_result = [&](size_t index, json& status) {
+      if (status.at("state") != "complete" || !outputs[index].require_destination()) return;
+      const Result<json> summary =
+          fetch_result(*connection.get_run(run_ids[index]), read_options[index], outputs[index]);
+      if (summary) return status.update(*summary);
+      write_outcome = jobs[index].attribute_error(summary.error());
+      if (jobs.size() > 1) print_note("warning: " + write_outcome.error().message);
+    };
+    const Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids, write_result);
     RETURN_IF_ERROR(statuses);
 
     ExitCode exit_code = ExitCode::kSuccess;
-    for (size_t index = 0; index < jobs.size(); ++index) {
-      json& status = (*statuses)[index];
-      if (status.at("state") == "complete" && outputs[index].require_destination()) {
-        const Result<json> summary =
-            fetch_result(*connection.get_run(run_ids[index]), {}, outputs[index]);
-        RETURN_IF_ERROR(summary);
-        status.update(*summary);
-      }
-      report_outcome(status, exit_code);
-    }
+    for (const json& status : *statuses) report_outcome(status, exit_code);
+    RETURN_IF_ERROR(write_outcome);
     return exit_code;
   }
 };

@@ -32,7 +32,8 @@ Progress describe_progress(const json& status) {
 }  // namespace
 
 Result<std::vector<json>> wait_for_runs(Connection& connection,
-                                        const std::vector<std::string>& run_ids) {
+                                        const std::vector<std::string>& run_ids,
+                                        const std::function<void(size_t, json&)>& handle_outcome) {
   std::vector<RemoteRun> runs;
   for (const std::string& run_id : run_ids) {
     Result<RemoteRun> run = connection.get_run(run_id);
@@ -48,6 +49,7 @@ Result<std::vector<json>> wait_for_runs(Connection& connection,
         Result<json> status = runs[index].get_status();
         RETURN_IF_ERROR(status);
         statuses[index] = *std::move(status);
+        if (handle_outcome && !is_active(statuses[index])) handle_outcome(index, statuses[index]);
       }
       bars.push_back(describe_progress(statuses[index]));
     }
