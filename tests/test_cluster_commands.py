@@ -1,6 +1,8 @@
 """cluster up, down, status, drain, resume and remove."""
 
 import shutil
+import signal
+from pathlib import Path
 
 from harness import is_process_running, wait_until
 
@@ -87,3 +89,14 @@ def test_drained_node_holds_nothing_and_can_be_removed(start_cluster, make_job):
     cluster.start_nodes()
     assert cluster.read_json("verify", run_id)["verified"]
     cluster.run("cluster", "drain", "absent-node", exit_code=2)
+
+
+def test_paused_node_is_not_reported_as_ready(start_cluster):
+    cluster = start_cluster(3)
+    cluster.signal_node(2, signal.SIGSTOP)
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{cluster.nodes[2]['pid']}/status").read_text())
+    assert [node["ready"] for node in cluster.start_nodes()["nodes"]] == [True, True, False]
+    assert (
+        "2 of 3 nodes are ready"
+        in cluster.run("cluster", "up", "--directory", cluster.directory).stdout
+    )

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster/local_cluster.h"
@@ -12,6 +13,17 @@ constexpr int kMaxSolveSlotCount = 1024;
 constexpr int kMaxHeartbeatIntervalMs = 60'000;
 constexpr double kMaxCostScale = 1000;
 
+// A removed node has no process.
+bool is_ready(const LocalNode& node) {
+  return node.get_process().find_pid() && !node.get_process().is_paused();
+}
+
+std::string format_ready_count(const LocalCluster& cluster) {
+  const auto ready_count = std::ranges::count_if(cluster.nodes, is_ready);
+  if (ready_count == std::ssize(cluster.nodes)) return std::to_string(ready_count);
+  return fmt::format("{} of {}", ready_count, cluster.nodes.size());
+}
+
 nlohmann::json format_cluster(const LocalCluster& cluster) {
   nlohmann::json document{{"client_config", cluster.client_config_path},
                           {"failure_domain", "process"}};
@@ -19,6 +31,7 @@ nlohmann::json format_cluster(const LocalCluster& cluster) {
     const std::optional<pid_t> pid = node.get_process().find_pid();
     document["nodes"].push_back({{"name", node.name},
                                  {"pid", pid ? nlohmann::json(*pid) : nlohmann::json()},
+                                 {"ready", is_ready(node)},
                                  {"api_url", node.get_api_url()},
                                  {"data_directory", node.get_data_directory()},
                                  {"config", node.get_config_path()},
@@ -61,7 +74,7 @@ struct ClusterUpCommand {
         "host");
     print_result(format_cluster(*cluster),
                  fmt::format("{} nodes are ready; status page: {}\nexport PARAREAL_CONFIG={}",
-                             cluster->nodes.size(), cluster->nodes.front().get_api_url(),
+                             format_ready_count(*cluster), cluster->nodes.front().get_api_url(),
                              cluster->client_config_path.string()));
     return ExitCode::kSuccess;
   }
