@@ -1,5 +1,9 @@
 """fetch, serial and verify, and runs that continue another."""
 
+import contextlib
+import http.client
+import json
+
 import netCDF4
 import numpy
 import pytest
@@ -14,6 +18,14 @@ def job(tmp_path_factory):
 @pytest.fixture(scope="module")
 def run_id(cluster, job):
     return cluster.complete_run(job)
+
+
+def download_resource(cluster, target):
+    headers = {"Authorization": f"Bearer {cluster.get_token()}"}
+    address = cluster.nodes[0]["api_url"].removeprefix("http://")
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request("GET", target, headers=headers)
+        return connection.getresponse().read()
 
 
 def read_states(path):
@@ -131,9 +143,14 @@ def test_verify_measures_true_error(cluster, job, run_id, tmp_path):
     report = cluster.read_json("verify", run_id, "--serial", "--recompute")
     cluster.run("fetch", run_id, "--raw", tmp_path / "cluster")
     cluster.run("serial", job, "--raw", tmp_path / "serial")
-    assert report["slice_true_errors"] == [
-        compute_distance(path, tmp_path / "serial" / path.name)
-        for path in sorted((tmp_path / "cluster").iterdir())
-    ]
+    slices = json.loads(download_resource(cluster, f"/v1/runs/{run_id}/slices"))["slices"]
+    serial_paths = sorted((tmp_path / "serial").glob("*.f64"))
+    end_errors = [compute_distance(path, tmp_path / "cluster" / path.name) for path in serial_paths]
+    start_errors = [0]
+    for entry, serial_path in zip(slices[1:], serial_paths[:-1], strict=True):
+        content = download_resource(cluster, f"/v1/runs/{run_id}/blobs/{entry['start_sha256']}")
+        start_errors.append(abs(numpy.frombuffer(content) - numpy.fromfile(serial_path)).max())
+    assert report["slice_true_errors"] == list(map(max, start_errors, end_errors)) != end_errors
+    assert report["true_error"] == max(start_errors + end_errors)
     assert report["verified"]
     assert 0 < report["true_error"] <= report["error_bound"] <= 1e-3
