@@ -95,7 +95,11 @@ class Transport:
             content = response.read()
         if response.status == 200:
             return content
-        message = json.loads(content)["error"]["message"]
+        try:
+            message = json.loads(content)["error"]["message"]
+        except (ValueError, LookupError, TypeError) as error:
+            # Not a node's response: a proxy or another server has answered.
+            raise _NodeError(f"unexpected response with HTTP status {response.status}") from error
         raise _NodeError(message) if response.status >= 500 else RefusedError(message)
 
     def _create_connection(self, url: str) -> http.client.HTTPConnection:

@@ -66,7 +66,7 @@ class Client:
             answer = self._submit_file(job, request_id)
         for message in answer.get("warnings", []):
             warnings.warn(message, SubmissionWarning, stacklevel=2)
-        return self.get_run(answer["run_id"])
+        return Run(answer["run_id"], self._transport, self._executable, answer["problem_sha256"])
 
     def get_run(self, run_id: str) -> Run:
         """Returns a handle. An unknown `run_id` is refused when the handle is first used."""

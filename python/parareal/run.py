@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
+from parareal._certificates import CertificateChecker, check_problem
 from parareal._executable import Executable
 from parareal._transport import Transport
 from parareal.errors import RunFailedError
@@ -29,8 +30,15 @@ _PREFETCH_COUNT = 4
 class Run:
     """A handle from `Client.submit_job` or `Client.get_run`."""
 
-    def __init__(self, run_id: str, transport: Transport, executable: Executable) -> None:
+    def __init__(
+        self,
+        run_id: str,
+        transport: Transport,
+        executable: Executable,
+        problem_sha256: str | None = None,
+    ) -> None:
         self.run_id = run_id
+        self._problem_sha256 = problem_sha256
         self._target = f"/v1/runs/{quote(run_id, safe='')}"
         self._transport = transport
         self._executable = executable
@@ -49,7 +57,8 @@ class Run:
         Ends only if the run is complete.
 
         Raises:
-            RunFailedError: After the last saved slice of a failed or cancelled run.
+            RunFailedError: After the last saved slice of a failed or cancelled run, or at a
+                certificate that contradicts the job or its predecessor.
             TimeoutError: If the run is still active `timeout_s` after the iteration began.
         """
         for batch in self._iterate_batches(first_slice_index, timeout_s):
@@ -73,8 +82,7 @@ class Run:
 
     def wait_until_complete(self, *, timeout_s: float | None = None) -> RunStatus:
         """Returns the status of the complete run. Raises as `iterate_slices` does."""
-        # No slice has this index, so the polls carry no certificates.
-        list(self.iterate_slices(self.get_status().slice_count, timeout_s=timeout_s))
+        list(self.iterate_slices(timeout_s=timeout_s))
         return self.get_status()
 
     def read_state(self, accepted_slice: AcceptedSlice) -> memoryview:
@@ -88,7 +96,7 @@ class Run:
             accepted_slice.sha256,
             accepted_slice.holder_urls,
         )
-        return memoryview(content).cast("d", self._state_shape)
+        return memoryview(content).cast("d", self._details["state_shape"])
 
     def fetch_netcdf(
         self,
@@ -136,13 +144,20 @@ class Run:
         self, first_slice_index: int, timeout_s: float | None
     ) -> Iterator[list[AcceptedSlice]]:
         deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        checker = CertificateChecker(self._details)
         while True:
             wait_s = min(_LONG_POLL_S, max(0, deadline - time.monotonic()))
-            target = f"{self._target}/slices?from={first_slice_index}&wait_s={wait_s:.3f}"
+            target = f"{self._target}/slices?from={checker.checked_count}&wait_s={wait_s:.3f}"
             answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
-            yield [AcceptedSlice.parse_json(entry) for entry in answer["slices"]]
-            first_slice_index += len(answer["slices"])
+            for entry in answer["slices"]:
+                checker.check_next(entry)
+            yield [
+                AcceptedSlice.parse_json(entry)
+                for entry in answer["slices"]
+                if entry["slice_index"] >= first_slice_index
+            ]
             if answer["state"] == "complete":
+                checker.check_complete()
                 return
             if answer["state"] in FINAL_STATES:
                 raise RunFailedError(self._describe_failure(answer))
@@ -153,8 +168,10 @@ class Run:
                 )
 
     @cached_property
-    def _state_shape(self) -> list[int]:
-        return list(self._transport.request_json("GET", f"{self._target}?job=1")["state_shape"])
+    def _details(self) -> dict[str, Any]:
+        details = self._transport.request_json("GET", f"{self._target}?job=1")
+        check_problem(details, self._problem_sha256)
+        return details
 
     def _describe_failure(self, answer: dict[str, Any]) -> str:
         if answer["state"] == "cancelled":

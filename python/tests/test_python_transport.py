@@ -63,10 +63,19 @@ def test_unavailable_answer_is_retried_until_the_timeout(tmp_path):
             make_client(tmp_path, url, retry_timeout_s=0).list_runs()
 
 
+@pytest.mark.parametrize("content", [b'{"message": "no upstream"}', b'{"error": "busy"}', b"\xff"])
+def test_error_response_of_a_proxy_counts_as_unavailable(tmp_path, content):
+    with (
+        serve_responses([(503, content)]) as url,
+        pytest.raises(parareal.ClusterUnavailableError, match="HTTP status 503"),
+    ):
+        make_client(tmp_path, url, retry_timeout_s=0).list_runs()
+
+
 def test_corrupt_download_is_never_returned(tmp_path):
     content = bytes(16)
     accepted = parareal.AcceptedSlice(0, hashlib.sha256(content).hexdigest(), 0, (), ())
-    details = json.dumps({"state_shape": [2]}).encode()
+    details = json.dumps({"state_shape": [2], "problem_sha256": "0" * 64}).encode()
     with serve_responses([(200, b"x" * 16), (200, content), (200, details)]) as url:
         assert make_client(tmp_path, url).get_run("a").read_state(accepted).tolist() == [0, 0]
 
