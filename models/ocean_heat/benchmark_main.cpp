@@ -58,20 +58,16 @@ void run_benchmark(const Problem& problem, const Parameters& parameters) {
   problem.write_initial_state(state);
   const auto update_count =
       static_cast<double>(kSliceStepCount * problem.basin.grid.count_wet_cells());
+  Gang gang(problem.basin.grid);
   for (const Kernels* kernels : list_supported_kernels()) {
     Integrator integrator(problem.basin, *kernels);
     print_timing(fmt::format("fine, {}", kernels->instruction_set), "ns per wet cell-step",
-                 1e9 / update_count, [&] {
-                   integrator.load_state(state);
-                   integrator.advance_fine(0, kSliceStepCount);
-                   integrator.store_state(state);
-                 });
+                 1e9 / update_count,
+                 [&] { integrator.advance_fine(gang, state, 0, kSliceStepCount); });
   }
   Integrator integrator(problem.basin);
-  print_timing("layout conversion", "ms per call", 1e3, [&] {
-    integrator.load_state(state);
-    integrator.store_state(state);
-  });
+  print_timing("layout conversion", "ms per call", 1e3,
+               [&] { integrator.advance_fine(gang, state, 0, 0); });
   benchmark_coarse_solvers(integrator, state);
 }
 

@@ -2,8 +2,10 @@
 
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/coarse/tiled_solver.h"
 #include "ocean_heat/fine/error_bounds.h"
 #include "ocean_heat/fine/integrator.h"
 #include "ocean_heat/problem/output_fields.h"
@@ -22,17 +24,41 @@ struct Instance {
         coarse(make_coarse_solvers(integrator, config.tolerance, config.step_count)) {}
 
   size_t get_value_count() const { return problem.basin.grid.get_cell_count(); }
+  double convert_to_work(int64_t update_count) const {
+    return static_cast<double>(update_count) / static_cast<double>(wet_cell_count);
+  }
 
   Problem problem;
   Integrator integrator;
   CoarseSolverSet coarse;
   PararealModelInfo info{};
   int64_t wet_cell_count = problem.basin.grid.count_wet_cells();
+  std::vector<double> column_costs;
   int64_t run_step_count = 0;
   double step_rounding_bound = 0;
 };
 
 Instance& get_instance(void* pointer) { return *static_cast<Instance*>(pointer); }
+
+// Returns null unless `solver_index` is that of a coarse solver that can be split.
+TiledSolver* find_tiled_solver(const Instance& instance, int32_t solver_index) {
+  if (solver_index < 0 || solver_index >= instance.info.coarse_solver_count) return nullptr;
+  return dynamic_cast<TiledSolver*>(instance.coarse.solvers[solver_index].get());
+}
+
+void describe_tiling(Instance& instance) {
+  const Grid& grid = instance.problem.basin.grid;
+  instance.column_costs.assign(grid.level_counts.begin(), grid.level_counts.end());
+  PararealTiling& tiling = instance.info.tiling;
+  tiling = {.shape = {grid.nz, grid.ny, grid.nx, 1},
+            .min_tile_size = {},
+            .alignment = {},
+            .column_costs = instance.column_costs.data(),
+            .can_split_coarse_solver = {}};
+  for (int32_t index = 0; index < instance.info.coarse_solver_count; ++index) {
+    tiling.can_split_coarse_solver[index] = find_tiled_solver(instance, index) != nullptr ? 1 : 0;
+  }
+}
 
 Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   const Parameters parameters = read_parameters(config);
@@ -58,6 +84,7 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   }
   info.relaxation_solver_index = instance->coarse.relaxation_solver_index;
   info.middle_solver_index = instance->coarse.middle_solver_index;
+  describe_tiling(*instance);
   return instance;
 }
 
@@ -93,10 +120,9 @@ int32_t write_initial_state(void* pointer, double* state) {
 
 int32_t advance_fine(void* pointer, double* values, int64_t first_step_index, int64_t step_count) {
   Instance& instance = get_instance(pointer);
-  const std::span state(values, instance.get_value_count());
-  instance.integrator.load_state(state);
-  instance.integrator.advance_fine(first_step_index, step_count);
-  instance.integrator.store_state(state);
+  Gang gang(instance.problem.basin.grid);
+  instance.integrator.advance_fine(gang, {values, instance.get_value_count()}, first_step_index,
+                                   step_count);
   return kSuccess;
 }
 
@@ -104,10 +130,26 @@ int32_t advance_coarse(void* pointer, int32_t solver_index, double* state, int64
                        int64_t step_count, double* work) {
   return call_coarse_solver(
       pointer, solver_index, [&](const Instance& instance, CoarseSolver& solver, size_t count) {
-        const int64_t update_count =
-            solver.advance_state({state, count}, first_step_index, step_count);
-        *work = static_cast<double>(update_count) / static_cast<double>(instance.wet_cell_count);
+        *work = instance.convert_to_work(
+            solver.advance_state({state, count}, first_step_index, step_count));
       });
+}
+
+int32_t advance_tile(void* pointer, const PararealGang* description, int32_t solver_index,
+                     double* values, int64_t first_step_index, int64_t step_count, double* work) {
+  Instance& instance = get_instance(pointer);
+  const Grid& grid = instance.problem.basin.grid;
+  Gang gang(grid, description);
+  const std::span tile_state(values, gang.get_tile().get_column_count() * grid.nz);
+  if (solver_index == PARAREAL_FINE_SOLVER_INDEX) {
+    instance.integrator.advance_fine(gang, tile_state, first_step_index, step_count);
+  } else if (TiledSolver* solver = find_tiled_solver(instance, solver_index)) {
+    *work = instance.convert_to_work(
+        solver->advance_tile(gang, tile_state, first_step_index, step_count));
+  } else {
+    return kFailure;
+  }
+  return gang.is_abandoned() ? kFailure : kSuccess;
 }
 
 int32_t get_error_bounds(void* pointer, int64_t /*first_step_index*/, int64_t step_count,
@@ -159,6 +201,7 @@ const PararealModel& get_model() {
     table.restrict_state = restrict_state;
     table.prolong_state = prolong_state;
     table.describe_fields = describe_fields;
+    table.advance_tile = advance_tile;
     return table;
   }();
   return model;

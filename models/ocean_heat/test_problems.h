@@ -88,17 +88,15 @@ inline const auto kTestGrids =
 
 inline State solve_fine(Integrator& integrator, State state, int64_t first_step_index,
                         int64_t step_count) {
-  integrator.load_state(state);
-  integrator.advance_fine(first_step_index, step_count);
-  integrator.store_state(state);
+  Gang gang(integrator.get_basin().grid);
+  integrator.advance_fine(gang, state, first_step_index, step_count);
   return state;
 }
 
 inline State solve_imex(Integrator& integrator, State state, int64_t first_step_index,
                         int64_t step_count) {
-  integrator.load_state(state);
-  integrator.advance_imex(first_step_index, step_count);
-  integrator.store_state(state);
+  Gang gang(integrator.get_basin().grid);
+  integrator.advance_imex(gang, state, first_step_index, step_count);
   return state;
 }
 

@@ -38,4 +38,19 @@ struct Basin {
   double step_duration_s;  // Of the fine solver.
 };
 
+// What a kernel needs to run on a window of `parent`, in the window's own block layout. The forcing
+// is read from the parent's fields.
+struct BasinView {
+  const Basin& parent;
+  const Stencil& stencil;
+  const FaceVelocities& velocities;
+  // The parent's indexes of the window's first column.
+  int x_origin = 0;
+  int y_origin = 0;
+};
+
+inline BasinView get_whole_view(const Basin& basin) {
+  return {basin, basin.stencil, basin.velocities};
+}
+
 }  // namespace parareal::ocean_heat

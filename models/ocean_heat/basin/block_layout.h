@@ -6,10 +6,13 @@
 // has four neighbours. Dry cells hold +0.0. Two-dimensional fields use the layout with one level.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "ocean_heat/basin/grid.h"
+#include "ocean_heat/basin/region.h"
 #include "ocean_heat/support/aligned_vector.h"
 
 namespace parareal::ocean_heat {
@@ -59,8 +62,40 @@ AlignedVector<double> make_column_field(const Grid& grid, const Function& get_va
   return field;
 }
 
-// Ignores the dry cells of `state`, and does not write the halo of `field`.
-void copy_state_to_blocks(const Grid& grid, std::span<const double> state, std::span<double> field);
-void copy_blocks_to_state(const Grid& grid, std::span<const double> field, std::span<double> state);
+// `state` is [nz][y][x] for the columns of `region`. Loading ignores its dry cells, and writes no
+// other column of `field`.
+void copy_state_to_blocks(const Grid& grid, const Region& region, std::span<const double> state,
+                          double* field);
+void copy_blocks_to_state(const Grid& grid, const Region& region, const double* field,
+                          std::span<double> state);
+
+// Copies the levels [first_level, end_level) of the columns of `window` to a layout whose grid is
+// that window. get_target(column_index, level) returns the address of a level of a block there.
+// Lanes east of the window receive the values of the columns that follow it.
+template <typename Function>
+void copy_window(const BlockLayout& layout, const float* field, const Region& window,
+                 int first_level, int end_level, const Function& get_target) {
+  constexpr size_t kBlockSizeBytes = kBlockWidth * sizeof(float);
+  const BlockLayout target_layout(window.get_width(), window.get_height(), 1);
+  for (int y_index = 0; y_index < window.get_height(); ++y_index) {
+    for (int x_index = 0; x_index < window.get_width(); x_index += kBlockWidth) {
+      const int64_t target_index = target_layout.get_column_index(x_index, y_index);
+      std::array<const float*, kBlockWidth> columns{};
+      for (int lane = 0; lane < kBlockWidth; ++lane) {
+        columns[lane] = field + layout.get_cell_index(window.x_begin + x_index + lane,
+                                                      window.y_begin + y_index, 0);
+      }
+      for (int level = first_level; level < end_level; ++level) {
+        float* target = get_target(target_index, level);
+        const int offset = level * kBlockWidth;
+        if (window.x_begin % kBlockWidth == 0) {
+          std::memcpy(target, columns[0] + offset, kBlockSizeBytes);
+        } else {
+          for (int lane = 0; lane < kBlockWidth; ++lane) target[lane] = columns[lane][offset];
+        }
+      }
+    }
+  }
+}
 
 }  // namespace parareal::ocean_heat

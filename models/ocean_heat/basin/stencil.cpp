@@ -53,7 +53,8 @@ Stencil::Stencil(const Grid& grid, const Mixing& mixing)
       restoring_rate(mixing.piston_velocity_m_s / grid.z.get_width(0)),
       level_counts(make_column_field(
           grid, [&](int x_index, int y_index) { return grid.get_level_count(x_index, y_index); })),
-      block_level_counts(layout.get_column_count() / kBlockWidth) {
+      block_level_counts(layout.get_column_count() / kBlockWidth),
+      block_open_level_counts(block_level_counts.size()) {
   for (int y_index = 0; y_index < grid.ny; ++y_index) {
     rows.push_back(compute_row_coefficients(grid, mixing.horizontal_diffusivity_m2_s, y_index));
   }
@@ -66,9 +67,19 @@ Stencil::Stencil(const Grid& grid, const Mixing& mixing)
     west_diffusion[x_index] = x_advection[x_index] * compute_inverse_spacing(grid.x, x_index);
     east_diffusion[x_index] = x_advection[x_index] * compute_inverse_spacing(grid.x, x_index + 1);
   }
-  for (size_t column = 0; column < level_counts.size(); ++column) {
-    int& maximum = block_level_counts[column / kBlockWidth];
-    maximum = std::max(maximum, static_cast<int>(level_counts[column]));
+  for (int64_t column = layout.row_stride; column < layout.get_column_count() - layout.row_stride;
+       column += kBlockWidth) {
+    const double* counts = &level_counts[column];
+    double minimum = std::min(counts[-1], counts[kBlockWidth]);
+    double maximum = 0;
+    for (int lane = 0; lane < kBlockWidth; ++lane) {
+      minimum =
+          std::min(std::min(minimum, counts[lane]),
+                   std::min(counts[lane - layout.row_stride], counts[lane + layout.row_stride]));
+      maximum = std::max(maximum, counts[lane]);
+    }
+    block_level_counts[column / kBlockWidth] = static_cast<int>(maximum);
+    block_open_level_counts[column / kBlockWidth] = static_cast<int>(minimum);
   }
 }
 

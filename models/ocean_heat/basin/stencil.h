@@ -50,8 +50,11 @@ struct Stencil {
   AlignedVector<double> east_diffusion;
   AlignedVector<double> x_advection;
   double restoring_rate;
-  AlignedVector<double> level_counts;   // Two-dimensional, in the block layout.
-  std::vector<int> block_level_counts;  // The maximum in each block, by column index / kBlockWidth.
+  AlignedVector<double> level_counts;  // Two-dimensional, in the block layout.
+  // By column index / kBlockWidth: the maximum in each block, and the minimum in the block and the
+  // columns next to it. Above that minimum, every horizontal face of the block is open.
+  std::vector<int> block_level_counts;
+  std::vector<int> block_open_level_counts;
 };
 
 }  // namespace parareal::ocean_heat

@@ -3,19 +3,21 @@
 #include <algorithm>
 
 #include "ocean_heat/coarse/algebra_cost.h"
-#include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/coarse/tiled_solver.h"
 
 namespace parareal::ocean_heat {
 
 // First-order IMEX steps on the full grid, at the horizontal monotonicity limit.
-class ImexSolver final : public CoarseSolver {
+class ImexSolver final : public TiledSolver {
  public:
   // Wide cells have a monotonicity limit of days, which is too inaccurate for the surface terms.
   // See journal/imex-step-limit.md.
   static constexpr double kFullGridMinStepRatio = 1.0 / 32;
 
   explicit ImexSolver(Integrator& integrator, double min_step_ratio = 0)
-      : integrator_(integrator), min_step_ratio_(min_step_ratio) {}
+      : TiledSolver(integrator.get_basin().grid),
+        integrator_(integrator),
+        min_step_ratio_(min_step_ratio) {}
 
   PararealCoarseSolver get_description() const override {
     return {.name = "imex1",
@@ -24,12 +26,11 @@ class ImexSolver final : public CoarseSolver {
             .reduced_value_count = 0};
   }
 
-  int64_t advance_state(std::span<double> state, int64_t first_step_index,
-                        int64_t step_count) override {
-    integrator_.load_state(state);
+  int64_t advance_tile(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                       int64_t step_count) override {
     const int64_t update_count =
-        integrator_.advance_imex(first_step_index, step_count, min_step_ratio_);
-    integrator_.store_state(state);
+        integrator_.advance_imex(gang, tile_state, first_step_index, step_count, min_step_ratio_,
+                                 get_update_cost(kTridiagonalPassCount));
     return update_count + compute_algebra_cost(kTridiagonalPassCount, update_count);
   }
 

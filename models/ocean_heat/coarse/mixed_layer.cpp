@@ -1,8 +1,9 @@
 #include "ocean_heat/coarse/mixed_layer.h"
 
 #include <algorithm>
+#include <vector>
 
-#include "ocean_heat/coarse/algebra_cost.h"
+#include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -18,64 +19,97 @@ constexpr int kStepPassCount = 3;
 
 }  // namespace
 
-MixedLayer::MixedLayer(const Basin& parent, const Kernels& kernels,
-                       const MultirateSettings& settings, int level_count,
-                       std::span<const double> state, StepInterval solve_steps)
-    : range_(parent, kernels, 0, level_count),
-      settings_(settings),
-      exchange_rates_(kernels.compute_exchange_rates(range_.get_basin())),
-      solve_end_index_(solve_steps.get_end_index()),
-      steps_{solve_steps.first_index - 1, 1},
-      current_(range_.load_field(state)),
-      next_(current_.size()),
-      increments_{next_, next_},
-      divergences_(current_.size()),
-      scratch_(int64_t{kImplicitScratchColumnCount} * level_count),
-      earlier_(parent.stencil.layout.get_column_count()) {
+MixedLayer::MixedLayer(LevelPartition& partition, int64_t step_index)
+    : partition_(partition),
+      solve_(partition.solve),
+      steps_{step_index - 1, 1},
+      fields_{allocate_field(), allocate_field(), allocate_field()},
+      start_(fields_[0]),
+      current_(start_),
+      increments_{allocate_field(), allocate_field()},
+      divergences_(allocate_field()),
+      scratch_(int64_t{kImplicitScratchColumnCount} * partition.mixed_level_count),
+      earlier_(partition.stencil.layout.get_column_count()) {
+  const Stencil& stencil = partition.subdomain.get_view().stencil;
+  const double duration_s = solve_.basin.step_duration_s;
+  double upper_conductance_m_s = 0;
+  for (int level = 0; level < partition.mixed_level_count; ++level) {
+    const HorizontalRates& rates = solve_.level_rates[level];
+    const LevelCoefficients& coefficients = stencil.levels[level];
+    const double explicit_rate =
+        rates.total + (level == 0 ? duration_s * stencil.restoring_rate : 0);
+    const double vertical_rate = duration_s * coefficients.inverse_thickness *
+                                 (upper_conductance_m_s + coefficients.convective_conductance_m_s);
+    upper_conductance_m_s = coefficients.convective_conductance_m_s;
+    horizontal_rates_.diffusion = std::max(horizontal_rates_.diffusion, rates.diffusion);
+    horizontal_rates_.advection = std::max(horizontal_rates_.advection, rates.advection);
+    explicit_rate_ = std::max(explicit_rate_, explicit_rate);
+    total_rate_ = std::max(total_rate_, explicit_rate + vertical_rate);
+  }
+  partition.subdomain.load_field(solve_.tile_state, current_);
   add_last_level(current_, 1, earlier_);
   later_ = earlier_;
 }
 
 bool MixedLayer::advance_layer(StepInterval steps, const LevelTrajectory& below) {
-  const double mean_current_scale = compute_mean_forcing(range_.get_parent(), steps).current_scale;
+  const double mean_current_scale = compute_mean_forcing(solve_.basin, steps).current_scale;
   steps_ = steps;
   start_ = current_;
   std::ranges::fill(earlier_, 0.0);
   // The mean over the fine steps' start times, by linear interpolation within each step.
   const double half_weight = 0.5 / static_cast<double>(steps.count);
   double end_weight = 0;
-  for (int64_t index = steps.first_index; index < steps.get_end_index();) {
+  // A deeper halo would need the three fields of earlier tendencies too.
+  const size_t cycle_step_count = solve_.gang.is_split() ? 1 : kMaxSkewedStepCount;
+  std::vector<PlannedStep> cycle;
+  bool has_inversion = false;
+  for (int64_t index = steps.first_index;
+       index < steps.get_end_index() && !solve_.gang.is_abandoned();) {
     const int64_t count = choose_step_count(index, mean_current_scale);
-    add_last_level(current_, end_weight + half_weight * static_cast<double>(count + 1), earlier_);
+    cycle.push_back(plan_step({index, count}, below));
+    cycle.back().multistep.sum_weight = end_weight + half_weight * static_cast<double>(count + 1);
     end_weight = half_weight * static_cast<double>(count - 1);
-    if (run_step({index, count}, below) && range_.get_basin().mixing.has_convection()) return true;
     index += count;
+    if (cycle.size() == cycle_step_count || index == steps.get_end_index()) {
+      has_inversion |= run_steps(cycle);
+      cycle.clear();
+    }
   }
   add_last_level(current_, end_weight, earlier_);
   fit_trajectory();
-  return false;
+  return has_inversion;
 }
 
-void MixedLayer::store_state(int64_t step_index, std::span<double> state) const {
-  range_.store_field(step_index == steps_.first_index ? start_ : current_, state);
+void MixedLayer::store_state(int64_t step_index) const {
+  partition_.subdomain.store_field(step_index == steps_.first_index ? start_ : current_,
+                                   solve_.tile_state);
+}
+
+double* MixedLayer::allocate_field() {
+  const int64_t cell_count = partition_.subdomain.get_layout().get_cell_count();
+  auto* field = partition_.arena.allocate_values<double>(cell_count);
+  std::fill_n(field, cell_count, 0.0);
+  return field;
 }
 
 int64_t MixedLayer::choose_step_count(int64_t step_index, double mean_current_scale) const {
-  const Basin& basin = range_.get_basin();
-  const HorizontalRates& rates = range_.get_horizontal_rates();
-  const double damping_rate = rates.diffusion + range_.get_exchange_rate() +
+  const Basin& basin = solve_.basin;
+  const MultirateSettings& settings = solve_.settings;
+  const HorizontalRates& rates = horizontal_rates_;
+  const int level_count = partition_.mixed_level_count;
+  const double damping_rate = rates.diffusion + get_face_rate(basin, level_count, level_count - 1) +
                               basin.step_duration_s * basin.stencil.restoring_rate;
   double max_count = std::min({
       1 / (mean_current_scale * rates.advection / kMaxAdvectionNumber +
            damping_rate / kMaxDiffusionNumber),
-      settings_.mixed_layer.compute_max_step_count(basin, step_index),
-      settings_.mixed_layer.max_courant_number / rates.advection,
+      settings.mixed_layer.compute_max_step_count(basin, step_index),
+      settings.mixed_layer.max_courant_number / rates.advection,
       // The first step has no history, so it is a fine step.
       kMaxStepGrowthFactor * step_counts_[0],
   });
-  if (settings_.end_grading > 0) {
-    max_count = std::min(
-        max_count, static_cast<double>(solve_end_index_ - step_index) / settings_.end_grading);
+  if (settings.end_grading > 0) {
+    max_count = std::min(max_count,
+                         static_cast<double>(solve_.end_index - step_index) / settings.end_grading);
   }
   return divide_evenly(steps_.get_end_index() - step_index, max_count);
 }
@@ -92,18 +126,21 @@ MultistepStep MixedLayer::make_multistep(StepInterval steps, const LevelTrajecto
       .previous_weight = 0,
       .start_weight = 1,
       .end_weight = 0,
-      .below = range_.get_level_below(below, static_cast<double>(steps.first_index), 1),
-      .increments = increments_[1].data(),
-      .divergences = divergences_.data(),
-      .scratch = scratch_.data()};
+      .below = partition_.get_adjacent_level(partition_.mixed_level_count - 1, below,
+                                             static_cast<double>(steps.first_index), 1),
+      // The second step has only the first one's increments.
+      .old_increments = increments_[step_counts_[1] == 0 ? 0 : 1],
+      .increments = increments_[1],
+      .divergences = divergences_,
+      .scratch = scratch_.data(),
+      .last_level_sums = earlier_.data(),
+      .sum_weight = 0};
   if (steps.count == 1) return multistep;
 
   // A mode that alternates in sign is stable if h * horizontal + (1 - 4 * h * damping) * vertical
   // <= 1, where `damping` weights the second difference in time of the vertical terms.
-  const double duration_s = range_.get_basin().step_duration_s;
-  const double horizontal_margin =
-      std::max(0.0, 1 - count * duration_s * exchange_rates_.horizontal);
-  const double vertical_rate = duration_s * (exchange_rates_.total - exchange_rates_.horizontal);
+  const double horizontal_margin = std::max(0.0, 1 - count * explicit_rate_);
+  const double vertical_rate = total_rate_ - explicit_rate_;
   const double damping =
       vertical_rate > horizontal_margin ? (1 - horizontal_margin / vertical_rate) / (4 * count) : 0;
   multistep.trend_weight = mean_offset / (step_counts_[0] + step_counts_[1]);
@@ -113,28 +150,46 @@ MultistepStep MixedLayer::make_multistep(StepInterval steps, const LevelTrajecto
   return multistep;
 }
 
-bool MixedLayer::run_step(StepInterval steps, const LevelTrajectory& below) {
-  const Basin& parent = range_.get_parent();
-  Step step{current_.data(), next_.data(), parent.step_duration_s,
-            compute_mean_forcing(parent, steps)};
+MixedLayer::PlannedStep MixedLayer::plan_step(StepInterval steps, const LevelTrajectory& below) {
+  const Basin& basin = solve_.basin;
+  double* output = *std::ranges::find_if(
+      fields_, [&](const double* field) { return field != start_ && field != current_; });
+  PlannedStep planned{{current_, output, basin.step_duration_s, compute_mean_forcing(basin, steps)},
+                      make_multistep(steps, below)};
   // Advection is among the extrapolated terms, which are evaluated at the start.
-  step.forcing.current_scale =
-      compute_current_scale(parent, static_cast<double>(steps.first_index));
-  const MultistepStep multistep = make_multistep(steps, below);
-  const MultistepResult result =
-      range_.get_kernels().run_multistep_step(range_.get_basin(), step, multistep);
-  const int pass_count = kStepPassCount + (multistep.end_weight > 0 ? kTridiagonalPassCount : 0);
-  update_count_ += result.update_count + compute_algebra_cost(pass_count, result.update_count);
-  current_.swap(next_);
-  if (step_counts_[0] == 0) increments_[0] = increments_[1];
-  increments_[0].swap(increments_[1]);
+  planned.step.forcing.current_scale =
+      compute_current_scale(basin, static_cast<double>(steps.first_index));
+  current_ = output;
+  std::swap(increments_[0], increments_[1]);
   step_counts_ = {static_cast<double>(steps.count), step_counts_[0]};
-  return result.has_inversion_below;
+  return planned;
 }
 
-void MixedLayer::add_last_level(const AlignedVector<double>& field, double weight,
+bool MixedLayer::run_steps(std::span<const PlannedStep> steps) {
+  const Subdomain& subdomain = partition_.subdomain;
+  const BasinView view = subdomain.get_view();
+  const HaloField input{steps[0].step.input, 0, partition_.mixed_level_count};
+  bool has_inversion = false;
+  const auto compute_phase = [&](const CyclePhase& phase) {
+    double cost = 0;
+    phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
+      const auto& [step, multistep] = steps[index];
+      const MultistepResult result = solve_.kernels.run_multistep_step(view, step, multistep, span);
+      has_inversion |= result.has_inversion_below;
+      cost += solve_.cost.add_updates(
+          result.update_count,
+          kStepPassCount + (multistep.end_weight > 0 ? kTridiagonalPassCount : 0));
+    });
+    return cost;
+  };
+  run_exchange_cycle(solve_.gang, subdomain, {.step_count = static_cast<int>(steps.size())},
+                     {&input, 1}, compute_phase);
+  return has_inversion;
+}
+
+void MixedLayer::add_last_level(const double* field, double weight,
                                 AlignedVector<double>& sum) const {
-  const BlockLayout& layout = range_.get_basin().stencil.layout;
+  const BlockLayout& layout = partition_.subdomain.get_layout();
   const double* last_level = &field[int64_t{layout.level_count - 1} * kBlockWidth];
   for (int64_t column = 0; column < layout.get_column_count(); column += kBlockWidth) {
     const double* block = last_level + layout.get_surface_index(column);

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <span>
 
-#include "ocean_heat/coarse/level_range.h"
-#include "ocean_heat/coarse/multirate_settings.h"
+#include "ocean_heat/coarse/level_partition.h"
+#include "ocean_heat/coarse/step_interval.h"
 
 namespace parareal::ocean_heat {
 
@@ -15,47 +15,55 @@ namespace parareal::ocean_heat {
 // it is the fine step.
 class MixedLayer {
  public:
-  // `state` is the parent's in `solve_steps.first_index`.
-  MixedLayer(const Basin& parent, const Kernels& kernels, const MultirateSettings& settings,
-             int level_count, std::span<const double> state, StepInterval solve_steps);
+  // Loads the levels from the tile's state at `step_index`.
+  MixedLayer(LevelPartition& partition, int64_t step_index);
 
   // The last level's trajectory that has its mean and its change over the latest advance_layer.
   LevelTrajectory get_trajectory() const {
     return {earlier_.data(), later_.data(), steps_.first_index, steps_.get_end_index()};
   }
-  int64_t get_update_count() const { return update_count_; }
 
-  // Returns true at once if convection reaches the level below; only store_state may follow that.
+  // Collective. Returns whether the level below was warmer anywhere in the tile.
   bool advance_layer(StepInterval steps, const LevelTrajectory& below);
   // `step_index` is the start or the end of the latest advance_layer.
-  void store_state(int64_t step_index, std::span<double> state) const;
+  void store_state(int64_t step_index) const;
 
  private:
+  struct PlannedStep {
+    Step step;
+    MultistepStep multistep;
+  };
+
+  double* allocate_field();
   int64_t choose_step_count(int64_t step_index, double mean_current_scale) const;
   MultistepStep make_multistep(StepInterval steps, const LevelTrajectory& below);
-  bool run_step(StepInterval steps, const LevelTrajectory& below);
+  // Rotates the fields as if the step had run.
+  PlannedStep plan_step(StepInterval steps, const LevelTrajectory& below);
+  bool run_steps(std::span<const PlannedStep> steps);
   // Adds weight * the last level of `field` to the two-dimensional `sum`.
-  void add_last_level(const AlignedVector<double>& field, double weight,
-                      AlignedVector<double>& sum) const;
+  void add_last_level(const double* field, double weight, AlignedVector<double>& sum) const;
   void fit_trajectory();
 
-  LevelRange range_;
-  const MultirateSettings& settings_;
-  ExchangeRates exchange_rates_;
-  int64_t solve_end_index_;
+  LevelPartition& partition_;
+  MultirateSolve& solve_;
+  // Per fine step. The last two are the largest sums of a cell's coefficients: the horizontal ones
+  // with the surface restoring, and all.
+  HorizontalRates horizontal_rates_{};
+  double explicit_rate_ = 0;
+  double total_rate_ = 0;
   StepInterval steps_;  // Of the latest advance_layer.
-  AlignedVector<double> current_;
-  AlignedVector<double> next_;
-  AlignedVector<double> start_;  // At steps_.first_index.
+  std::array<double*, 3> fields_;
+  // Each is one of `fields_`.
+  double* start_;  // At steps_.first_index.
+  double* current_;
   // The explicit increments and the lengths of the last two steps, the latest first.
-  std::array<AlignedVector<double>, 2> increments_;
+  std::array<double*, 2> increments_;
   std::array<double, 2> step_counts_{};
-  AlignedVector<double> divergences_;
+  double* divergences_;
   AlignedVector<double> scratch_;
   // Two-dimensional. During advance_layer, `earlier_` accumulates the last level's mean.
   AlignedVector<double> earlier_;
   AlignedVector<double> later_;
-  int64_t update_count_ = 0;
 };
 
 }  // namespace parareal::ocean_heat

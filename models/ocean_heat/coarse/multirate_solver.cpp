@@ -1,12 +1,14 @@
 #include "ocean_heat/coarse/multirate_solver.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <optional>
 #include <vector>
 
 #include "ocean_heat/coarse/algebra_cost.h"
-#include "ocean_heat/coarse/deep_level.h"
+#include "ocean_heat/coarse/deep_levels.h"
+#include "ocean_heat/coarse/level_rates.h"
 #include "ocean_heat/coarse/mixed_layer.h"
 
 namespace parareal::ocean_heat {
@@ -16,8 +18,11 @@ namespace {
 constexpr double kMaxDeepExchangeRatePerS = 1 / (70 * kDayDurationS);
 // Shorter macro steps save too little, so every level then joins the mixed layer.
 constexpr double kMinMacroStepCount = 6;
-// A partition scans for inversions, copies the currents, finds three maxima of the coefficients,
-// which do not depend on the state, and loads, copies and stores the state.
+// The macro step times a deep face's exchange rate. The extrapolated vertical increments are stable
+// up to 1/4 without currents; modes that currents turn by half a period per step need the margin.
+constexpr double kMaxDeepExchangeNumber = 1.0 / 16;
+// A partition scans for inversions, copies the currents, clears its fields, and loads and stores
+// the state.
 constexpr int kPartitionPassCount = 8;
 
 int count_strongly_mixed_levels(const Basin& basin) {
@@ -30,83 +35,79 @@ int count_strongly_mixed_levels(const Basin& basin) {
   return 1;
 }
 
-int count_mixed_levels(const Basin& basin, std::span<const double> state) {
-  const Grid& grid = basin.grid;
-  const int min_count = count_strongly_mixed_levels(basin);
-  const int64_t column_count = grid.get_column_count();
-  for (int level = grid.nz - 1; basin.mixing.has_convection() && level >= min_count; --level) {
-    const double* lower = &state[grid.get_state_index(0, 0, level)];
-    const double* upper = lower - column_count;
-    for (int64_t column = 0; column < column_count; ++column) {
-      if (level < grid.level_counts[column] && lower[column] - upper[column] > kMinInversionK) {
-        return level + 1;
-      }
-    }
+// In fine steps. It may be infinite.
+double compute_stable_macro_step_count(const Basin& basin, int mixed_level_count) {
+  double max_rate = 0;
+  for (int face = mixed_level_count + 1; face < basin.grid.nz; ++face) {
+    max_rate = std::max(
+        {max_rate, get_face_rate(basin, face, face - 1), get_face_rate(basin, face, face)});
   }
-  return min_count;
+  return kMaxDeepExchangeNumber / max_rate;
 }
 
-// The state while the number of mixed levels stays the same.
-class LevelPartition {
- public:
-  LevelPartition(const Integrator& integrator, const MultirateSettings& settings,
-                 int mixed_level_count, std::span<const double> state, StepInterval steps)
-      : basin_(integrator.get_basin()),
-        mixed_level_count_(mixed_level_count),
-        mixed_layer_(basin_, integrator.get_kernels(), settings, mixed_level_count, state, steps),
-        buffers_(basin_) {
-    for (int level = mixed_level_count; level < basin_.grid.nz; ++level) {
-      deep_levels_.emplace_back(basin_, integrator.get_kernels(), level,
-                                settings.deep_levels.max_courant_number, state, steps.first_index);
-    }
-    for (size_t index = 0; index < deep_levels_.size(); ++index) {
-      deep_levels_[index].estimate_trend(get_level_above(index), get_deep_level(index + 1));
+// Whether `level` is warmer than the level above it anywhere in the tile.
+bool has_inversion(const MultirateSolve& solve, int level) {
+  const Grid& grid = solve.basin.grid;
+  const Region& tile = solve.gang.get_tile();
+  const double* lower = &solve.tile_state[level * tile.get_column_count()];
+  for (int y_index = tile.y_begin; y_index < tile.y_end; ++y_index, lower += tile.get_width()) {
+    const double* upper = lower - tile.get_column_count();
+    const int* level_counts = &grid.level_counts[y_index * grid.nx + tile.x_begin];
+    for (int index = 0; index < tile.get_width(); ++index) {
+      if (lower[index] - upper[index] > kMinInversionK && level < level_counts[index]) return true;
     }
   }
+  return false;
+}
 
-  // Returns nothing on success, and otherwise the number of mixed levels that `steps` needs.
-  std::optional<int> run_macro_step(StepInterval steps) {
-    if (mixed_layer_.advance_layer(steps, get_deep_level(0))) return mixed_level_count_ + 1;
-    for (size_t index = 0; index < deep_levels_.size(); ++index) {
-      const bool has_inversion = deep_levels_[index].advance_level(
-          steps, get_level_above(index), get_deep_level(index + 1), buffers_);
-      if (has_inversion && basin_.mixing.has_convection()) {
-        return mixed_level_count_ + static_cast<int>(index) + 2;
-      }
+// Collective.
+int count_mixed_levels(MultirateSolve& solve) {
+  const int min_count = count_strongly_mixed_levels(solve.basin);
+  int count = solve.basin.grid.nz;
+  if (count == min_count || !solve.basin.mixing.has_convection()) return min_count;
+  while (count > min_count && !has_inversion(solve, count - 1)) --count;
+  return static_cast<int>(solve.gang.reduce_integer(PARAREAL_REDUCE_MAX, count));
+}
+
+int64_t count_wet_cells(const Grid& grid, const Region& tile) {
+  return extract_grid(grid, tile, grid.nz).count_wet_cells();
+}
+
+// Collective. Advances the tile's state from `step_index` until the solve ends or a macro step
+// needs a deeper mixed layer, and updates both arguments.
+void run_partition(MultirateSolve& solve, int64_t& step_index, int& mixed_level_count) {
+  const Basin& basin = solve.basin;
+  LevelPartition partition(solve, mixed_level_count);
+  solve.gang.report_work(solve.cost.add_algebra(count_wet_cells(basin.grid, solve.gang.get_tile()),
+                                                kPartitionPassCount));
+  MixedLayer mixed_layer(partition, step_index);
+  if (mixed_level_count == basin.grid.nz) {
+    // The face below the last level is closed, so any trajectory stands for the level under it.
+    mixed_layer.advance_layer({step_index, solve.end_index - step_index},
+                              mixed_layer.get_trajectory());
+    step_index = solve.end_index;
+    mixed_layer.store_state(step_index);
+    return;
+  }
+  DeepLevels deep_levels(partition, step_index, mixed_layer.get_trajectory());
+  const double stable_count = compute_stable_macro_step_count(basin, mixed_level_count);
+  while (step_index < solve.end_index && !solve.gang.is_abandoned()) {
+    const double max_count = std::min(
+        stable_count, solve.settings.deep_levels.compute_max_step_count(basin, step_index));
+    const StepInterval steps{step_index, divide_evenly(solve.end_index - step_index, max_count)};
+    const bool is_deepening = mixed_layer.advance_layer(steps, deep_levels.get_trajectory());
+    const int inverted_level = deep_levels.advance_levels(steps, mixed_layer.get_trajectory());
+    if (basin.mixing.has_convection()) {
+      mixed_level_count = static_cast<int>(solve.gang.reduce_integer(
+          PARAREAL_REDUCE_MAX,
+          std::max(mixed_level_count + (is_deepening ? 1 : 0), inverted_level + 1)));
+      if (mixed_level_count != partition.mixed_level_count) break;
     }
-    return std::nullopt;
+    step_index = steps.get_end_index();
   }
-
-  // `step_index` is the start of the latest macro step or, if that succeeded, its end.
-  void store_state(int64_t step_index, std::span<double> state) const {
-    mixed_layer_.store_state(step_index, state);
-    for (const DeepLevel& level : deep_levels_) level.store_state(step_index, state);
-  }
-
-  int64_t count_updates() const {
-    int64_t update_count = mixed_layer_.get_update_count() +
-                           compute_algebra_cost(kPartitionPassCount, basin_.grid.count_wet_cells());
-    for (const DeepLevel& level : deep_levels_) update_count += level.get_update_count();
-    return update_count;
-  }
-
- private:
-  LevelTrajectory get_level_above(size_t index) const {
-    return index == 0 ? mixed_layer_.get_trajectory() : deep_levels_[index - 1].get_trajectory();
-  }
-
-  // The face below the last level is closed, so any trajectory stands for the level under it.
-  LevelTrajectory get_deep_level(size_t index) const {
-    return index < deep_levels_.size() ? deep_levels_[index].get_trajectory()
-                                       : mixed_layer_.get_trajectory();
-  }
-
-  const Basin& basin_;
-  int mixed_level_count_;
-  MixedLayer mixed_layer_;
-  std::vector<DeepLevel> deep_levels_;
-  DeepLevel::Buffers buffers_;
-};
+  mixed_layer.store_state(step_index);
+  deep_levels.store_state(step_index);
+}
 
 // The approximate cost of one fine step's time at `step_index`, in fine steps.
 double estimate_relative_cost(const Integrator& integrator, const MultirateSettings& settings,
@@ -140,31 +141,27 @@ PararealCoarseSolver MultirateSolver::get_description() const {
       .name = settings_.name, .relative_cost = cost_sum / kSampleCount, .reduced_value_count = 0};
 }
 
-int64_t MultirateSolver::advance_state(std::span<double> state, int64_t first_step_index,
-                                       int64_t step_count) {
+int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
+                                      int64_t first_step_index, int64_t step_count) {
   const Basin& basin = integrator_.get_basin();
-  const int64_t end_index = first_step_index + step_count;
+  if (level_rates_.empty()) level_rates_ = compute_level_rates(basin, integrator_.get_kernels());
+  MultirateSolve solve{.basin = basin,
+                       .kernels = integrator_.get_kernels(),
+                       .settings = settings_,
+                       .level_rates = level_rates_,
+                       .gang = gang,
+                       .tile_state = tile_state,
+                       .end_index = first_step_index + step_count,
+                       .cost = {}};
   const bool has_deep_levels = settings_.deep_levels.compute_max_step_count(
                                    basin, first_step_index + step_count / 2) >= kMinMacroStepCount;
-  std::optional<int> mixed_level_count =
-      has_deep_levels ? count_mixed_levels(basin, state) : basin.grid.nz;
-  int64_t update_count = 0;
-  for (int64_t index = first_step_index; index < end_index;) {
-    LevelPartition partition(integrator_, settings_, *mixed_level_count, state,
-                             {index, end_index - index});
-    const bool is_undivided = *mixed_level_count == basin.grid.nz;
-    do {
-      const double max_count = is_undivided
-                                   ? static_cast<double>(step_count)
-                                   : settings_.deep_levels.compute_max_step_count(basin, index);
-      const int64_t count = divide_evenly(end_index - index, max_count);
-      mixed_level_count = partition.run_macro_step({index, count});
-      if (!mixed_level_count) index += count;
-    } while (!mixed_level_count && index < end_index);
-    partition.store_state(index, state);
-    update_count += partition.count_updates();
+  int mixed_level_count = has_deep_levels ? count_mixed_levels(solve) : basin.grid.nz;
+  for (int64_t index = first_step_index; index < solve.end_index && !gang.is_abandoned();) {
+    run_partition(solve, index, mixed_level_count);
   }
-  return update_count;
+  std::array counts = {solve.cost.update_count, solve.cost.algebra_cell_count};
+  gang.reduce_integers(PARAREAL_REDUCE_SUM, counts);
+  return counts[0] + compute_algebra_cost(1, counts[1]);
 }
 
 }  // namespace parareal::ocean_heat

@@ -55,13 +55,22 @@ TEST_P(MultirateGridsTest, StepsOfOneFineStepReproduceFineSolver) {
 TEST_P(MultirateGridsTest, CostCoversEveryKernelCallAndItsAlgebra) {
   static int64_t visited_cell_count = 0;
   Kernels kernels = get_fastest_kernels();
-  kernels.run_multistep_step = [](const Basin& basin, const auto&... arguments) {
-    visited_cell_count += basin.grid.count_wet_cells();
-    return get_fastest_kernels().run_multistep_step(basin, arguments...);
+  static const auto count_cells = [](const Stencil& stencil, RowSpan span, int first_level,
+                                     int level_count) {
+    for (int x_index = span.x_begin; x_index < span.x_end; ++x_index) {
+      const double count =
+          stencil.level_counts[stencil.layout.get_column_index(x_index, span.y_index)];
+      visited_cell_count += std::clamp(static_cast<int>(count) - first_level, 0, level_count);
+    }
   };
-  kernels.run_level_stage = [](const Basin& basin, const auto&... arguments) {
-    visited_cell_count += basin.grid.count_wet_cells();
-    return get_fastest_kernels().run_level_stage(basin, arguments...);
+  kernels.run_multistep_step = [](const BasinView& basin, const Step& step,
+                                  const MultistepStep& multistep, RowSpan span) {
+    count_cells(basin.stencil, span, 0, kMaxLevelCount);
+    return get_fastest_kernels().run_multistep_step(basin, step, multistep, span);
+  };
+  kernels.run_level_stage = [](const LevelView& view, const LevelStage& stage, RowSpan span) {
+    count_cells(*view.stencil, span, view.level, 1);
+    return get_fastest_kernels().run_level_stage(view, stage, span);
   };
   const Integrator integrator(problem_.basin, kernels);
   for (const MultirateSettings& settings : {chain_settings_, middle_settings_}) {

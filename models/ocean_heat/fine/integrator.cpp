@@ -4,55 +4,73 @@
 #include <array>
 #include <cmath>
 
-#include "ocean_heat/fine/time_skewing.h"
+#include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
 
 Integrator::Integrator(const Basin& basin, const Kernels& kernels)
     : basin_(basin), kernels_(kernels), exchange_rates_(kernels.compute_exchange_rates(basin)) {}
 
-void Integrator::load_state(std::span<const double> state) {
-  current_.resize(basin_.stencil.layout.get_cell_count());
-  next_.resize(current_.size());
-  scratch_.resize(kImplicitScratchColumnCount * basin_.grid.nz);
-  copy_state_to_blocks(basin_.grid, state, current_);
+ExchangeCycle Integrator::choose_cycle(const Gang& gang) {
+  if (!gang.is_split()) return {.step_count = kMaxSkewedStepCount};
+  if (!planner_) planner_.emplace(basin_.grid);
+  return planner_->choose_cycle(gang.get_description());
 }
 
-void Integrator::store_state(std::span<double> state) const {
-  copy_blocks_to_state(basin_.grid, current_, state);
+const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth) {
+  if (subdomain_ && subdomain_->get_parent_tile() == tile &&
+      subdomain_->get_halo_depth() == halo_depth) {
+    return *subdomain_;
+  }
+  const Subdomain& subdomain = subdomain_.emplace(basin_, tile, halo_depth, basin_.grid.nz);
+  current_ = AlignedVector<double>(subdomain.get_layout().get_cell_count());
+  next_ = AlignedVector<double>(current_.size());
+  return subdomain;
 }
 
 template <typename TimeFunction, typename Kernel>
-void Integrator::run_steps(int64_t step_count, double duration_s, const TimeFunction& get_time_s,
-                           const Kernel& run_blocks) {
-  std::array<Step, kMaxSkewedStepCount> steps;
-  for (int64_t first_index = 0; first_index < step_count; first_index += kMaxSkewedStepCount) {
-    const int count =
-        static_cast<int>(std::min<int64_t>(kMaxSkewedStepCount, step_count - first_index));
-    for (int index = 0; index < count; ++index) {
+void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t step_count,
+                           double duration_s, const TimeFunction& get_time_s,
+                           const Kernel& run_span) {
+  ExchangeCycle cycle = choose_cycle(gang);
+  const Subdomain& subdomain = prepare_subdomain(gang.get_tile(), cycle.step_count);
+  const BasinView view = subdomain.get_view();
+  subdomain.load_field(tile_state, current_.data());
+  std::array<Step, kMaxHaloDepth> steps;
+  for (int64_t first_index = 0; first_index < step_count && !gang.is_abandoned();
+       first_index += cycle.step_count) {
+    cycle.step_count =
+        static_cast<int>(std::min<int64_t>(cycle.step_count, step_count - first_index));
+    const HaloField input{current_.data(), 0, basin_.grid.nz};
+    for (int index = 0; index < cycle.step_count; ++index) {
       steps[index] = {current_.data(), next_.data(), duration_s,
                       basin_.forcing.compute_sample(get_time_s(first_index + index))};
       current_.swap(next_);
     }
-    visit_skewed_tiles(basin_.stencil.layout, count,
-                       [&](int index, int y_index, int first_block, int end_block) {
-                         run_blocks(steps[index], y_index, first_block, end_block);
-                       });
+    run_exchange_cycle(gang, subdomain, cycle, {&input, 1}, [&](const CyclePhase& phase) {
+      double cost = 0;
+      phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
+        cost += run_span(view, steps[index], span);
+      });
+      return cost;
+    });
   }
+  subdomain.store_field(current_.data(), tile_state);
 }
 
-void Integrator::advance_fine(int64_t first_step_index, int64_t step_count) {
+void Integrator::advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                              int64_t step_count) {
   const double duration_s = basin_.step_duration_s;
   run_steps(
-      step_count, duration_s,
+      gang, tile_state, step_count, duration_s,
       [&](int64_t index) { return static_cast<double>(first_step_index + index) * duration_s; },
-      [&](const Step& step, int y_index, int first_block, int end_block) {
-        kernels_.run_explicit_step(basin_, step, y_index, first_block, end_block);
+      [&](const BasinView& view, const Step& step, RowSpan span) {
+        return static_cast<double>(kernels_.run_explicit_step(view, step, span));
       });
 }
 
-int64_t Integrator::advance_imex(int64_t first_step_index, int64_t step_count,
-                                 double min_step_ratio) {
+int64_t Integrator::advance_imex(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                                 int64_t step_count, double min_step_ratio, double update_cost) {
   if (step_count == 0) return 0;
   const double fine_duration_s = basin_.step_duration_s;
   const double total_duration_s = static_cast<double>(step_count) * fine_duration_s;
@@ -64,15 +82,29 @@ int64_t Integrator::advance_imex(int64_t first_step_index, int64_t step_count,
   // The forcing is sampled at the mean start time of the fine steps that an IMEX step replaces.
   const double first_time_s =
       static_cast<double>(first_step_index) * fine_duration_s + (duration_s - fine_duration_s) / 2;
-  int64_t update_count = 0;
+  scratch_.resize(int64_t{kImplicitScratchColumnCount} * basin_.grid.nz);
+  const Region& tile = gang.get_tile();
+  int64_t tile_update_count = 0;
   run_steps(
-      static_cast<int64_t>(imex_step_count), duration_s,
+      gang, tile_state, static_cast<int64_t>(imex_step_count), duration_s,
       [&](int64_t index) { return first_time_s + static_cast<double>(index) * duration_s; },
-      [&](const Step& step, int y_index, int first_block, int end_block) {
-        update_count +=
-            kernels_.run_imex_step(basin_, step, y_index, first_block, end_block, scratch_.data());
+      [&](const BasinView& view, const Step& step, RowSpan span) {
+        const auto run_range = [&](int x_begin, int x_end) -> int64_t {
+          if (x_begin == x_end) return 0;
+          return kernels_.run_imex_step(view, step, {span.y_index, x_begin, x_end},
+                                        scratch_.data());
+        };
+        // Updates in the halo are redundant: they cost time, but are not the solve's work.
+        const int x_begin = std::clamp(tile.x_begin - view.x_origin, span.x_begin, span.x_end);
+        const int x_end = tile.has_row(view.y_origin + span.y_index)
+                              ? std::clamp(tile.x_end - view.x_origin, x_begin, span.x_end)
+                              : x_begin;
+        const int64_t count = run_range(x_begin, x_end);
+        tile_update_count += count;
+        return update_cost * static_cast<double>(count + run_range(span.x_begin, x_begin) +
+                                                 run_range(x_end, span.x_end));
       });
-  return update_count;
+  return gang.reduce_integer(PARAREAL_REDUCE_SUM, tile_update_count);
 }
 
 }  // namespace parareal::ocean_heat

@@ -27,10 +27,9 @@ TEST_P(IntegratorTest, EveryInstructionSetGivesTheSameBits) {
   const auto solve_both = [&](const Kernels& kernels) {
     Integrator integrator(problem_.basin, kernels);
     State state = draw_state(grid_, {0, 25}, 2);
-    integrator.load_state(state);
-    integrator.advance_fine(5, 20);
-    const int64_t update_count = integrator.advance_imex(25, 200);
-    integrator.store_state(state);
+    Gang gang(grid_);
+    integrator.advance_fine(gang, state, 5, 20);
+    const int64_t update_count = integrator.advance_imex(gang, state, 25, 200);
     const ExchangeRates rates = integrator.get_exchange_rates();
     return std::tuple(get_bits(state), update_count, rates.horizontal, rates.linear, rates.total);
   };
@@ -78,9 +77,9 @@ TEST(ImexTest, ApproximatesTheReferenceCaseAtItsNominalCost) {
   problem.write_initial_state(state);
   state = solve_fine(integrator, state, 0, 5000);
   const State expected = solve_fine(integrator, state, 5000, 391);
-  integrator.load_state(state);
-  EXPECT_EQ(integrator.advance_imex(5000, 391), 34 * problem.basin.grid.count_wet_cells());
-  integrator.store_state(state);
+  Gang gang(problem.basin.grid);
+  EXPECT_EQ(integrator.advance_imex(gang, state, 5000, 391),
+            34 * problem.basin.grid.count_wet_cells());
   EXPECT_LT(compute_distance(state, expected), 3e-3);
 }
 
@@ -88,15 +87,17 @@ TEST(ImexTest, NeverTakesMoreStepsThanFineSolver) {
   const Problem problem =
       *make_problem({.grid = {8, 8, 1}, .horizontal_diffusivity_m2_s = 1e9, .convection = false});
   Integrator integrator(problem.basin);
-  integrator.load_state(State(problem.basin.grid.get_cell_count()));
-  EXPECT_EQ(integrator.advance_imex(0, 5), 5 * problem.basin.grid.count_wet_cells());
+  Gang gang(problem.basin.grid);
+  State state(problem.basin.grid.get_cell_count());
+  EXPECT_EQ(integrator.advance_imex(gang, state, 0, 5), 5 * problem.basin.grid.count_wet_cells());
 }
 
 TEST(ImexTest, ChargesEveryNewtonIteration) {
   const Problem problem = *make_problem({.grid = {16, 16, 8}});
   Integrator integrator(problem.basin);
-  integrator.load_state(draw_state(problem.basin.grid, {0, 25}, 5));
-  EXPECT_GT(integrator.advance_imex(0, 8), problem.basin.grid.count_wet_cells());
+  Gang gang(problem.basin.grid);
+  State state = draw_state(problem.basin.grid, {0, 25}, 5);
+  EXPECT_GT(integrator.advance_imex(gang, state, 0, 8), problem.basin.grid.count_wet_cells());
 }
 
 }  // namespace

@@ -17,17 +17,37 @@ struct NeighbourWeights {
 // open. The masks then change no value, so kInterior omits them.
 enum class LevelKind { kAny, kInterior };
 
+// The coefficients of a step of `duration_s`.
+inline RowCoefficients scale_row_coefficients(const RowCoefficients& row, double duration_s,
+                                              double current_scale) {
+  const double current_duration_s = duration_s * current_scale;
+  return {.x_diffusion = duration_s * row.x_diffusion,
+          .x_advection = current_duration_s * row.x_advection,
+          .south_diffusion = duration_s * row.south_diffusion,
+          .south_advection = current_duration_s * row.south_advection,
+          .north_diffusion = duration_s * row.north_diffusion,
+          .north_advection = current_duration_s * row.north_advection};
+}
+
+// `advection` is negative where a positive velocity flows out.
+inline Vector compute_upwind_weight(Vector diffusion, Vector advection, Vector velocity) {
+  return select_max(diffusion + advection * velocity, diffusion);
+}
+
 class ColumnGroup {
  public:
-  // `x_index` is a multiple of kLaneCount.
-  ColumnGroup(const Basin& basin, const Step& step, int x_index, int y_index)
+  // `x_index` is a multiple of kLaneCount. Columns outside `span` count as dry and are not written.
+  ColumnGroup(const BasinView& basin, const Step& step, int x_index, RowSpan span)
       : basin_(basin),
         step_(step),
         levels_(basin.stencil.levels.data()),
-        level_indexes_(basin.stencil.level_indexes.data()) {
+        level_indexes_(basin.stencil.level_indexes.data()),
+        lanes_(span.x_begin - x_index, span.x_end - x_index) {
     const Stencil& stencil = basin.stencil;
     const BlockLayout& layout = stencil.layout;
-    column_index_ = layout.get_column_index(x_index, y_index);
+    column_index_ = layout.get_column_index(x_index, span.y_index);
+    forcing_index_ = basin.parent.stencil.layout.get_column_index(basin.x_origin + x_index,
+                                                                  basin.y_origin + span.y_index);
     const int64_t cell_index = layout.get_surface_index(column_index_);
     west_offset_ = layout.get_surface_index(column_index_ - kLaneCount) - cell_index;
     east_offset_ = layout.get_surface_index(column_index_ + kLaneCount) - cell_index;
@@ -38,23 +58,18 @@ class ColumnGroup {
     northward_ = basin.velocities.northward.data() + cell_index;
 
     const double* counts = &stencil.level_counts[column_index_];
-    level_counts_ = load_vector(counts);
-    const RowCoefficients& row = stencil.rows[y_index];
-    const double duration_s = step.duration_s;
-    const double current_duration_s = duration_s * step.forcing.current_scale;
-    const double x_diffusion = duration_s * row.x_diffusion;
-    const Vector x_advection =
-        current_duration_s * row.x_advection * load_vector(&stencil.x_advection[x_index]);
-    west_ = make_face(counts - 1, x_diffusion * load_vector(&stencil.west_diffusion[x_index]),
+    level_counts_ = lanes_.select_lanes(load_vector(counts), Vector{});
+    const RowCoefficients row = scale_row_coefficients(stencil.rows[span.y_index], step.duration_s,
+                                                       step.forcing.current_scale);
+    const Vector x_advection = row.x_advection * load_vector(&stencil.x_advection[x_index]);
+    west_ = make_face(counts - 1, row.x_diffusion * load_vector(&stencil.west_diffusion[x_index]),
                       x_advection);
-    east_ = make_face(counts + 1, x_diffusion * load_vector(&stencil.east_diffusion[x_index]),
+    east_ = make_face(counts + 1, row.x_diffusion * load_vector(&stencil.east_diffusion[x_index]),
                       -x_advection);
-    south_ =
-        make_face(counts - layout.row_stride, broadcast_value(duration_s * row.south_diffusion),
-                  broadcast_value(current_duration_s * row.south_advection));
-    north_ =
-        make_face(counts + layout.row_stride, broadcast_value(duration_s * row.north_diffusion),
-                  broadcast_value(-current_duration_s * row.north_advection));
+    south_ = make_face(counts - layout.row_stride, broadcast_value(row.south_diffusion),
+                       broadcast_value(row.south_advection));
+    north_ = make_face(counts + layout.row_stride, broadcast_value(row.north_diffusion),
+                       broadcast_value(-row.north_advection));
   }
 
   // Every column is dry from this level down.
@@ -62,12 +77,10 @@ class ColumnGroup {
     return basin_.stencil.block_level_counts[column_index_ / kBlockWidth];
   }
   // Every level above this one is interior.
-  int compute_interior_end_level() const {
-    const Vector open_level_counts =
-        select_min(select_min(west_.open_level_counts, east_.open_level_counts),
-                   select_min(south_.open_level_counts, north_.open_level_counts));
-    return static_cast<int>(-find_max_lane(-open_level_counts)) - 1;
+  int get_interior_end_level() const {
+    return basin_.stencil.block_open_level_counts[column_index_ / kBlockWidth] - 1;
   }
+  const LaneRange& get_lanes() const { return lanes_; }
   int64_t get_column_index() const { return column_index_; }
   Vector get_level_counts() const { return level_counts_; }
   const LevelCoefficients& get_level_coefficients(int level) const { return levels_[level]; }
@@ -83,7 +96,7 @@ class ColumnGroup {
   // Dry cells stay +0.0 even next to a non-finite value, so the buffers are safe to reuse.
   template <LevelKind kKind = LevelKind::kAny>
   void store_output(int level, Vector value) const {
-    store_vector(output_ + level * kBlockWidth, mask_dry<kKind>(level, value));
+    lanes_.store_lanes(output_ + level * kBlockWidth, mask_dry<kKind>(level, value));
   }
 
   // Each is nonnegative, and 0 for a closed face.
@@ -115,12 +128,12 @@ class ColumnGroup {
   // Restoring and heat flux, where `surface` is load_input(0).
   Vector compute_surface_increment(Vector surface) const {
     const ForcingSample& sample = step_.forcing;
-    const Forcing& forcing = basin_.forcing;
-    const Vector earlier = load_vector(sample.earlier_targets + column_index_);
-    const Vector later = load_vector(sample.later_targets + column_index_);
+    const Forcing& forcing = basin_.parent.forcing;
+    const Vector earlier = load_vector(sample.earlier_targets + forcing_index_);
+    const Vector later = load_vector(sample.later_targets + forcing_index_);
     const Vector weather =
-        sample.cosine_amplitude * load_vector(&forcing.weather_cosines[column_index_]) +
-        sample.sine_amplitude * load_vector(&forcing.weather_sines[column_index_]);
+        sample.cosine_amplitude * load_vector(&forcing.weather_cosines[forcing_index_]) +
+        sample.sine_amplitude * load_vector(&forcing.weather_sines[forcing_index_]);
     const Vector target =
         (earlier + sample.later_weight * (later - earlier)) + (sample.target_offset + weather);
     const double weight = step_.duration_s * basin_.stencil.restoring_rate;
@@ -141,7 +154,7 @@ class ColumnGroup {
   struct Face {
     Vector open_level_counts;
     Vector diffusion;
-    Vector advection;  // Negative where a positive velocity flows out.
+    Vector advection;
   };
 
   template <LevelKind kKind>
@@ -152,7 +165,7 @@ class ColumnGroup {
 
   template <LevelKind kKind>
   Vector compute_weight(const Face& face, int level, Vector velocity) const {
-    const Vector weight = select_max(face.diffusion + face.advection * velocity, face.diffusion);
+    const Vector weight = compute_upwind_weight(face.diffusion, face.advection, velocity);
     return mask_from_level<kKind>(face.open_level_counts, level, weight);
   }
 
@@ -160,11 +173,13 @@ class ColumnGroup {
     return {select_min(level_counts_, load_vector(neighbour_level_counts)), diffusion, advection};
   }
 
-  const Basin& basin_;
+  const BasinView& basin_;
   const Step& step_;
   const LevelCoefficients* levels_;
   const double* level_indexes_;
+  LaneRange lanes_;
   int64_t column_index_;
+  int64_t forcing_index_;                             // The column index in the parent.
   int64_t west_offset_, east_offset_, north_offset_;  // To the adjacent groups' cells.
   const double* input_;
   double* output_;
@@ -174,14 +189,12 @@ class ColumnGroup {
   Face west_, east_, south_, north_;
 };
 
-// Calls visit(group) for the groups of the blocks [first_block, end_block) in one row, except
-// for blocks that are entirely dry.
+// Calls visit(group) for the groups that cover `span`, except in blocks that are entirely dry.
 template <typename Visitor>
-void visit_row_groups(const Basin& basin, const Step& step, int y_index, int first_block,
-                      int end_block, const Visitor& visit) {
-  for (int x_index = first_block * kBlockWidth; x_index < end_block * kBlockWidth;
-       x_index += kLaneCount) {
-    const ColumnGroup group(basin, step, x_index, y_index);
+void visit_row_groups(const BasinView& basin, const Step& step, RowSpan span,
+                      const Visitor& visit) {
+  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end; x_index += kLaneCount) {
+    const ColumnGroup group(basin, step, x_index, span);
     if (group.get_end_level() > 0) visit(group);
   }
 }
@@ -189,7 +202,7 @@ void visit_row_groups(const Basin& basin, const Step& step, int y_index, int fir
 template <typename Visitor>
 void visit_groups(const Basin& basin, const Step& step, const Visitor& visit) {
   for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
-    visit_row_groups(basin, step, y_index, 0, basin.stencil.layout.row_block_count, visit);
+    visit_row_groups(get_whole_view(basin), step, {y_index, 0, basin.grid.nx}, visit);
   }
 }
 

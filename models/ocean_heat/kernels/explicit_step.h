@@ -6,10 +6,12 @@
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
 
 // T' = T + (horizontal + duration / thickness * (lower flux - upper flux) + surface).
-[[gnu::flatten]] static void run_explicit_step(const Basin& basin, const Step& step, int y_index,
-                                               int first_block, int end_block) {
+[[gnu::flatten]] static int64_t run_explicit_step(const BasinView& basin, const Step& step,
+                                                  RowSpan span) {
   const double duration_s = step.duration_s;
-  visit_row_groups(basin, step, y_index, first_block, end_block, [&](const ColumnGroup& group) {
+  Vector update_counts{};
+  visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
+    update_counts += group.get_level_counts();
     Vector centre = group.load_input(0);
     Vector upper_flux{};
     const auto update_level = [&]<LevelKind kKind>(int level, const auto& add_source) {
@@ -26,7 +28,7 @@ namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
     update_level.operator()<LevelKind::kAny>(
         0, [&](Vector increment) { return increment + surface_increment; });
     const auto add_no_source = [](Vector increment) { return increment; };
-    const int interior_end_level = group.compute_interior_end_level();
+    const int interior_end_level = group.get_interior_end_level();
     const int end_level = group.get_end_level();
     int level = 1;
     for (; level < interior_end_level; ++level) {
@@ -35,6 +37,7 @@ namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
     for (; level < end_level; ++level)
       update_level.operator()<LevelKind::kAny>(level, add_no_source);
   });
+  return static_cast<int64_t>(sum_lanes(update_counts));
 }
 
 [[gnu::flatten]] static ExchangeRates compute_exchange_rates(const Basin& basin) {

@@ -97,10 +97,10 @@ class VerticalSolver {
   Row* rows_;
 };
 
-[[gnu::flatten]] static int64_t run_imex_step(const Basin& basin, const Step& step, int y_index,
-                                              int first_block, int end_block, double* scratch) {
+[[gnu::flatten]] static int64_t run_imex_step(const BasinView& basin, const Step& step,
+                                              RowSpan span, double* scratch) {
   Vector update_counts{};  // Integers, so the order of summation does not matter.
-  visit_row_groups(basin, step, y_index, first_block, end_block, [&](const ColumnGroup& group) {
+  visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
     const Vector surface_increment = group.compute_surface_increment(group.load_input(0));
     VerticalSolver solver(group, step.duration_s, scratch);
     update_counts += solver.solve_columns([&](int level, Vector centre) {

@@ -4,6 +4,7 @@
 
 #include "ocean_heat/kernels/explicit_step.h"
 #include "ocean_heat/kernels/imex_step.h"
+#include "ocean_heat/kernels/level_stage.h"
 #include "ocean_heat/kernels/multirate_step.h"
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
@@ -15,6 +16,7 @@ extern constinit const Kernels kKernels = {
     .run_imex_step = run_imex_step,
     .run_multistep_step = run_multistep_step,
     .run_level_stage = run_level_stage,
+    .compute_vertical_increments = compute_vertical_increments,
     .compute_horizontal_rates = compute_horizontal_rates,
 };
 

@@ -12,7 +12,7 @@ namespace parareal::ocean_heat {
 
 // One time step. Fields are in the block layout, distinct, and +0.0 in dry cells.
 struct Step {
-  const double* input;
+  double* input;  // Only a halo exchange writes it.
   double* output;
   double duration_s;
   ForcingSample forcing;
@@ -32,23 +32,22 @@ struct ExchangeRates {
 struct Kernels {
   const char* instruction_set;
   ExchangeRates (*compute_exchange_rates)(const Basin& basin);
-  // Explicit Euler on the blocks [first_block, end_block) of one row.
-  void (*run_explicit_step)(const Basin& basin, const Step& step, int y_index, int first_block,
-                            int end_block);
+  // Explicit Euler on the columns of `span`. Returns the physics cell updates.
+  int64_t (*run_explicit_step)(const BasinView& basin, const Step& step, RowSpan span);
   // Likewise with explicit horizontal and surface terms and backward Euler in the vertical.
-  // `scratch` is
-  // aligned and holds kImplicitScratchColumnCount * nz values. Returns the physics cell updates:
-  // each Newton iteration counts every cell of its column.
-  int64_t (*run_imex_step)(const Basin& basin, const Step& step, int y_index, int first_block,
-                           int end_block, double* scratch);
+  // `scratch` is aligned and holds kImplicitScratchColumnCount * nz values. Each Newton iteration
+  // counts as an update of every cell of its column.
+  int64_t (*run_imex_step)(const BasinView& basin, const Step& step, RowSpan span, double* scratch);
 
-  // The multirate solver's kernels cover the whole basin, and `step.duration_s` of the first is the
-  // fine step's. run_level_stage needs nz = 1 and returns whether the level below is warmer
-  // anywhere.
-  MultistepResult (*run_multistep_step)(const Basin& basin, const Step& step,
-                                        const MultistepStep& multistep);
-  bool (*run_level_stage)(const Basin& basin, const Step& step, const LevelStage& stage);
-  HorizontalRates (*compute_horizontal_rates)(const Basin& basin);
+  // The multirate solver's kernels. `step.duration_s` is the fine step's.
+  MultistepResult (*run_multistep_step)(const BasinView& basin, const Step& step,
+                                        const MultistepStep& multistep, RowSpan span);
+  int64_t (*run_level_stage)(const LevelView& view, const LevelStage& stage, RowSpan span);
+  // Returns whether the level below is warmer anywhere in `region`.
+  bool (*compute_vertical_increments)(const LevelView& view, const VerticalExchange& exchange,
+                                      const Region& region);
+  // Raises each of the nz entries of `rates` to its level's maxima.
+  void (*compute_horizontal_rates)(const Basin& basin, HorizontalRates* rates);
 };
 
 // The kernels that this CPU can run, fastest first.

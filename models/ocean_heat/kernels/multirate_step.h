@@ -7,9 +7,8 @@
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
 
 // The adjacent level's temperature minus `centre`, or 0 where the face is closed.
-inline Vector compute_adjacent_difference(const AdjacentLevel& adjacent, const ColumnGroup& group,
+inline Vector compute_adjacent_difference(const AdjacentLevel& adjacent, int64_t column_index,
                                           Vector centre) {
-  const int64_t column_index = group.get_column_index();
   const Vector earlier = load_vector(adjacent.earlier + column_index);
   const Vector later = load_vector(adjacent.later + column_index);
   const Vector difference = (earlier + adjacent.later_weight * (later - earlier)) - centre;
@@ -20,40 +19,42 @@ inline Vector compute_adjacent_difference(const AdjacentLevel& adjacent, const C
 // The explicit terms of a MultistepStep, for the levels of one group in descending order.
 class MultistepRightSide {
  public:
-  MultistepRightSide(const Basin& basin, const MultistepStep& multistep, const ColumnGroup& group)
+  MultistepRightSide(const BasinView& basin, const MultistepStep& multistep,
+                     const ColumnGroup& group)
       : multistep_(multistep),
         group_(group),
-        duration_s_(basin.step_duration_s),
-        restoring_weight_(basin.step_duration_s * basin.stencil.restoring_rate),
-        last_level_(basin.grid.nz - 1),
+        duration_s_(basin.parent.step_duration_s),
+        restoring_weight_(duration_s_ * basin.stencil.restoring_rate),
+        last_level_(basin.stencil.layout.level_count - 1),
         surface_index_(basin.stencil.layout.get_surface_index(group.get_column_index())) {}
 
   Vector compute_value(int level, Vector centre) {
     const int64_t cell_index = surface_index_ + level * kBlockWidth;
     const Vector increment = compute_explicit_increment(level, centre);
-    const Vector old_increment = exchange_vector(multistep_.increments + cell_index, increment);
+    const Vector old_increment = load_vector(multistep_.old_increments + cell_index);
+    group_.get_lanes().store_lanes(multistep_.increments + cell_index, increment);
     const Vector divergence = compute_divergence(level, centre);
-    const Vector previous = exchange_vector(multistep_.divergences + cell_index, divergence);
+    const Vector previous = load_vector(multistep_.divergences + cell_index);
+    group_.get_lanes().store_lanes(multistep_.divergences + cell_index, divergence);
     Vector sum = (increment + multistep_.trend_weight * (increment - old_increment)) +
                  (multistep_.previous_weight * previous + multistep_.start_weight * divergence);
     if (level == 0) sum += group_.compute_surface_increment(Vector{});
     return centre + multistep_.step_count * sum;
   }
 
-  Vector get_difference_below() const { return difference_below_; }
-
- private:
-  static Vector exchange_vector(double* values, Vector vector) {
-    const Vector old_vector = load_vector(values);
-    store_vector(values, vector);
-    return old_vector;
+  Vector get_difference_below() const {
+    return group_.get_lanes().select_lanes(difference_below_, Vector{});
   }
 
+ private:
   Vector compute_explicit_increment(int level, Vector centre) {
     Vector increment = group_.compute_horizontal_increment(level, centre);
     if (level == 0) increment -= restoring_weight_ * centre;
     if (level == last_level_) {
-      difference_below_ = compute_adjacent_difference(multistep_.below, group_, centre);
+      difference_below_ =
+          compute_adjacent_difference(multistep_.below, group_.get_column_index(), centre);
+      double* sums = multistep_.last_level_sums + group_.get_column_index();
+      group_.get_lanes().store_lanes(sums, load_vector(sums) + multistep_.sum_weight * centre);
       increment += multistep_.below.weight * difference_below_;
     }
     return increment;
@@ -77,12 +78,13 @@ class MultistepRightSide {
   Vector difference_below_{};
 };
 
-[[gnu::flatten]] static MultistepResult run_multistep_step(const Basin& basin, const Step& step,
-                                                           const MultistepStep& multistep) {
+[[gnu::flatten]] static MultistepResult run_multistep_step(const BasinView& basin, const Step& step,
+                                                           const MultistepStep& multistep,
+                                                           RowSpan span) {
   const double implicit_duration_s = multistep.end_weight * multistep.step_count * step.duration_s;
   Vector update_counts{};  // Integers, so the order of summation does not matter.
   Vector max_inversions{};
-  visit_groups(basin, step, [&](const ColumnGroup& group) {
+  visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
     MultistepRightSide right_side(basin, multistep, group);
     if (implicit_duration_s > 0) {
       update_counts += VerticalSolver(group, implicit_duration_s, multistep.scratch)
@@ -101,26 +103,7 @@ class MultistepRightSide {
           has_positive_lane(max_inversions - kMinInversionK)};
 }
 
-[[gnu::flatten]] static bool run_level_stage(const Basin& basin, const Step& step,
-                                             const LevelStage& stage) {
-  Vector max_inversions{};
-  visit_groups(basin, step, [&](const ColumnGroup& group) {
-    const Vector centre = group.load_input(0);
-    const Vector below = compute_adjacent_difference(stage.below, group, centre);
-    const Vector vertical =
-        stage.above.weight * compute_adjacent_difference(stage.above, group, centre) +
-        stage.below.weight * below;
-    const Vector euler = centre + (group.compute_horizontal_increment(0, centre) + vertical);
-    const Vector previous = load_vector(stage.previous + group.get_column_index());
-    const Vector start = load_vector(stage.start + group.get_column_index());
-    const Vector change = (previous - start) + stage.euler_weight * (euler - previous);
-    group.store_output(0, start + stage.weight * change);
-    max_inversions = select_max(below, max_inversions);
-  });
-  return has_positive_lane(max_inversions - kMinInversionK);
-}
-
-[[gnu::flatten]] static HorizontalRates compute_horizontal_rates(const Basin& basin) {
+[[gnu::flatten]] static void compute_horizontal_rates(const Basin& basin, HorizontalRates* rates) {
   Step still{};
   still.duration_s = basin.step_duration_s;
   Step flowing = still;
@@ -129,19 +112,23 @@ class MultistepRightSide {
     const NeighbourWeights weights = group.compute_weights(level);
     return (weights.west + weights.east) + (weights.south + weights.north);
   };
-  Vector max_diffusion{}, max_advection{};
+  const BasinView view = get_whole_view(basin);
+  const auto raise_maximum = [](double& maximum, Vector values) {
+    if (has_positive_lane(values - maximum)) maximum = find_max_lane(values);
+  };
   for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
     for (int x_index = 0; x_index < basin.grid.nx; x_index += kLaneCount) {
-      const ColumnGroup still_group(basin, still, x_index, y_index);
-      const ColumnGroup flowing_group(basin, flowing, x_index, y_index);
+      const ColumnGroup still_group(view, still, x_index, {y_index, 0, basin.grid.nx});
+      const ColumnGroup flowing_group(view, flowing, x_index, {y_index, 0, basin.grid.nx});
       for (int level = 0; level < still_group.get_end_level(); ++level) {
         const Vector diffusion = sum_weights(still_group, level);
-        max_diffusion = select_max(max_diffusion, diffusion);
-        max_advection = select_max(max_advection, sum_weights(flowing_group, level) - diffusion);
+        const Vector total = sum_weights(flowing_group, level);
+        raise_maximum(rates[level].diffusion, diffusion);
+        raise_maximum(rates[level].advection, total - diffusion);
+        raise_maximum(rates[level].total, total);
       }
     }
   }
-  return {find_max_lane(max_diffusion), find_max_lane(max_advection)};
 }
 
 }  // namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET

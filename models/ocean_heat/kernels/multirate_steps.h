@@ -1,8 +1,9 @@
-// The arguments of the multirate solver's kernels. Fields are in the block layout of the kernel's
-// basin, which holds a range of levels. Increments and rates are per fine step.
+// The arguments of the multirate solver's kernels. Increments and rates are per fine step.
 #pragma once
 
 #include <cstdint>
+
+#include "ocean_heat/basin/stencil.h"
 
 namespace parareal::ocean_heat {
 
@@ -10,9 +11,10 @@ namespace parareal::ocean_heat {
 struct HorizontalRates {
   double diffusion;
   double advection;
+  double total;
 };
 
-// Vertical diffusion between a basin's first or last level and the level outside it, whose
+// Vertical diffusion through the bottom of the mixed layer, with the level on its other side, whose
 // temperature is earlier + later_weight * (later - earlier). Fields are two-dimensional.
 struct AdjacentLevel {
   const double* earlier;
@@ -35,21 +37,53 @@ struct MultistepStep {
   double start_weight;
   double end_weight;
   AdjacentLevel below;
-  double* increments;   // Holds old N, and receives N.
+  const double* old_increments;
+  double* increments;   // Receives N. It may be `old_increments`.
   double* divergences;  // Holds previous V, and receives V(T).
   double* scratch;      // As for run_imex_step.
+  // Two-dimensional. The kernel adds sum_weight * the last level of T.
+  double* last_level_sums;
+  double sum_weight;
+};
+
+// One level of `stencil`'s grid. Its fields are two-dimensional, and unspecified in dry cells and
+// at closed faces.
+struct LevelView {
+  const Stencil* stencil;
+  int level;
+  const float* eastward;
+  const float* northward;
 };
 
 // One stage of a Runge-Kutta method on a single level. With E the input after an Euler step,
 //   stage = previous + euler_weight * (E - previous), output = start + weight * (stage - start).
 // `previous` may be the output.
 struct LevelStage {
+  double* input;
+  double* output;
+  double duration_s;
+  double current_scale;
+  // The Euler step's vertical increment is the weighted sum of these two fields, plus the exchange
+  // with `above` unless its fields are null.
+  const double* earlier_increments;
+  const double* later_increments;
+  double earlier_weight;
+  double later_weight;
+  AdjacentLevel above;
   const double* previous;
   double euler_weight;
   const double* start;
   double weight;
-  AdjacentLevel above;
-  AdjacentLevel below;
+};
+
+// increments = above_weight * (above - centre) + below_weight * (below - centre), over open faces.
+struct VerticalExchange {
+  const double* above;
+  const double* centre;
+  const double* below;
+  double above_weight;
+  double below_weight;
+  double* increments;
 };
 
 struct MultistepResult {

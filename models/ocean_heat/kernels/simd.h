@@ -4,6 +4,8 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <cstring>
 
 namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
@@ -77,6 +79,39 @@ inline void store_vector(double* values, Vector vector) {
 }
 
 inline Vector broadcast_value(double value) { return value - Vector{}; }
+
+// The lanes [begin, end) of a vector. Either bound may lie outside it.
+class LaneRange {
+ public:
+  LaneRange(int begin, int end)
+      : mask_((kFullMask << std::max(begin, 0)) & (kFullMask >> std::max(kLaneCount - end, 0))) {}
+
+  // Returns `inside` in the lanes of the range, and `outside` in the others.
+  Vector select_lanes(Vector inside, Vector outside) const {
+#if defined(__AVX512F__)
+    return _mm512_mask_blend_pd(mask_, outside, inside);
+#else
+    decltype(inside < outside) lane_bits{};
+    for (int lane = 0; lane < kLaneCount; ++lane) lane_bits[lane] = 1 << lane;
+    return (lane_bits & mask_) != 0 ? inside : outside;
+#endif
+  }
+
+  void store_lanes(double* values, Vector vector) const {
+#if defined(__AVX512F__)
+    _mm512_mask_storeu_pd(values, mask_, vector);
+#else
+    if (mask_ != kFullMask) [[unlikely]]
+      vector = select_lanes(vector, load_vector(values));
+    store_vector(values, vector);
+#endif
+  }
+
+ private:
+  static constexpr int kFullMask = (1 << kLaneCount) - 1;
+
+  uint8_t mask_;
+};
 
 inline Vector select_min(Vector left, Vector right) { return left < right ? left : right; }
 

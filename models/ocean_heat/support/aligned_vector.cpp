@@ -7,7 +7,6 @@
 namespace parareal::ocean_heat {
 namespace {
 
-constexpr size_t kCacheLineSizeBytes = 64;
 constexpr size_t kHugePageSizeBytes = 2 << 20;
 
 std::align_val_t select_alignment(size_t size_bytes) {

@@ -5,6 +5,8 @@
 
 namespace parareal::ocean_heat {
 
+inline constexpr size_t kCacheLineSizeBytes = 64;
+
 // Returns memory that starts on a cache line. A large allocation asks for transparent huge pages.
 void* allocate_aligned(size_t size_bytes);
 void deallocate_aligned(void* memory, size_t size_bytes);

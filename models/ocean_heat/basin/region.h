@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "ocean_heat/basin/grid.h"
+
+namespace parareal::ocean_heat {
+
+// The columns [x_begin, x_end) of one row.
+struct RowSpan {
+  int y_index;
+  int x_begin;
+  int x_end;
+};
+
+// The columns [x_begin, x_end) x [y_begin, y_end).
+struct Region {
+  int x_begin;
+  int x_end;
+  int y_begin;
+  int y_end;
+
+  int get_width() const { return x_end - x_begin; }
+  int get_height() const { return y_end - y_begin; }
+  int64_t get_column_count() const { return int64_t{get_width()} * get_height(); }
+  bool is_empty() const { return x_begin >= x_end || y_begin >= y_end; }
+  bool has_row(int y_index) const { return y_index >= y_begin && y_index < y_end; }
+  bool operator==(const Region&) const = default;
+};
+
+inline Region get_whole_region(const Grid& grid) { return {0, grid.nx, 0, grid.ny}; }
+
+// Moves each side of `region` outward by `distance`, but not beyond `bounds`. A negative `distance`
+// moves only the sides that are not those of `bounds`, and may leave an empty region.
+inline Region expand_region(const Region& region, int distance, const Region& bounds) {
+  const auto move_begin = [distance](int index, int bound) {
+    return index == bound ? bound : std::max(index - distance, bound);
+  };
+  const auto move_end = [distance](int index, int bound) {
+    return index == bound ? bound : std::min(index + distance, bound);
+  };
+  return {move_begin(region.x_begin, bounds.x_begin), move_end(region.x_end, bounds.x_end),
+          move_begin(region.y_begin, bounds.y_begin), move_end(region.y_end, bounds.y_end)};
+}
+
+}  // namespace parareal::ocean_heat

@@ -1,0 +1,18 @@
+// The maxima over the whole basin from which the multirate solver chooses its steps.
+#pragma once
+
+#include <vector>
+
+#include "ocean_heat/kernels/kernels.h"
+
+namespace parareal::ocean_heat {
+
+// One entry per level. Every member of a gang computes the same values, without a reduction.
+inline std::vector<HorizontalRates> compute_level_rates(const Basin& basin,
+                                                        const Kernels& kernels) {
+  std::vector<HorizontalRates> rates(basin.grid.nz);
+  kernels.compute_horizontal_rates(basin, rates.data());
+  return rates;
+}
+
+}  // namespace parareal::ocean_heat
