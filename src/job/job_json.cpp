@@ -29,6 +29,7 @@ constexpr size_t kMaxInputCount = 16;
 constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
 // Parameters are stored as doubles, which hold every integer up to this one.
 constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
+constexpr int kMaxSlotCount = 1'000'000;
 constexpr double kDefaultTolerance = 1e-3;
 constexpr double kMaxTolerance = 1e30;
 constexpr double kMinRetentionDays = 1e-6;
@@ -127,6 +128,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_tolerance(job.get_number("tolerance", 0, kMaxTolerance, kDefaultTolerance));
   problem.set_schedule(static_cast<pb::Schedule>(
       job.get_choice("schedule", kScheduleNames, pb::SCHEDULE_THROUGHPUT)));
+  problem.set_is_splitting_disabled(!job.get_boolean("splitting", true));
   read_model(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
@@ -186,6 +188,7 @@ Result<pb::Job> parse_job(const json& document) {
       reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0));
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
+  job.set_max_gang_size(static_cast<int>(reader.get_integer("max_gang_size", 1, kMaxSlotCount, 0)));
   read_cost(reader.get_object("cost"), job);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -207,6 +210,8 @@ json format_job(const pb::Job& job) {
                  {{"step_cost_us", format_number(job.step_cost_us())},
                   {"mode", get_choice_name(kCostModeNames, job.cost_mode())}}}};
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
+  if (problem.is_splitting_disabled()) document["splitting"] = false;
+  if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());
   if (!problem.scheme_options().empty()) {

@@ -70,6 +70,8 @@ TEST(JobJsonTest, RefusalNamesKeyValueAndRange) {
       {{{"tolerance", -1}}, "tolerance=-1", "from 0 to"},
       {{{"tolerance", NAN}}, "tolerance=nan", "from 0 to"},
       {{{"priority", "high"}}, "priority=\"high\"", "\"urgent\""},
+      {{{"max_gang_size", 0}}, "max_gang_size=0", "1 to"},
+      {{{"splitting", 0}}, "splitting=0", "true or false"},
       {{{"retention_days", 0}}, "retention_days=0", "to 36500"},
       {{{"name", "a\nb"}}, R"(name="a\nb")", "control characters"},
       {{{"cost", 3}}, "cost=3", "a table"},
@@ -95,6 +97,7 @@ TEST(JobJsonTest, MisspeltRequiredKeyIsReportedAsUnknown) {
 TEST(JobJsonTest, FormattedJobParsesBackToTheSameJob) {
   json document = make_document(make_input({3, 5}));
   document.merge_patch(json::parse(R"({"name": "é", "owner": "a", "first_step": 7,
+      "splitting": false, "max_gang_size": 3,
       "retention_days": 0.5, "solve_timeout_s": 3, "priority": "low", "scheme": {"window": 4},
       "cost": {"step_cost_us": 1.5}, "model": {"a": true, "b": "x", "c": -0.0, "d": [0.1, 2]}})"));
   const pb::Job job = *parse_job(document);

@@ -134,6 +134,14 @@ int64_t JsonReader::get_integer(const std::string& key, int64_t minimum, int64_t
   return minimum;
 }
 
+bool JsonReader::get_boolean(const std::string& key, bool default_value) {
+  const nlohmann::json* value = get_value(key);
+  if (value == nullptr) return default_value;
+  if (value->is_boolean()) return value->get<bool>();
+  refuse_value(key, "true or false");
+  return default_value;
+}
+
 std::string JsonReader::get_text(const std::string& key, size_t maximum_size_bytes,
                                  const std::optional<std::string>& default_value) {
   const json* value = get_value(key);

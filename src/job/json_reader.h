@@ -36,6 +36,7 @@ class JsonReader {
   // Accepts any number without a fraction, such as 2e5.
   int64_t get_integer(const std::string& key, int64_t minimum, int64_t maximum,
                       std::optional<int64_t> default_value = std::nullopt);
+  bool get_boolean(const std::string& key, bool default_value);
   // Refuses control characters.
   std::string get_text(const std::string& key, size_t maximum_size_bytes,
                        const std::optional<std::string>& default_value = std::nullopt);

@@ -1,5 +1,7 @@
 #include "scheme/problem/task.h"
 
+#include <algorithm>
+
 namespace parareal {
 
 pb::Task make_fine_task(int slice_index, const pb::Blob& start_state) {
@@ -17,6 +19,12 @@ pb::Task make_chain_task(pb::TaskKind kind, int slice_index, std::initializer_li
   task.set_is_chain(true);
   task.set_solver_index(solver_index);
   return task;
+}
+
+bool can_split_task(const pb::Problem& problem, const pb::Task& task) {
+  if (task.kind() == pb::TASK_KIND_FINE) return problem.max_tile_count() > 0;
+  return task.kind() == pb::TASK_KIND_COARSE &&
+         std::ranges::count(problem.split_solver_indexes(), task.solver_index()) > 0;
 }
 
 }  // namespace parareal

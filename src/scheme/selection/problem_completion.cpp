@@ -7,6 +7,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
+#include "scheme/tiling/tile_layout.h"
 
 namespace parareal {
 namespace {
@@ -33,11 +34,23 @@ Result<void> set_error_bounds(ModelInstance& model, pb::Problem& problem) {
   return {};
 }
 
+void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
+  problem.clear_max_tile_count();
+  problem.clear_split_solver_indexes();
+  const int max_tile_count = get_max_tile_count(model.get_info().tiling);
+  if (problem.is_splitting_disabled() || max_tile_count < 2) return;
+  problem.set_max_tile_count(max_tile_count);
+  for (int index = 0; index < model.get_info().coarse_solver_count; ++index) {
+    if (model.can_split_solver(index)) problem.add_split_solver_indexes(index);
+  }
+}
+
 }  // namespace
 
 Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   RETURN_IF_ERROR(validate_problem(problem));
   problem.set_tolerance(problem.tolerance() + 0.0);  // Turns -0.0 into +0.0.
+  set_split_limits(model, problem);
   Result<pb::SchemeParameters> scheme = choose_scheme_parameters(model.get_info(), problem);
   RETURN_IF_ERROR(scheme);
   *problem.mutable_scheme() = *std::move(scheme);
