@@ -79,12 +79,16 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
       {"running", 0}, {"complete", 0}, {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
   int64_t degraded_slice_count = 0;
   int64_t remaining_slice_count = 0;
+  int stalled_run_count = 0;
   for (const pb::RunStatus& run : list.runs()) {
     ++run_counts[format_run_state(run)];
     degraded_slice_count += run.degraded_slice_count();
+    stalled_run_count += !run.stall_cause().empty();
     if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
   }
   writer.add_samples("cluster_runs", "Runs, by state.", "state", run_counts);
+  writer.add_sample("cluster_stalled_runs", "Active runs whose status has a stall_cause.",
+                    stalled_run_count);
   writer.add_sample("cluster_remaining_slices", "Unsaved slices of active runs.",
                     remaining_slice_count);
   writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",

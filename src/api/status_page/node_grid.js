@@ -9,6 +9,7 @@ const nameCollator = new Intl.Collator(undefined, { numeric: true });
 function getCondition(node) {
   if (node.mode === "removed") return "removed";
   if (!node.alive) return "down";
+  if (node.model_faults) return "faulty";
   return node.mode === "draining" ? "draining" : "busy";
 }
 
@@ -20,6 +21,8 @@ function describeNode(node) {
     `${formatBytes(node.free_disk_bytes)} free`,
     `failure domain ${node.failure_domain}`,
     node.api_url,
+    ...(node.model_faults ?? []).map((fault) => `${fault.model}: ${fault.message}`),
+    ...(node.relayed_peers ?? []).map((name) => `no direct link to ${name}`),
   ].join(" · ");
 }
 
@@ -33,7 +36,8 @@ function describeExceptions(nodes, condition, label) {
 
 export function initializeNodeGrid() {
   renderLegend("node-legend", {
-    idle: "idle", busy: "busy", draining: "draining", down: "down", removed: "removed",
+    idle: "idle", busy: "busy", draining: "draining", faulty: "faulty", down: "down",
+    removed: "removed",
   });
   const grid = getElement("node-grid");
   grid.addEventListener("pointerover", (event) =>
@@ -55,6 +59,7 @@ export function renderNodeGrid(unsortedNodes) {
   });
   setText(
     "node-exceptions",
-    describeExceptions(nodes, "down", "Down") + describeExceptions(nodes, "draining", "Draining"),
+    describeExceptions(nodes, "down", "Down") + describeExceptions(nodes, "faulty", "Faulty") +
+      describeExceptions(nodes, "draining", "Draining"),
   );
 }

@@ -14,6 +14,7 @@ function describeProgress(run) {
   if (run.state === "failed") return `Failed (${run.error.code}): ${run.error.message}`;
   if (run.state === "complete") return "Complete: every slice is certified and saved.";
   if (run.state === "cancelled") return `Cancelled after ${run.accepted_count} slices.`;
+  if (run.stall_cause) return `Stalled: ${run.stall_cause}.`;
   const frontier = run.activity.find((slice) => slice.phase !== "saving") ?? run.activity[0];
   if (!frontier) return `Slice ${run.accepted_count} has not reported its activity.`;
   const solvingCount = run.activity.filter((slice) => slice.phase === "solving").length;
@@ -82,7 +83,7 @@ export class RunDetail {
     getElement("detail-content").style.visibility = "";
     renderFacts(run);
     setText("detail-message", describeProgress(run));
-    getElement("detail-message").classList.toggle("alert", run.state === "failed");
+    getElement("detail-message").classList.toggle("alert", run.state === "failed" || "stall_cause" in run);
     renderSweepChart(run.slice_count, slices, isActive(run) ? run.activity : []);
     renderErrorChart(run, run.error_budgets, slices);
     this.#surfaceMap.update(run, slices);

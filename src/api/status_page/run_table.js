@@ -21,6 +21,12 @@ function createProgressBar(run) {
   return createElement("div", { class: "progress" }, createElement("div", {}, bar), label);
 }
 
+function createStateBadge(run) {
+  return run.stall_cause
+    ? createElement("span", { class: "badge unavailable", title: run.stall_cause }, "stalled")
+    : createElement("span", { class: `badge ${run.state}` }, run.state);
+}
+
 function createCells(run) {
   const priority = run.priority && run.priority !== "normal"
     ? createElement("span", { class: "priority" }, run.priority.toUpperCase())
@@ -28,7 +34,7 @@ function createCells(run) {
   return [
     createElement("td", { title: getRunLabel(run) }, priority, getRunLabel(run)),
     createElement("td", { class: "muted", title: run.owner }, run.owner),
-    createElement("td", {}, createElement("span", { class: `badge ${run.state}` }, run.state)),
+    createElement("td", {}, createStateBadge(run)),
     createElement("td", {}, createProgressBar(run)),
     createElement("td", { class: "number" }, formatWorkRatio(run)),
     createElement("td", { class: "number" }, formatFinishTime(run)),
@@ -69,7 +75,7 @@ export class RunTable {
 
   #updateRow(run) {
     const row = this.#rows.get(run.run_id) ?? { element: this.#createRow(run.run_id) };
-    const contentKey = [run.state, run.accepted_count, formatFinishTime(run)].join();
+    const contentKey = [run.state, run.stall_cause, run.accepted_count, formatFinishTime(run)].join();
     if (row.contentKey !== contentKey) row.element.replaceChildren(...createCells(run));
     row.contentKey = contentKey;
     row.element.setAttribute("aria-current", run.run_id === this.#selectedRunId);

@@ -5,9 +5,29 @@
 namespace parareal::cli {
 namespace {
 
+const char* get_health(const nlohmann::json& node) {
+  if (!node.at("alive")) return "dead";
+  return node.contains("model_faults") ? "faulty" : "alive";
+}
+
+std::string format_faults(const nlohmann::json& node) {
+  const std::string name = node.at("name");
+  std::string text;
+  for (const nlohmann::json& fault : node.value("model_faults", nlohmann::json::array())) {
+    text += fmt::format("\n{} gets no work of {} until {}: {}", name,
+                        fault.at("model").get<std::string>(), format_time(fault.at("retry_at_ms")),
+                        fault.at("message").get<std::string>());
+  }
+  for (const nlohmann::json& peer : node.value("relayed_peers", nlohmann::json::array())) {
+    text += fmt::format("\n{} reaches {} through a relay: their link is broken or slow", name,
+                        peer.get<std::string>());
+  }
+  return text;
+}
+
 std::vector<std::string> format_row(const nlohmann::json& node) {
   return {node.at("name"),
-          node.at("alive") ? "alive" : "dead",
+          get_health(node),
           node.at("mode"),
           node.at("failure_domain"),
           node.at("solve_slots").dump(),
@@ -28,8 +48,12 @@ struct ClusterStatusCommand {
     RETURN_IF_ERROR(cluster);
     std::vector<std::vector<std::string>> rows{
         {"NAME", "HEALTH", "MODE", "FAILURE DOMAIN", "SLOTS", "LOAD", "FREE DISK", "API"}};
-    for (const nlohmann::json& node : cluster->at("nodes")) rows.push_back(format_row(node));
-    print_result(*cluster, format_table(rows));
+    std::string faults;
+    for (const nlohmann::json& node : cluster->at("nodes")) {
+      rows.push_back(format_row(node));
+      faults += format_faults(node);
+    }
+    print_result(*cluster, format_table(rows) + faults);
     return ExitCode::kSuccess;
   }
 };

@@ -48,6 +48,8 @@ std::string format_status(const json& status) {
                                    {"finished_at_ms", "finished"}}) {
     if (status.contains(key)) text += fmt::format("\n{} {}", label, format_time(status[key]));
   }
+  if (status.contains("stall_cause"))
+    text += "\nstalled: " + status["stall_cause"].get<std::string>();
   if (const int count = status.at("degraded_slice_count"); count > 0) {
     text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
   }

@@ -134,7 +134,11 @@ pb::ClientResponse ClientService::describe_cluster() const {
     status.set_solve_slot_count(member.process().solve_slot_count());
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();
-    status.set_load(status.is_alive() ? sample.load() : 0);
+    status.set_memory_bytes(member.process().memory_bytes());
+    if (!status.is_alive()) continue;
+    status.set_load(sample.load());
+    *status.mutable_model_faults() = member.process().model_faults();
+    *status.mutable_unreachable_names() = sample.unreachable_names();
   }
   return response;
 }

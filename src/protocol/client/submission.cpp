@@ -64,10 +64,26 @@ Result<void> check_capacity(NodeContext& context, const LoadTable& loads, int64_
                     storage_bytes, std::max<int64_t>(available_bytes, 0));
 }
 
+Result<void> check_memory(const Membership& membership, const pb::Problem& problem) {
+  int64_t largest_bytes = 0;
+  for (const pb::Member* member : membership.get_roster()) {
+    if (is_equipped(*member, problem)) return {};
+    if (!has_model(*member, get_model_id(problem))) continue;
+    largest_bytes = std::max(largest_bytes, member->process().memory_bytes());
+  }
+  if (largest_bytes == 0) return {};
+  return make_error(
+      ErrorCode::kResourceExhausted,
+      "the job has state_size_bytes={} and needs at least {} bytes of memory, but the "
+      "largest node has memory_bytes={}; use a smaller grid or larger nodes",
+      problem.state_size_bytes(), get_required_memory_bytes(problem), largest_bytes);
+}
+
 // Returns version 1 of the run's register.
 Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
+  RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
     if (!blobs.contains(input.blob().digest())) {
       return make_error(ErrorCode::kUnavailable,

@@ -8,6 +8,7 @@
 #include "protocol/membership/late_nodes.h"
 #include "protocol/membership/membership.h"
 #include "protocol/membership/messenger.h"
+#include "protocol/membership/node_health.h"
 #include "protocol/placement/settled_roster.h"
 
 namespace parareal {
@@ -21,6 +22,7 @@ struct NodeContext {
         messenger(runtime, membership),
         late_nodes(runtime, messenger),
         catalog(metadata, stored_state),
+        health(runtime, membership, catalog),
         settled_roster(membership, metadata, stored_state),
         is_caught_up(stored_state.metadata.empty()) {}
 
@@ -35,6 +37,7 @@ struct NodeContext {
   Messenger messenger;
   LateNodes late_nodes;
   Catalog catalog;
+  NodeHealth health;
   SettledRoster settled_roster;
   NodeStatistics statistics;
   // The roster and the catalog have been merged with a peer's since this process started.

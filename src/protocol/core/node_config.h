@@ -20,6 +20,7 @@ struct NodeConfig {
   // and every one of StoredState::member_addresses answers that it is in no cluster.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
+  int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
   // The get_model_id of each installed model.
   std::vector<std::string> models;
   // Every protocol timeout is a multiple of this. A silent node is replaced after 6 intervals.

@@ -34,7 +34,16 @@ auto get_mode_order(const pb::Member& member) {
   return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
 }
 
+bool has_model_fault(const pb::Member& member, const std::string& model_id) {
+  return std::ranges::count(member.process().model_faults(), model_id, &pb::ModelFault::model_id) >
+         0;
+}
+
 }  // namespace
+
+bool has_model(const pb::Member& member, const std::string& model_id) {
+  return std::ranges::count(member.process().models(), model_id) > 0;
+}
 
 pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
   pb::Member merged = first;
@@ -67,6 +76,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   own_process_.set_api_url(config.api_url);
   own_process_.set_failure_domain(config.failure_domain);
   own_process_.set_solve_slot_count(config.solve_slot_count);
+  own_process_.set_memory_bytes(config.memory_bytes);
   own_process_.mutable_models()->Add(config.models.begin(), config.models.end());
 
   for (const auto& member : load_messages<pb::Member>(stored_state, table_.get_key_prefix())) {
@@ -125,7 +135,23 @@ bool Membership::is_eligible(const std::string& name) const {
 }
 
 bool Membership::can_compute(const std::string& name, const std::string& model_id) const {
-  return is_eligible(name) && std::ranges::count(find(name)->process().models(), model_id) > 0;
+  if (!is_eligible(name)) return false;
+  const pb::Member& member = *find(name);
+  return has_model(member, model_id) &&
+         (!has_model_fault(member, model_id) || has_faulty_majority(model_id));
+}
+
+// If most nodes have the fault, its cause is probably a job, which must not stop the other runs.
+bool Membership::has_faulty_majority(const std::string& model_id) const {
+  auto& [version, is_majority] = faulty_majorities_[model_id];
+  if (std::exchange(version, view_version_) == view_version_) return is_majority;
+  int excess_count = 0;
+  for (const auto& [name, member] : table_.get_entries()) {
+    if (!is_eligible(name) || !has_model(member, model_id)) continue;
+    excess_count += has_model_fault(member, model_id) ? 1 : -1;
+  }
+  is_majority = excess_count > 0;
+  return is_majority;
 }
 
 bool Membership::is_retired(const pb::NodeReference& node) const {
@@ -182,6 +208,11 @@ void Membership::set_disk_full(bool is_disk_full) {
   if (is_disk_full == own_process_.is_disk_full()) return;
   runtime_.write_log(LogLevel::kWarning, "is_disk_full={}", is_disk_full);
   publish_self(get_self(), is_disk_full);
+}
+
+void Membership::update_own_process(const std::function<void(pb::Member::Process&)>& update) {
+  update(own_process_);
+  publish_self(get_self(), own_process_.is_disk_full());
 }
 
 void Membership::renew_boot_id() {

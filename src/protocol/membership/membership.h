@@ -13,6 +13,8 @@ namespace parareal {
 // The join of two entries of one name: commutative, associative and idempotent.
 pb::Member merge_members(const pb::Member& first, const pb::Member& second);
 
+bool has_model(const pb::Member& member, const std::string& model_id);
+
 class Membership {
  public:
   Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state);
@@ -39,6 +41,7 @@ class Membership {
   bool is_alive(const pb::NodeReference& node) const;
   // Whether the node may be given new work and data.
   bool is_eligible(const std::string& name) const;
+  // Whether the node is eligible, has the model and is not avoided for a fault of it.
   bool can_compute(const std::string& name, const std::string& model_id) const;
   // A retired disk never answers again: it was wiped, or its node was removed.
   bool is_retired(const pb::NodeReference& node) const;
@@ -52,6 +55,7 @@ class Membership {
   void suspect(const std::string& name);
   void set_mode(const std::string& name, pb::NodeMode mode);
   void set_disk_full(bool is_disk_full);
+  void update_own_process(const std::function<void(pb::Member::Process&)>& update);
   // Makes the record holders check every copy on this node again, as they do after a restart.
   void renew_boot_id();
   // Turns old suspicions into deaths. `pause` is time for which this node did not run.
@@ -63,6 +67,7 @@ class Membership {
     bool is_dead = false;
   };
 
+  bool has_faulty_majority(const std::string& model_id) const;
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
   void index_address(const pb::Member& member);
@@ -75,6 +80,8 @@ class Membership {
   std::unordered_map<std::string, Suspicion> suspicions_;
   std::unordered_map<std::string, std::string> names_by_address_;
   uint64_t view_version_ = 1;
+  // Caches has_faulty_majority by model ID, with the view version.
+  mutable std::unordered_map<std::string, std::pair<uint64_t, bool>> faulty_majorities_;
   uint64_t roster_hash_ = 0;
   Callback roster_listener_;
 };

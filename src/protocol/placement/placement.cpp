@@ -7,10 +7,19 @@
 #include <numeric>
 #include <tuple>
 
+#include "protocol/membership/node_health.h"
 #include "protocol/placement/placement_cycle.h"
 #include "protocol/placement/quorum.h"
 
 namespace parareal {
+namespace {
+
+uint32_t get_decline_count(const pb::Member& member, const std::string& run_id, int slice_index) {
+  const pb::DeclinedSlice* decline = find_declined_slice(member, run_id, slice_index);
+  return decline ? decline->decline_count() : 0;
+}
+
+}  // namespace
 
 Members order_ring(Members roster) {
   std::map<std::string, Members> members_by_domain;
@@ -49,6 +58,21 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size) {
   return offsets;
 }
 
+int64_t get_required_memory_bytes(const pb::Problem& problem) {
+  return 4 * problem.state_size_bytes();
+}
+
+bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
+  const int64_t memory_bytes = member.process().memory_bytes();
+  return has_model(member, get_model_id(problem)) &&
+         (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
+}
+
+bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
+  return membership.can_compute(name, get_model_id(problem)) &&
+         is_equipped(*membership.find(name), problem);
+}
+
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
                                           const pb::Problem& problem) {
   const Members ring = order_ring(membership.get_roster());
@@ -60,10 +84,9 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
   if (strides.empty()) strides.push_back(1);
   std::ranges::rotate(strides, strides.begin() + compute_hash(run_id, 1) % strides.size());
 
-  const std::string model_id = get_model_id(problem);
   std::vector<bool> can_compute;
   for (const pb::Member* member : ring) {
-    can_compute.push_back(membership.can_compute(member->name(), model_id));
+    can_compute.push_back(can_solve(membership, member->name(), problem));
   }
   const size_t start = compute_hash(run_id) % ring.size();
   PlacementCycle best(ring, can_compute, start, strides.front());
@@ -82,27 +105,42 @@ const std::string& get_placed_name(const pb::RunDefinition& definition, int slic
 
 std::string find_substitute(const Membership& membership, const std::string& run_id,
                             const pb::RunDefinition& definition, int slice_index) {
-  const std::string model_id = get_model_id(definition.job().problem());
   const std::string key = fmt::format("{}/{}", run_id, slice_index);
   const std::set<std::string> adjacent_domains = {
       membership.get_failure_domain(get_placed_name(definition, slice_index - 1)),
       membership.get_failure_domain(get_placed_name(definition, slice_index + 1))};
+  std::string best_name;
+  uint32_t best_decline_count = 0;
   for (const auto& excluded_domains : {adjacent_domains, std::set<std::string>()}) {
     for (std::string& name : rank_eligible_nodes(membership, key, excluded_domains)) {
-      if (name != get_placed_name(definition, slice_index) &&
-          membership.can_compute(name, model_id))
-        return std::move(name);
+      if (name == get_placed_name(definition, slice_index) ||
+          !can_solve(membership, name, definition.job().problem())) {
+        continue;
+      }
+      const uint32_t decline_count = get_decline_count(*membership.find(name), run_id, slice_index);
+      if (decline_count == 0) return std::move(name);
+      if (!best_name.empty() && decline_count >= best_decline_count) continue;
+      best_name = std::move(name);
+      best_decline_count = decline_count;
     }
   }
-  return {};
+  return best_name;
 }
 
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index) {
   const std::string& name = get_placed_name(definition, slice_index);
-  return membership.can_compute(name, get_model_id(definition.job().problem()))
-             ? name
-             : find_substitute(membership, run_id, definition, slice_index);
+  const auto count_declines = [&](const std::string& candidate_name) {
+    return get_decline_count(*membership.find(candidate_name), run_id, slice_index);
+  };
+  const bool is_capable = can_solve(membership, name, definition.job().problem());
+  if (is_capable && count_declines(name) == 0) return name;
+  std::string substitute_name = find_substitute(membership, run_id, definition, slice_index);
+  if (is_capable &&
+      (substitute_name.empty() || count_declines(name) <= count_declines(substitute_name))) {
+    return name;
+  }
+  return substitute_name;
 }
 
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,

@@ -23,6 +23,13 @@ Members order_ring(Members roster);
 // The ring distances at which a node has neighbours, on both sides: at most 8.
 std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 
+// A lower bound for any model: a correction holds three states and its output.
+int64_t get_required_memory_bytes(const pb::Problem& problem);
+// Whether the member, dead or alive, has the problem's model and enough memory.
+bool is_equipped(const pb::Member& member, const pb::Problem& problem);
+// Whether the node is equipped, and Membership::can_compute.
+bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
+
 // The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends
 // on the run. Chains therefore use existing links, and none follows another from node to node.
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,
@@ -32,11 +39,13 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
 const std::string& get_placed_name(const pb::RunDefinition& definition, int slice_index);
 
 // Another node than the placed one. It depends on the slice, so that a failed node's slices
-// scatter. Empty if no other node can compute.
+// scatter. Nodes that have declined the slice least often go first. Empty if no other node can
+// compute.
 std::string find_substitute(const Membership& membership, const std::string& run_id,
                             const pb::RunDefinition& definition, int slice_index);
 
-// The placed node if it can compute, else its substitute.
+// The placed node, unless it cannot compute or has declined the slice more often than its
+// substitute.
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index);
 

@@ -1,14 +1,19 @@
 #include "protocol/record/run_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
+
+constexpr size_t kMaxStallCauseCount = 3;
 
 int count_references(const Copies& copies, const std::string& name) {
   return name.empty() ? 0 : std::ranges::count(copies, name, &pb::NodeReference::name);
@@ -32,6 +37,37 @@ bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
     return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
   });
   return count < kRequiredCopyCount;
+}
+
+// Empty if the run is not stalled.
+std::string find_stall_cause(const Membership& membership, const RecordState& state,
+                             int saved_count) {
+  const pb::Problem& problem = state.get_job().problem();
+  if (saved_count == problem.slice_count()) return {};
+  const auto find_owner = [&](int slice_index) {
+    return find_slice_owner(membership, state.get_run_id(), state.get_register().definition(),
+                            slice_index);
+  };
+  if (find_owner(saved_count).empty()) {
+    return fmt::format(
+        "no live, active node has the model {}, {} bytes of memory and free disk space",
+        get_model_id(problem), get_required_memory_bytes(problem));
+  }
+  std::vector<std::string> causes;
+  for (const pb::Member* member : membership.get_roster()) {
+    for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      if (decline.run_id() != state.get_run_id() || decline.saved_count() != saved_count ||
+          decline.stall_cause().empty() || decline.slice_index() < 0 ||
+          causes.size() == kMaxStallCauseCount) {
+        continue;
+      }
+      const std::string owner_name = find_owner(decline.slice_index());
+      causes.push_back(decline.stall_cause());
+      if (owner_name != member->name())
+        causes.back() += fmt::format(" (now on node {})", owner_name);
+    }
+  }
+  return fmt::format("{}", fmt::join(causes, "; "));
 }
 
 void describe_register(const pb::Register& value, pb::RunStatus& status) {
@@ -64,6 +100,9 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
     status.set_state(pb::RUN_STATE_FAILED);
     *status.mutable_failure() =
         make_failure("record_lost", "every disk that had some of the run's certificates is lost");
+  }
+  if (status.state() == pb::RUN_STATE_RUNNING) {
+    status.set_stall_cause(find_stall_cause(membership, state, saved_count));
   }
 
   const std::string& node_name = request.referenced_node_name();

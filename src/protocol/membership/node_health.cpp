@@ -1,0 +1,97 @@
+#include "protocol/membership/node_health.h"
+
+#include <algorithm>
+
+namespace parareal {
+namespace {
+
+constexpr int kMaxWorkerDeathCount = 3;
+constexpr Intervals kFirstRetryDelay{60};
+constexpr int kMaxRetryDelayDoublingCount = 5;
+constexpr size_t kMaxDeclinedSliceCount = 64;
+// A run that has ended still replays slices whose outputs are lost.
+constexpr Intervals kMinDeclineLifetime{600};
+
+}  // namespace
+
+const pb::DeclinedSlice* find_declined_slice(const pb::Member& member, const std::string& run_id,
+                                             int slice_index) {
+  for (const pb::DeclinedSlice& slice : member.process().declined_slices()) {
+    if (slice.slice_index() == slice_index && slice.run_id() == run_id) return &slice;
+  }
+  return nullptr;
+}
+
+void NodeHealth::record_worker_death(const std::string& run_id, const std::string& model_id,
+                                     bool has_run_succeeded, const std::string& message) {
+  Model& model = models_[model_id];
+  model.has_failed_in_several_runs |=
+      model.worker_death_count > 0 && model.last_failed_run_id != run_id;
+  model.last_failed_run_id = run_id;
+  if (++model.worker_death_count >= kMaxWorkerDeathCount &&
+      (has_run_succeeded || model.has_failed_in_several_runs)) {
+    record_model_fault(run_id, model_id, message);
+  }
+}
+
+void NodeHealth::record_fine_solve(const std::string& model_id) {
+  const auto model = models_.find(model_id);
+  if (model != models_.end() && !model->second.fault) models_.erase(model);
+}
+
+void NodeHealth::record_model_fault(const std::string& run_id, const std::string& model_id,
+                                    const std::string& message) {
+  Model& model = models_[model_id];
+  model.last_failed_run_id = run_id;
+  if (model.fault) return;
+  const Duration delay = runtime_.get_duration(kFirstRetryDelay) *
+                         (int64_t{1} << std::min(model.fault_count++, kMaxRetryDelayDoublingCount));
+  const auto delay_ms = std::chrono::duration_cast<std::chrono::milliseconds>(delay).count();
+  model.retry_time = runtime_.get_time() + delay;
+  pb::ModelFault& fault = model.fault.emplace();
+  fault.set_model_id(model_id);
+  fault.set_message(message);
+  fault.set_retry_at_ms(runtime_.get_environment().get_wall_time_ms() + delay_ms);
+  runtime_.write_log(LogLevel::kError, "taking no work of model={} for {} s: {}", model_id,
+                     delay_ms / 1000, message);
+  publish();
+}
+
+void NodeHealth::decline_slice(pb::DeclinedSlice slice) {
+  std::erase_if(declines_, [&](const Decline& decline) {
+    return decline.slice.slice_index() == slice.slice_index() &&
+           decline.slice.run_id() == slice.run_id();
+  });
+  if (declines_.size() == kMaxDeclinedSliceCount) declines_.erase(declines_.begin());
+  declines_.push_back({std::move(slice), runtime_.get_time()});
+  publish();
+}
+
+void NodeHealth::handle_tick() {
+  size_t removed_count = std::erase_if(declines_, [&](const Decline& decline) {
+    return runtime_.has_elapsed(decline.declined_at, kMinDeclineLifetime) &&
+           catalog_.has_ended(decline.slice.run_id());
+  });
+  for (auto& [model_id, model] : models_) {
+    const pb::RunSummary* run = catalog_.find(model.last_failed_run_id);
+    if (run && run->state() == pb::RUN_STATE_FAILED) {
+      removed_count += std::exchange(model, {}).fault.has_value();
+    } else if (runtime_.get_time() >= model.retry_time) {
+      removed_count += std::exchange(model.fault, std::nullopt).has_value();
+    }
+  }
+  if (removed_count > 0) publish();
+}
+
+void NodeHealth::publish() {
+  membership_.update_own_process([&](pb::Member::Process& process) {
+    process.clear_model_faults();
+    for (const auto& [model_id, model] : models_) {
+      if (model.fault) *process.add_model_faults() = *model.fault;
+    }
+    process.clear_declined_slices();
+    for (const Decline& decline : declines_) *process.add_declined_slices() = decline.slice;
+  });
+}
+
+}  // namespace parareal
