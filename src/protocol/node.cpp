@@ -1,11 +1,11 @@
 #include "protocol/node.h"
 
 #include "protocol/client/client_service.h"
+#include "protocol/gangs/member_host.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
 #include "protocol/record/roster_handover.h"
-#include "protocol/scheduling/task_delegator.h"
-#include "protocol/scheduling/task_stealer.h"
+#include "protocol/scheduling/dispatcher.h"
 #include "protocol/slices/slice_host.h"
 
 namespace parareal {
@@ -26,12 +26,21 @@ struct Node::Components {
         blobs(context, stored_state),
         exchange(context, blobs),
         runs(context, blobs, exchange),
-        scheduler(context, blobs),
-        delegator(context, neighbours, loads, scheduler),
+        demands(context, neighbours),
+        schedule_call(context.runtime,
+                      [this] {
+                        dispatch_tasks(scheduler, delegator, stealer);
+                        members.request_update();
+                      }),
+        scheduler(context, blobs, demands, schedule_call),
+        delegator(context, neighbours, loads, demands, scheduler),
         stealer(context, exchange, runs, scheduler),
+        members(context, runs, scheduler),
+        leaders({context, blobs, exchange, loads, demands}),
+        sweeps(context, exchange, leaders),
         gossip(context, stored_state, neighbours, loads),
         copies(context, blobs, exchange, runs, scheduler),
-        slices({context, blobs, exchange, scheduler}, runs, stored_state),
+        slices({context, blobs, exchange, scheduler, sweeps}, runs, stored_state),
         records(context, blobs, runs, copies, stored_state),
         handover(context, neighbours, records),
         lister(context, neighbours, records),
@@ -44,12 +53,10 @@ struct Node::Components {
                             [this](const std::string& name, const pb::Heartbeat& heartbeat) {
                               stealer.record_offer(name, heartbeat.offer());
                             }});
-    scheduler.set_yield_predicate(std::bind_front(&TaskStealer::has_better_solve, &stealer));
-    scheduler.set_chain_delegator(std::bind_front(&TaskDelegator::push_chain_solve, &delegator));
-    scheduler.set_listener([this] {
-      delegator.update_offer();
-      stealer.request_update();
-    });
+    gossip.add_payload({.write = std::bind_front(&DemandTable::write_heartbeat, &demands),
+                        .read = [this](const std::string&, const pb::Heartbeat& heartbeat) {
+                          demands.read_heartbeat(heartbeat);
+                        }});
   }
 
   void handle_tick() {
@@ -60,11 +67,13 @@ struct Node::Components {
     context.messenger.handle_tick();
     context.late_nodes.handle_tick();
     neighbours.handle_tick(pause);
-    loads.record_own_load(
-        static_cast<double>(scheduler.get_running_count()) / runtime.get_config().solve_slot_count,
-        scheduler.get_measured_solve_time_ratio());
+    loads.record_own_load(static_cast<double>(scheduler.get_busy_slot_count()) /
+                              runtime.get_config().solve_slot_count,
+                          scheduler.get_measured_solve_time_ratio());
     gossip.handle_tick();
     handover.handle_tick();
+    demands.handle_tick();
+    leaders.handle_tick();
     scheduler.handle_tick();
     delegator.handle_tick();
     copies.handle_tick();
@@ -93,9 +102,14 @@ struct Node::Components {
   BlobTable blobs;
   BlobExchange exchange;
   RunDirectory runs;
+  DemandTable demands;
+  DeferredCall schedule_call;
   Scheduler scheduler;
   TaskDelegator delegator;
   TaskStealer stealer;
+  MemberHost members;
+  LeaderHost leaders;
+  SweepClient sweeps;
   Gossip gossip;
   BlobRestorer copies;
   SliceHost slices;
@@ -171,6 +185,22 @@ void Node::handle_task_finished(TaskId task_id, const pb::TaskResult& result) {
 void Node::handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message) {
   components_->context.runtime.process_event(
       [&] { components_->scheduler.handle_failed(task_id, failure, message); });
+}
+
+void Node::handle_gang_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
+                                     const GangTiming& timing) {
+  components_->context.runtime.process_event(
+      [&] { components_->leaders.handle_task_finished(attempt_id, result, timing); });
+}
+
+void Node::handle_gang_failed(GangAttemptId attempt_id, const GangFailure& failure) {
+  components_->context.runtime.process_event(
+      [&] { components_->leaders.handle_failed(attempt_id, failure); });
+}
+
+void Node::handle_gang_member_failed(GangMemberId member_id, const std::string& message) {
+  components_->context.runtime.process_event(
+      [&] { components_->members.handle_member_failed(member_id, message); });
 }
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }

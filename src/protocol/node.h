@@ -40,6 +40,12 @@ class Node {
   // Call handle_blob_lost first for each input that caused the failure.
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
 
+  // The events of GangEnvironment.
+  void handle_gang_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
+                                 const GangTiming& timing);
+  void handle_gang_failed(GangAttemptId attempt_id, const GangFailure& failure);
+  void handle_gang_member_failed(GangMemberId member_id, const std::string& message);
+
   // Whether the node has joined the cluster. Until then it answers clients with kUnavailable.
   bool is_ready() const;
   NodeStatistics get_statistics() const;

@@ -11,6 +11,7 @@
 
 #include "common/digest.h"
 #include "protocol/client.pb.h"
+#include "protocol/core/gang_environment.h"
 
 namespace parareal {
 
@@ -76,6 +77,8 @@ class Environment {
   virtual void suspend_task(TaskId task_id) = 0;
   virtual void resume_task(TaskId task_id) = 0;
   virtual void cancel_task(TaskId task_id) = 0;
+  // Null if this node runs no gangs.
+  virtual GangEnvironment* get_gang_environment() { return nullptr; }
 
   // Called exactly once for each Node::handle_client_request.
   virtual void send_response(RequestId request_id, pb::ClientResponse response) = 0;

@@ -16,6 +16,8 @@ struct NodeStatistics {
   int64_t stolen_task_total = 0;
   int64_t hedged_task_total = 0;
   int64_t preemption_total = 0;
+  int64_t gang_attempt_total = 0;
+  int64_t gang_failure_total = 0;
   int64_t takeover_total = 0;
   int64_t repaired_copy_total = 0;
 };

@@ -15,6 +15,10 @@ constexpr Intervals kRunCacheTime{600};
 // The time that a bypass saves. If the late node is alive, each of its slices wastes up to a solve.
 constexpr Intervals kMaxBypassSolveTime{kFailureTimeout.count - 1.5};
 
+int64_t get_least_positive(int64_t known, int64_t candidate) {
+  return candidate > 0 && (known == 0 || candidate < known) ? candidate : known;
+}
+
 }  // namespace
 
 bool is_valid_definition(const pb::RunDefinition& definition) {
@@ -63,11 +67,22 @@ const std::string& Run::get_placed_name(int slice_index) const {
   return parareal::get_placed_name(*definition_, slice_index);
 }
 
+double Run::get_steps_per_slice() const {
+  return static_cast<double>(get_problem().step_count()) / get_problem().slice_count();
+}
+
+void Run::record_work_time(double work, Duration time) {
+  // The time of less work is mostly overhead.
+  if (!(work >= 1)) return;
+  pb::RunProgress progress;
+  progress.set_derived_solve_us(
+      static_cast<int64_t>(std::min(time.count() * get_steps_per_slice() / work, 1e15)));
+  merge_progress(progress);
+}
+
 double Run::estimate_fine_solve_us() const {
-  const pb::Problem& problem = get_problem();
-  return std::max<double>(
-      progress_.fastest_solve_us(),
-      definition_->job().step_cost_us() * problem.step_count() / problem.slice_count());
+  return progress_.fastest_solve_us() > 0 ? progress_.fastest_solve_us()
+                                          : progress_.derived_solve_us();
 }
 
 bool Run::should_bypass(const std::string& name) const {
@@ -102,11 +117,10 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
 void Run::merge_progress(const pb::RunProgress& progress) {
   merge_definition_hash(progress.definition_hash());
   progress_.set_saved_count(std::max(progress_.saved_count(), progress.saved_count()));
-  const int64_t known_us = progress_.fastest_solve_us();
-  if (progress.fastest_solve_us() > 0 &&
-      (known_us == 0 || progress.fastest_solve_us() < known_us)) {
-    progress_.set_fastest_solve_us(progress.fastest_solve_us());
-  }
+  progress_.set_fastest_solve_us(
+      get_least_positive(progress_.fastest_solve_us(), progress.fastest_solve_us()));
+  progress_.set_derived_solve_us(
+      get_least_positive(progress_.derived_solve_us(), progress.derived_solve_us()));
 }
 
 void Run::merge_definition_hash(uint64_t hash) {

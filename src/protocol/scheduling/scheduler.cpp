@@ -1,118 +1,31 @@
 #include "protocol/scheduling/scheduler.h"
 
 #include <algorithm>
-#include <compare>
+#include <limits>
 
-#include "scheme/problem/problem.h"
+#include "common/check.h"
 
 namespace parareal {
 namespace {
 
 using State = ScheduledTask::State;
 
-// A task is stalled after this many times its expected duration, plus kLingerTime.
+// A task is stalled after this many times its run's fine solve, plus the grace period.
 constexpr double kStallFactor = 8;
-// The weight of the latest solve in the moving average of the solve_time_ratio.
-constexpr double kSolveTimeRatioSmoothing = 0.5;
-// A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine one.
-// The former therefore counts as this fraction of the run further left (journal/scheduling.md).
-constexpr double kNonFinePriorityOffset = 0.05;
-// A chain solve preempts another of its class if it is this many times more urgent.
-constexpr double kChainPreemptionMargin = 1.05;
-
-// A chain solve is pushed to at most this many neighbours, one after another.
-constexpr int kMaxPushCount = 3;
-
-// The latency schedule runs these on all slices at once, so together they can fill the cluster.
-bool is_parallel_coarse_solve(const pb::Problem& problem, const pb::Task& task) {
-  if (task.kind() != pb::TASK_KIND_COARSE || !problem.scheme().has_latency()) return false;
-  const pb::LatencyParameters& latency = problem.scheme().latency();
-  return task.solver_index() == latency.relaxation_solver_index() ||
-         (latency.has_middle_solver_index() &&
-          task.solver_index() == latency.middle_solver_index());
-}
-
-// Only an urgent run may preempt solves on every node (journal/scheduling.md).
-bool is_chain_task(const pb::Job& job, const pb::Task& task) {
-  return task.is_chain() &&
-         (job.priority() == pb::PRIORITY_URGENT || !is_parallel_coarse_solve(job.problem(), task));
-}
-
-TaskClass get_task_class(const ScheduledTask& task) {
-  if (task.is_hedge) return TaskClass::kSpare;
-  const bool is_chain = task.is_chain;
-  switch (task.job->priority()) {
-    case pb::PRIORITY_URGENT:
-      return is_chain ? TaskClass::kUrgentChain : TaskClass::kUrgentSolve;
-    case pb::PRIORITY_LOW:
-      return is_chain ? TaskClass::kLowChain : TaskClass::kLowSolve;
-    default:
-      return is_chain ? TaskClass::kChain : TaskClass::kSolve;
-  }
-}
-
-double get_steps_per_slice(const pb::Problem& problem) {
-  return static_cast<double>(problem.step_count()) / problem.slice_count();
-}
-
-// The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.
-double get_chain_cost_ratio(const ScheduledTask& task) {
-  return task.sequential_work > 0 ? task.sequential_work / get_steps_per_slice(task.job->problem())
-                                  : 1;
-}
-
-// A task preempts those of a higher level. An urgent latency run waits for the slowest of its
-// solves on all nodes, so these go before other runs' chains (journal/scheduling.md).
-std::pair<TaskClass, bool> get_preemption_level(const ScheduledTask& task) {
-  if (task.task_class == TaskClass::kUrgentSolve && task.job->problem().scheme().has_latency()) {
-    return {TaskClass::kUrgentChain, true};
-  }
-  return {task.task_class, false};
-}
-
-bool can_preempt(const ScheduledTask& task, const ScheduledTask& running) {
-  const auto level_order = get_preemption_level(task) <=> get_preemption_level(running);
-  if (std::is_neq(level_order)) return std::is_lt(level_order);
-  if (!running.is_chain_solve() || task.task_class == TaskClass::kSpare) return false;
-  return !task.is_chain_solve() || task.urgency > kChainPreemptionMargin * running.urgency;
-}
-
-double compute_urgency(const ScheduledTask& scheduled) {
-  const pb::Job& job = *scheduled.job;
-  const pb::Task& task = scheduled.task;
-  const double slice_count = job.problem().slice_count();
-  double remaining_slice_count = slice_count - task.slice_index();
-  if (task.kind() != pb::TASK_KIND_FINE)
-    remaining_slice_count += kNonFinePriorityOffset * slice_count;
-  const double work = get_chain_cost_ratio(scheduled) * get_steps_per_slice(job.problem());
-  return remaining_slice_count * work * std::max(job.step_cost_us(), 1.0);
-}
-
-// The estimates come from jobs and peers, so they may be NaN or exceed the range of Duration.
-Duration limit_estimate(double duration_us) {
-  constexpr double kMaxEstimateUs = 1e13;
-  return Duration(duration_us > 0 ? static_cast<int64_t>(std::min(duration_us, kMaxEstimateUs))
-                                  : 0);
-}
+constexpr Intervals kStallGracePeriod{10};
+// The queue delay on a node whose slots all belong to gangs.
+constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 
 }  // namespace
 
-Duration ScheduledTask::estimate_fine_solve_time() const {
-  return limit_estimate(run->estimate_fine_solve_us());
-}
-
-Duration ScheduledTask::estimate_chain_solve_time() const {
-  return limit_estimate(get_chain_cost_ratio(*this) * estimate_fine_solve_time().count());
-}
-
-Scheduler::Scheduler(NodeContext& context, BlobTable& blobs)
-    : context_(context), blobs_(blobs), schedule_call_(context.runtime, [this] { schedule(); }) {}
+Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, DemandTable& demands,
+                     DeferredCall& schedule_call)
+    : context_(context), blobs_(blobs), demands_(demands), schedule_call_(schedule_call) {}
 
 TaskId Scheduler::submit(ScheduledTask task) {
+  CHECK(task.run->has_definition(), "run_id={} has a task but no definition", task.run->get_id());
   task.job = task.run->get_job();
-  task.is_chain = is_chain_task(*task.job, task.task);
-  task.task_class = get_task_class(task);
-  task.urgency = compute_urgency(task);
+  task.submitted_at = context_.runtime.get_time();
   shares_.record_demand(task.job->owner());
   tasks_.emplace(++last_task_id_, std::move(task));
   schedule_call_.request();
@@ -120,10 +33,14 @@ TaskId Scheduler::submit(ScheduledTask task) {
 }
 
 void Scheduler::cancel(TaskId task_id) {
-  const auto task = tasks_.extract(task_id);
-  if (!task) return;
-  if (task.mapped().has_started()) context_.runtime.get_environment().cancel_task(task_id);
+  const auto entry = tasks_.extract(task_id);
+  if (!entry) return;
   schedule_call_.request();
+  const ScheduledTask& task = entry.mapped();
+  if (!task.has_started()) return;
+  Environment& environment = context_.runtime.get_environment();
+  if (task.is_member()) return environment.get_gang_environment()->stop_member(task.member_id);
+  environment.cancel_task(task_id);
 }
 
 void Scheduler::finish(TaskId task_id, const TaskOutcome& outcome) {
@@ -151,30 +68,79 @@ int Scheduler::get_running_count() const {
                             [](const auto& entry) { return entry.second.state; });
 }
 
-Scheduler::Rank Scheduler::get_rank(TaskClass task_class, const std::string& owner,
-                                    double urgency) const {
-  return {task_class, shares_.is_over_share(owner), -urgency};
+int Scheduler::get_busy_slot_count() const {
+  int slot_count = 0;
+  for (const auto& [task_id, task] : tasks_) {
+    if (task.state == State::kRunning) slot_count += task.get_slot_count();
+  }
+  return slot_count;
 }
 
-bool Scheduler::has_precedence(const ScheduledTask& first, const ScheduledTask& second) const {
-  const auto level_order = get_preemption_level(first) <=> get_preemption_level(second);
-  if (std::is_neq(level_order)) return std::is_lt(level_order);
-  if (first.task_class < TaskClass::kUrgentSolve) {
-    if (first.is_chain_solve() != second.is_chain_solve()) return second.is_chain_solve();
-  } else if (first.has_started() != second.has_started()) {
-    return first.has_started();
+int Scheduler::get_unreserved_slot_count() const {
+  return context_.runtime.get_config().solve_slot_count -
+         std::ranges::count_if(tasks_, [](const auto& entry) { return entry.second.is_member(); });
+}
+
+PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
+  PriorityKey key{.task_class = task.get_class(),
+                  .is_unstarted_solve = !task.is_chain() && !task.has_started()};
+  if (task.is_member()) {
+    key.deadline_us = -std::numeric_limits<double>::infinity();
+    return key;
   }
-  return get_rank(first.task_class, first.job->owner(), first.urgency) <
-         get_rank(second.task_class, second.job->owner(), second.urgency);
+  key.is_owner_over_share = shares_.is_over_share(task.job->owner());
+  if (!has_split_chain(*task.job)) {
+    key.deadline_us = -task.estimate_remaining_chain_us();
+    return key;
+  }
+  // Gangs pace all such chains to end with the night, so the oldest of their solves goes first.
+  const Duration age = context_.runtime.get_time() - task.submitted_at;
+  key.deadline_us = -(demands_.get_horizon_us() + age.count());
+  return key;
+}
+
+Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
+  const int slot_count = get_unreserved_slot_count() + task.is_member();
+  if (slot_count < task.get_slot_count()) return kUnboundedDelay;
+  const PriorityKey key = get_key(task);
+  int blocked_slot_count = 0;
+  std::chrono::duration<double> total_time{};
+  for (const auto& [task_id, other] : tasks_) {
+    const bool is_blocking = other.state == State::kRunning
+                                 ? !can_preempt(key, get_key(other))
+                                 : other.state != State::kDelegated && get_key(other) < key;
+    if (other.is_member() || !is_blocking) continue;
+    blocked_slot_count += other.get_slot_count();
+    // A task that is overdue, or has no estimate, is expected to take its excess again.
+    total_time += std::chrono::abs(get_solve_time_ratio() * other.estimate_time() -
+                                   other.get_active_time(context_.runtime.get_time()));
+  }
+  if (blocked_slot_count + task.get_slot_count() <= slot_count) return Duration(0);
+  // The first of n slots becomes free after about 1 / n of their mean remaining time.
+  total_time /= slot_count * slot_count;
+  return total_time < kUnboundedDelay ? std::chrono::duration_cast<Duration>(total_time)
+                                      : kUnboundedDelay;
+}
+
+void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_better_solve) {
+  SlotActions actions =
+      choose_actions(take_snapshot(), context_.runtime.get_config().solve_slot_count);
+  if (!actions.started_ids.empty() && actions.suspended_ids.empty() &&
+      actions.free_slot_count == 0) {
+    const ScheduledTask& last = tasks_.at(actions.started_ids.back());
+    if (!last.has_started() && !last.is_chain() && !last.is_member() && has_better_solve(last)) {
+      actions.started_ids.pop_back();
+    }
+  }
+  for (const TaskId task_id : actions.suspended_ids) vacate_slots(task_id);
+  for (const TaskId task_id : actions.started_ids) occupy_slots(task_id);
 }
 
 void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   for (const pb::Blob& output : result.outputs()) blobs_.handle_added(output.digest());
   const auto task = tasks_.find(task_id);
   if (task == tasks_.end()) return;
-  if (task->second.task.kind() == pb::TASK_KIND_FINE && result.failure().empty()) {
-    record_solve_time(task->second);
-  }
+  if (result.failure().empty()) record_solve_time(task->second, result.work());
   task->second.state = State::kQueued;
   finish(task_id, {.result = result, .thief_name = {}, .message = {}});
 }
@@ -193,124 +159,78 @@ void Scheduler::handle_tick() {
   for (auto& [task_id, task] : tasks_) {
     for (const pb::Blob& input : task.task.inputs()) blobs_.touch(input.digest());
     // A stalled task may be hung or merely long, so it gets half the time while others wait.
-    const bool must_yield =
-        is_stalled(task) && 2 * task.get_active_time(now) > now - task.started_at;
-    task.task_class = must_yield ? TaskClass::kSpare : get_task_class(task);
+    task.must_yield = is_stalled(task) && 2 * task.get_active_time(now) > now - task.started_at;
   }
   schedule_call_.request();
 }
 
 bool Scheduler::is_stalled(const ScheduledTask& task) const {
-  if (!task.has_started()) return false;
+  if (!task.has_started() || task.is_member()) return false;
   const Duration excess = task.get_active_time(context_.runtime.get_time()) -
-                          context_.runtime.get_duration(kLingerTime);
+                          context_.runtime.get_duration(kStallGracePeriod);
   return excess > kStallFactor * task.estimate_fine_solve_time();
 }
 
-Scheduler::SlotSurvey Scheduler::survey_slots() {
-  const int slot_count = context_.runtime.get_config().solve_slot_count;
+std::vector<TaskSnapshot> Scheduler::take_snapshot() const {
   // A run whose tasks hang must not fill the node with more of them.
   std::map<std::pair<const Run*, bool>, int> stalled_counts;
   for (const auto& [task_id, task] : tasks_) {
-    if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.is_chain}];
+    if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.is_chain()}];
   }
-  const auto is_waiting = [&](const ScheduledTask& task) {
-    if (task.state != State::kQueued) return task.state == State::kSuspended;
-    const auto stalled = stalled_counts.find({task.run.get(), task.is_chain});
-    return stalled == stalled_counts.end() || stalled->second < slot_count;
-  };
-
-  SlotSurvey survey;
-  for (TaskEntry& entry : tasks_) {
-    const ScheduledTask& task = entry.second;
-    if (task.state == State::kRunning) {
-      if (survey.running_count++ == 0 || has_precedence(survey.worst_running->second, task)) {
-        survey.worst_running = &entry;
-      }
-    } else if (is_waiting(task) &&
-               (!survey.best_waiting || has_precedence(task, survey.best_waiting->second))) {
-      survey.best_waiting = &entry;
-    }
+  std::vector<TaskSnapshot> snapshot;
+  for (const auto& [task_id, task] : tasks_) {
+    const bool may_start =
+        task.state == State::kQueued && stalled_counts[{task.run.get(), task.is_chain()}] <
+                                            context_.runtime.get_config().solve_slot_count;
+    if (!may_start && !task.has_started()) continue;
+    snapshot.push_back(
+        {task_id, get_key(task), task.get_slot_count(), task.state == State::kRunning});
   }
-  return survey;
+  return snapshot;
 }
 
-// The time for which other chain solves would keep `task` from a slot.
-Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
-  const int slot_count = context_.runtime.get_config().solve_slot_count;
-  int blocking_count = 0;
-  Duration total_time{};
-  for (const auto& [task_id, other] : tasks_) {
-    const bool is_blocking = other.state == State::kRunning
-                                 ? !can_preempt(task, other)
-                                 : other.state != State::kDelegated && has_precedence(other, task);
-    if (!other.is_chain_solve() || !is_blocking) continue;
-    ++blocking_count;
-    const Duration duration =
-        limit_estimate(get_solve_time_ratio() * other.estimate_chain_solve_time().count());
-    total_time +=
-        std::max(duration - other.get_active_time(context_.runtime.get_time()), Duration(0));
-  }
-  // The first of n slots becomes free after about 1 / n of their mean remaining time.
-  return blocking_count < slot_count ? Duration(0) : total_time / (slot_count * slot_count);
-}
-
-void Scheduler::delegate_chain_solves() {
-  for (auto& [task_id, task] : tasks_) {
-    if (task.is_chain_solve() && task.state == State::kQueued && task.is_stealable &&
-        task.push_count < kMaxPushCount) {
-      task.push_count += chain_delegator_(task_id, estimate_queue_delay(task));
-    }
-  }
-}
-
-void Scheduler::schedule() {
-  delegate_chain_solves();
-  const int slot_count = context_.runtime.get_config().solve_slot_count;
-  for (SlotSurvey survey = survey_slots(); survey.best_waiting; survey = survey_slots()) {
-    auto& [task_id, task] = *survey.best_waiting;
-    const bool is_new_solve = task.state == State::kQueued && !task.is_chain;
-    if (is_new_solve && survey.running_count + 1 == slot_count && yield_predicate_(task)) break;
-    if (survey.running_count >= slot_count) {
-      if (!can_preempt(task, survey.worst_running->second)) break;
-      vacate_slot(survey.worst_running->first, survey.worst_running->second);
-    }
-    occupy_slot(task_id, task);
-  }
-  listener_();
-}
-
-void Scheduler::vacate_slot(TaskId task_id, ScheduledTask& task) {
+void Scheduler::vacate_slots(TaskId task_id) {
+  ScheduledTask& task = tasks_.at(task_id);
   task.earlier_active_time = task.get_active_time(context_.runtime.get_time());
   task.state = State::kSuspended;
-  context_.runtime.get_environment().suspend_task(task_id);
   ++context_.statistics.preemption_total;
+  Environment& environment = context_.runtime.get_environment();
+  if (task.is_member()) return environment.get_gang_environment()->suspend_member(task.member_id);
+  environment.suspend_task(task_id);
 }
 
-void Scheduler::occupy_slot(TaskId task_id, ScheduledTask& task) {
+void Scheduler::occupy_slots(TaskId task_id) {
+  ScheduledTask& task = tasks_.at(task_id);
   Environment& environment = context_.runtime.get_environment();
   task.resumed_at = context_.runtime.get_time();
   if (std::exchange(task.state, State::kRunning) == State::kSuspended) {
-    environment.resume_task(task_id);
-    return;
+    if (task.is_member()) return environment.get_gang_environment()->resume_member(task.member_id);
+    return environment.resume_task(task_id);
   }
   task.started_at = task.resumed_at;
-  if (!task.is_chain) {
-    const double weight = task.task.is_chain() ? std::min(get_chain_cost_ratio(task), 1.0) : 1;
+  if (task.is_member()) {
+    return environment.get_gang_environment()->start_member(task.member_id, task.run->get_id(),
+                                                            task.job);
+  }
+  if (!task.is_chain()) {
+    const double weight = task.task.is_chain() ? std::min(task.get_chain_cost_ratio(), 1.0) : 1;
     shares_.record_solve(task.job->owner(), weight);
   }
   environment.start_task(task_id, task.run->get_id(), task.job, task.task);
 }
 
-void Scheduler::record_solve_time(const ScheduledTask& task) {
+void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
+  const Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
+  if (task.task.kind() == pb::TASK_KIND_COARSE) task.run->record_work_time(work, time);
+  if (task.task.kind() != pb::TASK_KIND_FINE) return;
   pb::RunProgress progress;
-  progress.set_fastest_solve_us(
-      std::max<int64_t>(task.get_active_time(context_.runtime.get_time()).count(), 1));
+  progress.set_fastest_solve_us(time.count());
   task.run->merge_progress(progress);
-  const double ratio = static_cast<double>(progress.fastest_solve_us()) /
-                       task.run->get_progress().fastest_solve_us();
-  solve_time_ratio_ +=
-      (solve_time_ratio_ > 0 ? kSolveTimeRatioSmoothing : 1) * (ratio - solve_time_ratio_);
+  const double ratio =
+      static_cast<double>(time.count()) / task.run->get_progress().fastest_solve_us();
+  // The weight of the latest solve in the moving average.
+  const double weight = solve_time_ratio_ > 0 ? 0.5 : 1;
+  solve_time_ratio_ += weight * (ratio - solve_time_ratio_);
 }
 
 }  // namespace parareal

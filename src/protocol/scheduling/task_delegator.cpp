@@ -18,6 +18,9 @@ constexpr double kDelegationBytesPerS = 16e6;
 // A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
 // this many times the delegation cost.
 constexpr double kLongChainSolveFactor = 10;
+constexpr size_t kMinPeerCount = 8;
+// A chain solve is pushed to at most this many peers, one after another.
+constexpr int kMaxPushCount = 3;
 
 Duration estimate_delegation_cost(const ScheduledTask& task) {
   const std::chrono::duration<double> transfer_time(task.job->problem().state_size_bytes() /
@@ -26,26 +29,21 @@ Duration estimate_delegation_cost(const ScheduledTask& task) {
 }
 
 // Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
-bool delays_solves(const ScheduledTask& task) {
-  return !task.is_chain ||
-         (task.is_chain_solve() && task.estimate_chain_solve_time() >
+bool delays_solves(const ScheduledTask& task, Instant now) {
+  return !task.is_chain() ||
+         (task.is_chain_solve() && std::max(task.estimate_time(), task.get_active_time(now)) >
                                        kLongChainSolveFactor * estimate_delegation_cost(task));
-}
-
-pb::Offer make_offer(const ScheduledTask& task, TaskClass task_class) {
-  pb::Offer offer;
-  offer.set_model_id(get_model_id(task.job->problem()));
-  offer.set_task_class(static_cast<int>(task_class));
-  offer.set_owner(task.job->owner());
-  offer.set_urgency(task.urgency);
-  return offer;
 }
 
 }  // namespace
 
 TaskDelegator::TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
-                             Scheduler& scheduler)
-    : context_(context), neighbours_(neighbours), loads_(loads), scheduler_(scheduler) {
+                             const DemandTable& demands, Scheduler& scheduler)
+    : context_(context),
+      neighbours_(neighbours),
+      loads_(loads),
+      demands_(demands),
+      scheduler_(scheduler) {
   context.messenger.set_handler(pb::Envelope::kStealRequest,
                                 std::bind_front(&TaskDelegator::handle_steal_request, this));
   context.messenger.set_handler(pb::Envelope::kSolveReport,
@@ -58,20 +56,63 @@ void TaskDelegator::update_offer() {
                            candidate.offer.task_class() != announced_offer_.task_class();
   announced_task_id_ = candidate.task_id;
   announced_offer_ = std::move(candidate.offer);
-  if (!has_changed) return;
+  const bool must_repeat =
+      announced_task_id_ && context_.runtime.restart_if_elapsed(announced_at_, kRetryPeriod);
+  if (!has_changed && !must_repeat) return;
   pb::Envelope message;
   *message.mutable_offer() = announced_offer_;
-  for (const std::string& name : neighbours_.get_live_names()) {
-    context_.messenger.send(name, message);
+  for (const std::string& name : choose_peers()) {
+    // Heartbeats repeat the offer to the neighbours.
+    if (has_changed || !neighbours_.contains(name)) context_.messenger.send(name, message);
   }
 }
 
-bool TaskDelegator::push_chain_solve(TaskId task_id, Duration queue_delay) {
-  const ScheduledTask& task = *scheduler_.find_task(task_id);
-  const pb::Offer offer = make_offer(task, task.task_class);
-  const Duration solve_time = task.estimate_chain_solve_time();
-  const auto local_time = queue_delay + scheduler_.get_solve_time_ratio() * solve_time;
+std::vector<std::string> TaskDelegator::choose_peers() const {
+  const Membership& membership = context_.membership;
   std::vector<std::string> names = neighbours_.get_live_names();
+  const size_t held_count = std::erase_if(names, [&](const std::string& name) {
+    return demands_.count_free_slots(*membership.find(name)) <= 0;
+  });
+  if (held_count == 0 || names.size() >= kMinPeerCount) return names;
+  const std::string& own_name = context_.runtime.get_name();
+  for (const std::string& name : rank_eligible_nodes(membership, own_name, {})) {
+    if (name == own_name || neighbours_.contains(name) ||
+        demands_.count_free_slots(*membership.find(name)) <= 0)
+      continue;
+    names.push_back(name);
+    if (names.size() == kMinPeerCount) break;
+  }
+  return names;
+}
+
+pb::Offer TaskDelegator::make_offer(const ScheduledTask& task) const {
+  const PriorityKey key = scheduler_.get_key(task);
+  // A solve that cannot run here must be transferred anyway, so a thief needs no margin.
+  const bool must_leave = scheduler_.get_unreserved_slot_count() < task.get_slot_count();
+  pb::Offer offer;
+  offer.set_model_id(get_model_id(task.job->problem()));
+  offer.set_task_class(static_cast<int>(key.task_class));
+  offer.set_owner(task.job->owner());
+  offer.set_remaining_critical_path_us(-key.deadline_us * (must_leave ? kStealMargin : 1));
+  offer.set_slot_count(task.get_slot_count());
+  return offer;
+}
+
+void TaskDelegator::push_chain_solves() {
+  for (const auto& [task_id, task] : scheduler_.get_tasks()) {
+    if (task.is_chain_solve() && task.state == State::kQueued && task.is_stealable &&
+        task.push_count < kMaxPushCount) {
+      push_chain_solve(task_id, task);
+    }
+  }
+}
+
+void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) {
+  const pb::Offer offer = make_offer(task);
+  const Duration solve_time = task.estimate_time();
+  const auto local_time =
+      scheduler_.estimate_queue_delay(task) + scheduler_.get_solve_time_ratio() * solve_time;
+  std::vector<std::string> names = choose_peers();
   std::erase_if(names, [&](const std::string& name) {
     const auto remote_time = get_neighbour_solve_time_ratio(name) * solve_time;
     return local_time <=
@@ -79,14 +120,14 @@ bool TaskDelegator::push_chain_solve(TaskId task_id, Duration queue_delay) {
            !context_.membership.can_compute(name, offer.model_id()) ||
            context_.late_nodes.contains(name);
   });
-  if (names.empty()) return false;
+  if (names.empty()) return;
   // The fastest neighbour would be the choice of many nodes at once.
   const std::string& name = names[context_.runtime.pick_index(names.size())];
   pb::Envelope message = grant_solve(task_id, offer, name, get_neighbour_solve_time_ratio(name));
   const auto handler =
       std::bind_front(&TaskDelegator::handle_push_reply, this, message.solve_grant().grant_id());
   context_.messenger.call(name, std::move(message), handler, kTickPeriod);
-  return true;
+  scheduler_.count_push(task_id);
 }
 
 void TaskDelegator::handle_tick() {
@@ -101,36 +142,36 @@ void TaskDelegator::handle_tick() {
 }
 
 TaskDelegator::Candidate TaskDelegator::find_surplus_solve() const {
-  std::vector<std::pair<TaskId, const ScheduledTask*>> solves;
+  std::vector<std::pair<PriorityKey, TaskId>> solves;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (delays_solves(task) && task.state != State::kDelegated) solves.emplace_back(task_id, &task);
+    if (delays_solves(task, context_.runtime.get_time()) && task.state != State::kDelegated)
+      solves.emplace_back(scheduler_.get_key(task), task_id);
   }
-  const size_t slot_count = context_.runtime.get_config().solve_slot_count;
-  if (solves.size() <= slot_count) return {};
-  const auto has_precedence = [&](const auto& first, const auto& second) {
-    return scheduler_.has_precedence(*first.second, *second.second);
-  };
-  std::ranges::nth_element(solves, solves.begin() + slot_count, has_precedence);
-  solves.erase(solves.begin(), solves.begin() + slot_count);
-  std::erase_if(solves, [](const auto& entry) {
-    return entry.second->is_chain || entry.second->has_started() || !entry.second->is_stealable;
-  });
-  if (solves.empty()) return {};
-  // Thieves apply their own fair shares. This node's would hide a solve for which a chain waits
-  // from all of them (journal/scheduling.md).
-  const auto [task_id, task] = *std::ranges::min_element(solves, {}, [](const auto& entry) {
-    return std::pair(entry.second->task_class, -entry.second->urgency);
-  });
-  return {task_id, make_offer(*task, task->task_class)};
+  std::ranges::sort(solves);
+  std::optional<std::pair<PriorityKey, TaskId>> best;
+  int free_slot_count = context_.runtime.get_config().solve_slot_count;
+  for (auto& solve : solves) {
+    const ScheduledTask& task = *scheduler_.find_task(solve.second);
+    free_slot_count -= task.get_slot_count();
+    if (free_slot_count >= 0 || task.is_chain() || task.has_started() || !task.is_stealable)
+      continue;
+    // Thieves apply their own fair shares. This node's would hide a solve for which a chain waits
+    // from all of them (journal/scheduling.md).
+    solve.first.is_owner_over_share = false;
+    if (!best || solve < *best) best = solve;
+  }
+  if (!best) return {};
+  return {best->second, make_offer(*scheduler_.find_task(best->second))};
 }
 
 TaskDelegator::Candidate TaskDelegator::find_late_solve() const {
   Candidate latest;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (task.is_chain || !task.is_stealable || task.state == State::kQueued) continue;
+    if (task.is_chain() || !task.is_stealable || task.state == State::kQueued) continue;
     const double ratio = estimate_remaining_ratio(task_id, task);
     if (ratio <= std::max(kHedgeMargin, latest.offer.remaining_ratio())) continue;
-    latest = {task_id, make_offer(task, TaskClass::kSpare)};
+    latest = {task_id, make_offer(task)};
+    latest.offer.set_task_class(static_cast<int>(TaskClass::kSpare));
     latest.offer.set_remaining_ratio(ratio);
   }
   return latest;
@@ -185,7 +226,7 @@ pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
   *grant.mutable_task() = task.task;
   grant.set_is_hedge(offer.remaining_ratio() > 0);
   grant.set_task_class(offer.task_class());
-  if (task.is_chain) grant.set_sequential_work(task.sequential_work);
+  if (task.is_chain()) grant.set_sequential_work(task.sequential_work);
   const Instant now = context_.runtime.get_time();
   grants_[grant.grant_id()] = {task_id, thief_name, thief_solve_time_ratio, now, now};
   scheduler_.set_delegated(task_id, true);

@@ -13,18 +13,20 @@ namespace parareal {
 
 // A hedge or a pushed chain solve goes only to a node that would finish this many times sooner.
 inline constexpr double kHedgeMargin = 1.25;
+// A peer's solve goes before one queued here if its critical path is this many times longer. A
+// smaller margin costs more transfers and gains nothing (journal/scheduling.md).
+inline constexpr double kStealMargin = 1.1;
 
 class TaskDelegator {
  public:
   TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
-                Scheduler& scheduler);
+                const DemandTable& demands, Scheduler& scheduler);
 
   const pb::Offer& get_announced_offer() const { return announced_offer_; }
-  // Tells the neighbours if another solve, or none, is on offer now.
+  // Tells the peers if another solve, or none, is on offer now.
   void update_offer();
-  // Grants a queued chain solve to a neighbour that should finish it sooner than this node, where
-  // it would start after `queue_delay`. Returns whether there is one.
-  bool push_chain_solve(TaskId task_id, Duration queue_delay);
+  // Grants each queued chain solve to a peer that should finish it sooner, if there is one.
+  void push_chain_solves();
   // Takes back the solves of silent thieves.
   void handle_tick();
 
@@ -41,6 +43,10 @@ class TaskDelegator {
     pb::Offer offer;
   };
 
+  // The neighbours that have a slot outside gangs, and other such nodes if those are few.
+  std::vector<std::string> choose_peers() const;
+  void push_chain_solve(TaskId task_id, const ScheduledTask& task);
+  pb::Offer make_offer(const ScheduledTask& task) const;
   Candidate find_surplus_solve() const;
   Candidate find_late_solve() const;
   Candidate find_candidate() const;
@@ -56,10 +62,12 @@ class TaskDelegator {
   NodeContext& context_;
   Neighbours& neighbours_;
   const LoadTable& loads_;
+  const DemandTable& demands_;
   Scheduler& scheduler_;
   std::map<uint64_t, Grant> grants_;
   TaskId announced_task_id_ = 0;
   pb::Offer announced_offer_;
+  Instant announced_at_ = kDistantPast;
 };
 
 }  // namespace parareal

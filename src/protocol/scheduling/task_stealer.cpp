@@ -12,9 +12,6 @@ constexpr int kFirstSolveClass = static_cast<int>(TaskClass::kUrgentSolve);
 constexpr int kSpareClass = static_cast<int>(TaskClass::kSpare);
 // A silent lender idles this node, so the wait is short. A late grant expires at the lender.
 constexpr Intervals kStealTimeout{1};
-// A neighbour's solve goes before one queued here if it is this many times more urgent. A smaller
-// margin costs more transfers and gains nothing (journal/scheduling.md).
-constexpr double kUrgencyMargin = 1.1;
 
 }  // namespace
 
@@ -61,9 +58,9 @@ bool TaskStealer::has_better_solve(const ScheduledTask& task) {
   const bool is_fetching =
       std::ranges::any_of(solves_, [](const auto& entry) { return entry.second.is_fetching(); });
   if (!is_fetching && task.is_stealable) {
-    steal_best_offer(
-        static_cast<int>(task.task_class),
-        scheduler_.get_rank(task.task_class, task.job->owner(), kUrgencyMargin * task.urgency));
+    PriorityKey key = scheduler_.get_key(task);
+    key.deadline_us *= kStealMargin;
+    steal_best_offer(static_cast<int>(key.task_class), key);
   }
   return (is_stealing_ || is_fetching) && !context_.runtime.has_elapsed(stole_at_, kStealTimeout);
 }
@@ -81,7 +78,7 @@ bool TaskStealer::is_behind_solve(TaskId task_id) const {
   if (!task || task->state == ScheduledTask::State::kRunning) return false;
   const auto solve_count = std::ranges::count_if(scheduler_.get_tasks(), [](const auto& entry) {
     const ScheduledTask& other = entry.second;
-    return !other.is_chain && !other.is_hedge && other.has_started();
+    return !other.is_chain() && !other.is_hedge && other.has_started();
   });
   return solve_count >= context_.runtime.get_config().solve_slot_count;
 }
@@ -137,7 +134,9 @@ void TaskStealer::send_report(const StolenSolve& solve) {
 int TaskStealer::find_worst_acceptable_class() const {
   std::array<int, kSpareClass + 1> counts{};
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    counts[static_cast<int>(task.task_class)] += task.state != ScheduledTask::State::kDelegated;
+    if (task.state != ScheduledTask::State::kDelegated) {
+      counts[static_cast<int>(task.get_class())] += task.get_slot_count();
+    }
   }
   for (const auto& [grant_id, solve] : solves_) {
     counts[std::clamp(solve.grant.task_class(), 0, kSpareClass)] += solve.is_fetching();
@@ -150,24 +149,26 @@ int TaskStealer::find_worst_acceptable_class() const {
   return kSpareClass;
 }
 
-void TaskStealer::steal_best_offer(int worst_class,
-                                   const std::optional<Scheduler::Rank>& rank_limit) {
+void TaskStealer::steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit) {
   if (is_stealing_ || !context_.is_ready) return;
-  const auto get_rank = [&](const pb::Offer& offer) {
-    return scheduler_.get_rank(TaskClass(offer.task_class()), offer.owner(), offer.urgency());
+  const auto get_key = [&](const pb::Offer& offer) {
+    return PriorityKey{.task_class = TaskClass(offer.task_class()),
+                       .is_owner_over_share = scheduler_.get_shares().is_over_share(offer.owner()),
+                       .deadline_us = -offer.remaining_critical_path_us()};
   };
   auto best = offers_.end();
   for (auto entry = offers_.begin(); entry != offers_.end(); ++entry) {
     const pb::Offer& offer = entry->second.offer;
     if (offer.task_class() > worst_class ||
+        offer.slot_count() > scheduler_.get_unreserved_slot_count() ||
         (offer.remaining_ratio() > 0 &&
          kHedgeMargin * scheduler_.get_solve_time_ratio() >= offer.remaining_ratio()) ||
         !context_.membership.can_compute(context_.runtime.get_name(), offer.model_id())) {
       continue;
     }
-    if (best == offers_.end() || get_rank(offer) < get_rank(best->second.offer)) best = entry;
+    if (best == offers_.end() || get_key(offer) < get_key(best->second.offer)) best = entry;
   }
-  if (best == offers_.end() || (rank_limit && get_rank(best->second.offer) >= *rank_limit)) return;
+  if (best == offers_.end() || (key_limit && get_key(best->second.offer) >= *key_limit)) return;
 
   // The lender announces its next offer by itself.
   const auto chosen = offers_.extract(best);

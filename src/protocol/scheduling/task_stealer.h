@@ -50,8 +50,8 @@ class TaskStealer {
   void send_report(const StolenSolve& solve);
   // The latest class of which one more task would get a slot at once; -1 if there is none.
   int find_worst_acceptable_class() const;
-  // Steals the best offer of at most `worst_class` that ranks before `rank_limit`, if there is one.
-  void steal_best_offer(int worst_class, const std::optional<Scheduler::Rank>& rank_limit);
+  // Steals the best offer of at most `worst_class` that ranks before `key_limit`, if there is one.
+  void steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit);
   void handle_pushed_grant(const pb::Envelope& message);
   void accept_grant(const pb::Envelope& message);
 

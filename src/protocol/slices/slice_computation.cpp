@@ -28,6 +28,7 @@ SliceComputation::~SliceComputation() {
 void SliceComputation::begin_pass(bool may_start) {
   may_start_ = may_start && !get_failure();
   is_fetching_ = false;
+  gang_size_ = 0;
   required_task_keys_.clear();
   const auto& inputs = log_.get_stored().inputs();
   for (; added_input_count_ < inputs.size(); ++added_input_count_) {
@@ -95,13 +96,14 @@ std::optional<pb::Failure> SliceComputation::get_failure() const {
 
 pb::SliceActivity::Phase SliceComputation::get_phase() const {
   if (get_output().certificate) return pb::SliceActivity::PHASE_SAVING;
+  if (gang_size_ > 0) return pb::SliceActivity::PHASE_SOLVING;
   pb::SliceActivity::Phase phase = is_fetching_ ? pb::SliceActivity::PHASE_FETCHING
                                                 : pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR;
   for (const auto& [key, task_id] : task_ids_) {
     const ScheduledTask& task = *services_.scheduler.find_task(task_id);
     if (task.state == ScheduledTask::State::kQueued) {
       phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
-    } else if (task.is_chain) {
+    } else if (task.is_chain()) {
       return pb::SliceActivity::PHASE_CORRECTING;
     } else {
       phase = pb::SliceActivity::PHASE_SOLVING;
@@ -120,14 +122,23 @@ const pb::TaskResult* SliceComputation::request_task(const pb::Task& task) {
   return result;
 }
 
+const pb::TaskResult* SliceComputation::request_sweep_task(const pb::Task& task,
+                                                           int sweep_end_index) {
+  sweep_end_indexes_[get_task_key(task)] = sweep_end_index;
+  return request_task(task);
+}
+
 void SliceComputation::require_task(const pb::Task& task) {
   std::string key = get_task_key(task);
-  if (!required_task_keys_.insert(key).second || task_ids_.contains(key)) return;
+  if (!required_task_keys_.insert(key).second) return;
+  const bool is_in_gang = may_start_ && delegate_to_gang(task, key);
+  if (task_ids_.contains(key)) return;
   bool is_runnable =
       may_start_ && services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod);
   for (const pb::Blob& input : task.inputs()) is_runnable &= require_blob(input.digest());
-  if (!is_runnable) return;
+  if (!is_runnable || is_in_gang) return;
 
+  services_.sweeps.announce_run(run_, slice_index_);
   ScheduledTask scheduled;
   scheduled.run = run_;
   scheduled.task = task;
@@ -135,6 +146,27 @@ void SliceComputation::require_task(const pb::Task& task) {
   // The destructor cancels the task.
   scheduled.handler = std::bind_front(&SliceComputation::handle_outcome, this, task);
   task_ids_[std::move(key)] = services_.scheduler.submit(std::move(scheduled));
+}
+
+bool SliceComputation::delegate_to_gang(const pb::Task& task, const std::string& key) {
+  const auto sweep_end_index = sweep_end_indexes_.find(key);
+  if (sweep_end_index == sweep_end_indexes_.end()) return false;
+  pb::SweepRequest request;
+  *request.mutable_task() = task;
+  request.set_sweep_end_index(sweep_end_index->second);
+  request.set_has_input(services_.blobs.contains(task.inputs(0).digest()));
+  const SweepAnswer answer = services_.sweeps.request_task(run_, std::move(request), advance_call_);
+  if (answer.gang_size == 0) return false;
+  if (const auto task_id = task_ids_.find(key); task_id != task_ids_.end()) {
+    const bool is_ahead =
+        services_.scheduler.find_task(task_id->second)->state == ScheduledTask::State::kRunning;
+    if (is_ahead && answer.gang_size == 1 && !answer.result) return false;
+    services_.scheduler.cancel(task_ids_.extract(task_id).mapped());
+  }
+  gang_size_ = answer.gang_size;
+  if (answer.result)
+    handle_outcome(task, {.result = answer.result, .thief_name = {}, .message = {}});
+  return true;
 }
 
 void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& outcome) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/gangs/sweep_client.h"
 #include "protocol/scheduling/scheduler.h"
 #include "protocol/slices/slice_log.h"
 #include "scheme/machines/slice_machine.h"
@@ -19,6 +20,7 @@ struct SliceServices {
   BlobTable& blobs;
   BlobExchange& exchange;
   Scheduler& scheduler;
+  SweepClient& sweeps;
 };
 
 // One pass is `begin_pass`, any number of `require_blob`, then `end_pass`. Whatever a pass does
@@ -48,10 +50,15 @@ class SliceComputation : private TaskSource {
   std::optional<pb::Failure> get_failure() const;
   bool has_tasks() const { return !task_ids_.empty(); }
   pb::SliceActivity::Phase get_phase() const;
+  // 0 unless the slice waits for a gang.
+  int get_gang_size() const { return gang_size_; }
 
  private:
   const pb::TaskResult* request_task(const pb::Task& task) override;
+  const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override;
   void require_task(const pb::Task& task);
+  // Returns whether the run's gang has solved the task or is doing so.
+  bool delegate_to_gang(const pb::Task& task, const std::string& key);
   void handle_outcome(const pb::Task& task, const TaskOutcome& outcome);
 
   SliceServices services_;
@@ -69,12 +76,14 @@ class SliceComputation : private TaskSource {
   // No source had these. They stay required while the sources are asked again.
   std::set<Digest> regenerated_digests_;
   std::map<std::string, TaskId> task_ids_;
+  std::map<std::string, int> sweep_end_indexes_;  // By task key.
   std::map<std::string, int> worker_death_counts_;
   Instant task_failed_at_ = kDistantPast;
   std::optional<pb::Failure> failure_;
 
   bool may_start_ = false;
   bool is_fetching_ = false;
+  int gang_size_ = 0;
   std::vector<pb::Task> requested_tasks_;
   std::set<std::string> required_task_keys_;
 };

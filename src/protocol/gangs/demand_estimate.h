@@ -1,0 +1,20 @@
+// Estimates a run's remaining work from its scheme's prediction and its progress.
+#pragma once
+
+#include "protocol/gang.pb.h"
+
+namespace parareal {
+
+struct ChainProgress {
+  int saved_count = 0;
+  int head_index = 0;      // The furthest slice that has requested a sweep task.
+  int fine_end_index = 0;  // The end of the latest sweep of fine solves.
+  // The mean work of the recent coarse solves on the chain, in fine solves; 0 before the first.
+  double coarse_solve_ratio = 0;
+};
+
+// Sets `gang_work`, `task_work` and `open_slice_count`.
+void estimate_remaining_work(const pb::Problem& problem, const ChainProgress& progress,
+                             pb::RunDemand& demand);
+
+}  // namespace parareal

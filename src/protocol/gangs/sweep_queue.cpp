@@ -1,0 +1,141 @@
+#include "protocol/gangs/sweep_queue.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace parareal {
+namespace {
+
+using Sweep = SweepQueue::Sweep;
+
+const pb::TaskResult* find_sweep_result(const Sweep& sweep, const pb::Task& task) {
+  for (const pb::TaskRecord& record : sweep.results) {
+    if (is_same_task(record.task(), task)) return &record.result();
+  }
+  return nullptr;
+}
+
+bool contains_task(const Sweep& sweep, const pb::Task& task) {
+  return is_same_task(sweep.task, task) || find_sweep_result(sweep, task);
+}
+
+int get_next_index(const Sweep& sweep) { return sweep.task.slice_index() + sweep.submitted_count; }
+
+}  // namespace
+
+bool is_same_task(const pb::Task& first, const pb::Task& second) {
+  return first.slice_index() == second.slice_index() &&
+         first.SerializeAsString() == second.SerializeAsString();
+}
+
+const pb::TaskResult* SweepQueue::find_result(const pb::Task& task) const {
+  for (const Sweep& sweep : sweeps_) {
+    if (const pb::TaskResult* result = find_sweep_result(sweep, task)) return result;
+  }
+  return nullptr;
+}
+
+bool SweepQueue::contains(const pb::Task& task) const {
+  return std::ranges::any_of(sweeps_,
+                             [&](const Sweep& sweep) { return contains_task(sweep, task); });
+}
+
+bool SweepQueue::has_unfinished_request() const {
+  return std::ranges::any_of(sweeps_, [](const Sweep& sweep) {
+    return sweep.task.slice_index() <= sweep.requested_index;
+  });
+}
+
+bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
+  const int slice_index = task.slice_index();
+  auto sweep =
+      std::ranges::find_if(sweeps_, [&](const Sweep& other) { return contains_task(other, task); });
+  bool has_abandoned = false;
+  if (sweep == sweeps_.end()) {
+    has_abandoned = remove_sweeps([&](const Sweep& other) {
+      return other.task.kind() == task.kind() && other.requested_index == slice_index - 1;
+    });
+    sweep = sweeps_.emplace(sweeps_.end());
+    sweep->task = task;
+  }
+  sweep->used_at = now;
+  sweep->requested_index = slice_index;
+  sweep->end_index = end_index;
+  // The predecessors' owners have their outputs, or this slice would not know its input.
+  while (!sweep->results.empty() && sweep->results.front().task().slice_index() < slice_index) {
+    sweep->results.pop_front();
+  }
+  return has_abandoned;
+}
+
+bool SweepQueue::can_submit(const Sweep& sweep, const Limits& limits) {
+  if (sweep.submitted_count == 0 && !limits.has_blob(sweep.task.inputs(0).digest())) return false;
+  const int index = get_next_index(sweep);
+  return index <= sweep.requested_index ||
+         (index < sweep.end_index && index <= sweep.requested_index + limits.lookahead_count &&
+          (sweep.task.kind() != pb::TASK_KIND_FINE || index < limits.fine_end_index));
+}
+
+bool SweepQueue::has_next_task(const Limits& limits) const {
+  return std::ranges::any_of(sweeps_,
+                             [&](const Sweep& sweep) { return can_submit(sweep, limits); });
+}
+
+std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
+  const auto get_rank = [](const Sweep& sweep) {
+    return std::pair(get_next_index(sweep) > sweep.requested_index, get_next_index(sweep));
+  };
+  Sweep* best = nullptr;
+  for (Sweep& sweep : sweeps_) {
+    // After another sweep's task, a sweep continues from its stored output.
+    const bool has_input = sweep.submitted_count == 0 || &sweep == resident_sweep_;
+    if (has_input && can_submit(sweep, limits) && (!best || get_rank(sweep) < get_rank(*best)))
+      best = &sweep;
+  }
+  if (!best) return std::nullopt;
+  pb::Task task = best->task;
+  task.set_slice_index(get_next_index(*best));
+  if (std::exchange(resident_sweep_, best) == best) task.clear_inputs();
+  ++best->submitted_count;
+  submitted_.push_back(best);
+  return task;
+}
+
+const pb::TaskRecord& SweepQueue::add_result(const pb::TaskResult& result, Instant now) {
+  CHECK(!submitted_.empty() && result.outputs_size() == 1,
+        "a gang's result has {} outputs, with submitted_count={}", result.outputs_size(),
+        submitted_.size());
+  Sweep& sweep = *submitted_.front();
+  submitted_.pop_front();
+  --sweep.submitted_count;
+  pb::TaskRecord& record = sweep.results.emplace_back();
+  *record.mutable_task() = sweep.task;
+  *record.mutable_result() = result;
+  sweep.task.set_slice_index(sweep.task.slice_index() + 1);
+  *sweep.task.mutable_inputs(0) = result.outputs(0);
+  sweep.used_at = now;
+  return record;
+}
+
+void SweepQueue::abandon_submitted_tasks() {
+  for (Sweep* sweep : std::exchange(submitted_, {})) sweep->submitted_count = 0;
+  resident_sweep_ = nullptr;
+}
+
+bool SweepQueue::remove_sweeps(const std::function<bool(const Sweep&)>& predicate) {
+  bool has_abandoned = false;
+  sweeps_.remove_if([&](const Sweep& sweep) {
+    if (!predicate(sweep)) return false;
+    if (resident_sweep_ == &sweep) resident_sweep_ = nullptr;
+    if (sweep.submitted_count > 0) {
+      abandon_submitted_tasks();
+      has_abandoned = true;
+    }
+    return true;
+  });
+  return has_abandoned;
+}
+
+}  // namespace parareal

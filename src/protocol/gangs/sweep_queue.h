@@ -1,0 +1,68 @@
+// The tasks of one run's gang: those that slices have requested, and those that it solves ahead.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/core/environment.h"
+#include "protocol/state.pb.h"
+
+namespace parareal {
+
+// A sweep applies one solver to consecutive slices, each time to the previous output. A result is
+// kept under the task with its real input, so a wrong prediction only wastes work.
+class SweepQueue {
+ public:
+  struct Sweep {
+    // The first task that has not finished. Its input is known.
+    pb::Task task;
+    int end_index = 0;
+    int requested_index = 0;  // The latest slice that has asked.
+    int submitted_count = 0;  // Tasks from `task` on that the gang has queued.
+    Instant used_at{};
+    std::deque<pb::TaskRecord> results;  // From the latest requested one on.
+  };
+  struct Limits {
+    int lookahead_count = 0;  // Slices beyond the latest request.
+    int fine_end_index = 0;   // No fine solve from here on is submitted before it is requested.
+    std::function<bool(const Digest&)> has_blob;
+  };
+
+  const std::list<Sweep>& get_sweeps() const { return sweeps_; }
+  const pb::TaskResult* find_result(const pb::Task& task) const;
+  bool contains(const pb::Task& task) const;
+  bool has_unfinished_request() const;
+  size_t get_submitted_count() const { return submitted_.size(); }
+  // The task that the gang is solving; null if it is idle.
+  const pb::Task* get_current_task() const {
+    return submitted_.empty() ? nullptr : &submitted_.front()->task;
+  }
+
+  // Starts or extends a sweep. Returns whether the submitted tasks were abandoned, because the
+  // request contradicts the prediction of a sweep among them.
+  bool add_request(const pb::Task& task, int end_index, Instant now);
+  // The next task for the gang, requested ones first. It has no input if it continues the previous.
+  std::optional<pb::Task> submit_next_task(const Limits& limits);
+  bool has_next_task(const Limits& limits) const;
+  // Ends the current task.
+  const pb::TaskRecord& add_result(const pb::TaskResult& result, Instant now);
+  // Forgets what was submitted, so that another attempt gets it again.
+  void abandon_submitted_tasks();
+  // Returns whether the submitted tasks were abandoned, because a removed sweep had one.
+  bool remove_sweeps(const std::function<bool(const Sweep&)>& predicate);
+
+ private:
+  static bool can_submit(const Sweep& sweep, const Limits& limits);
+
+  std::list<Sweep> sweeps_;
+  std::deque<Sweep*> submitted_;
+  const Sweep* resident_sweep_ = nullptr;  // That of the last submitted task.
+};
+
+bool is_same_task(const pb::Task& first, const pb::Task& second);
+
+}  // namespace parareal

@@ -1,0 +1,71 @@
+// A task in a node's scheduler, with its class and its expected durations.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/core/gang_environment.h"
+#include "protocol/runs/run_directory.h"
+#include "protocol/scheduling/policy.h"
+
+namespace parareal {
+
+struct TaskOutcome {
+  std::optional<pb::TaskResult> result;
+  std::string thief_name;  // The node that has the outputs, unless they are here.
+  // Without a result.
+  TaskFailure failure = TaskFailure::kLocal;
+  std::string message;
+};
+
+struct ScheduledTask {
+  enum class State { kQueued, kRunning, kSuspended, kDelegated };
+
+  std::shared_ptr<Run> run;
+  pb::Task task;
+  // Unless it is 0, this is a gang member, which has no `task` and runs until it is cancelled.
+  GangMemberId member_id = 0;
+  // Called once, unless the task is cancelled.
+  std::function<void(const TaskOutcome& outcome)> handler;
+  bool is_stealable = true;
+  bool is_hedge = false;
+  // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
+  double sequential_work = 0;
+
+  // Set by the Scheduler.
+  State state = State::kQueued;
+  // The task may be hung, and has had half of the time since its start.
+  bool must_yield = false;
+  std::shared_ptr<const pb::Job> job;
+  Instant submitted_at{};
+  Instant started_at{};
+  Instant resumed_at{};
+  Duration earlier_active_time{};
+  // The grants that were pushed to other nodes, whether they were accepted or not.
+  int push_count = 0;
+
+  bool is_member() const { return member_id != 0; }
+  // Whether the task preempts solves. Otherwise it is one.
+  bool is_chain() const;
+  // Unlike the other chain tasks, a coarse solve can be long enough to be worth a transfer.
+  bool is_chain_solve() const { return is_chain() && task.kind() == pb::TASK_KIND_COARSE; }
+  TaskClass get_class() const;
+  int get_slot_count() const;
+
+  // The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.
+  double get_chain_cost_ratio() const;
+  // On a fast node. Both are 0 if the run has no timing yet.
+  Duration estimate_fine_solve_time() const;
+  Duration estimate_time() const;
+  // The time that the run's chain needs on one slot after this slice.
+  double estimate_remaining_chain_us() const;
+
+  bool has_started() const { return state == State::kRunning || state == State::kSuspended; }
+  Duration get_active_time(Instant now) const {
+    return earlier_active_time + (state == State::kRunning ? now - resumed_at : Duration(0));
+  }
+};
+
+}  // namespace parareal
