@@ -1,0 +1,74 @@
+#include "protocol/gangs/sweep_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "scheme/problem/task.h"
+
+namespace parareal {
+namespace {
+
+pb::Task make_task(int slice_index, const std::string& input_digest) {
+  pb::Blob input;
+  input.set_digest(input_digest);
+  return make_fine_task(slice_index, input);
+}
+
+class SweepQueueTest : public testing::Test {
+ protected:
+  SweepQueueTest() { queue_.add_request(make_task(0, "a"), /*end_index=*/10, {}); }
+
+  int submit_tasks() {
+    int task_count = 0;
+    while (queue_.submit_next_task(limits_)) ++task_count;
+    return task_count;
+  }
+
+  void finish_task(const std::string& output_digest) {
+    pb::TaskResult result;
+    result.add_outputs()->set_digest(output_digest);
+    queue_.add_result(result, {});
+  }
+
+  SweepQueue queue_;
+  SweepQueue::Limits limits_{2, 10, [](const Digest&) { return true; }};
+};
+
+TEST_F(SweepQueueTest, LookaheadFollowsRequestsAndSaves) {
+  EXPECT_EQ(submit_tasks(), 3);
+  finish_task("b");
+  EXPECT_EQ(submit_tasks(), 0);
+  EXPECT_FALSE(queue_.add_request(make_task(1, "b"), 10, {}));
+  limits_.fine_end_index = 3;
+  EXPECT_EQ(submit_tasks(), 0);
+  limits_.fine_end_index = 10;
+  EXPECT_EQ(submit_tasks(), 1);
+}
+
+TEST_F(SweepQueueTest, ResultServesOnlyTheInputThatProducedIt) {
+  submit_tasks();
+  finish_task("b");
+  finish_task("c");
+  EXPECT_EQ(queue_.find_result(make_task(1, "b"))->outputs(0).digest(), "c");
+  EXPECT_TRUE(queue_.add_request(make_task(1, "other"), 10, {}));
+  EXPECT_EQ(queue_.find_result(make_task(1, "other")), nullptr);
+  EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_).value(), make_task(1, "other")));
+}
+
+TEST_F(SweepQueueTest, NextAttemptStartsFromTheLastOutput) {
+  submit_tasks();
+  finish_task("b");
+  queue_.abandon_submitted_tasks();
+  EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_).value(), make_task(1, "b")));
+  EXPECT_TRUE(queue_.submit_next_task(limits_).value().inputs().empty());
+}
+
+TEST_F(SweepQueueTest, TaskAfterAnotherSweepNamesItsInput) {
+  queue_.submit_next_task(limits_);
+  queue_.add_request(make_task(5, "x"), /*end_index=*/6, {});
+  EXPECT_EQ(submit_tasks(), 1);
+  finish_task("b");
+  EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_).value(), make_task(1, "b")));
+}
+
+}  // namespace
+}  // namespace parareal
