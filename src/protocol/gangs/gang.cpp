@@ -89,7 +89,7 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members) c
 
 // A submitted check precedes every later result, so it stands for them too.
 bool Gang::must_check_split(const pb::Task& task) {
-  if (members_.size() == 1 || !run_.get_problem().scheme().has_unproven_model()) return false;
+  if (members_.size() == 1 || run_.get_problem().model().name() == "ocean-heat") return false;
   const int next_index = next_check_indexes_[{task.kind(), task.solver_index()}];
   const bool follows_check = task.inputs().empty() && std::ranges::count(split_checks_, true) > 0;
   return task.slice_index() >= next_index && !follows_check;
