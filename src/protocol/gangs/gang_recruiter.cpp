@@ -111,6 +111,15 @@ void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_
   for (const std::string& name : names) recruit_member(name);
 }
 
+// Halos and gathers are not relayed.
+bool GangRecruiter::has_broken_link(const pb::Member& node) const {
+  const pb::LoadSample sample = loads_.get_sample(node);
+  return std::ranges::any_of(sample.unreachable_names(), [&](const std::string& name) {
+    return name == context_.runtime.get_name() ||
+           std::ranges::count(members_, name, &Member::node_name) > 0;
+  });
+}
+
 // One name for each slot that seems free of gangs, best first.
 std::vector<std::string> GangRecruiter::list_candidates(int size) const {
   const pb::Member& self = context_.membership.get_self();
@@ -119,7 +128,7 @@ std::vector<std::string> GangRecruiter::list_candidates(int size) const {
     const std::string& name = node->name();
     const int free_count = demands_.count_free_slots(*node, run_.get_id());
     if (free_count <= 0 || avoidance_end_times_.contains(name) || !is_usable(name, size) ||
-        context_.late_nodes.contains(name)) {
+        context_.late_nodes.contains(name) || has_broken_link(*node)) {
       continue;
     }
     // Tiles are weighted by speed, but a single member sets the pace. Steps of 20% hide noise.

@@ -51,6 +51,7 @@ class GangRecruiter {
   };
 
   bool is_usable(const std::string& node_name, int size) const;
+  bool has_broken_link(const pb::Member& node) const;
   std::vector<const Member*> rank_members(int size) const;
   std::vector<std::string> list_candidates(int size) const;
   void recruit_member(const std::string& node_name);
