@@ -42,7 +42,7 @@ Instance& get_instance(void* pointer) { return *static_cast<Instance*>(pointer);
 
 // Returns null unless `solver_index` is that of a coarse solver that can be split.
 TiledSolver* find_tiled_solver(const Instance& instance, int32_t solver_index) {
-  if (solver_index < 0 || solver_index >= instance.info.coarse_solver_count) return nullptr;
+  if (solver_index < 0 || solver_index >= std::ssize(instance.coarse.solvers)) return nullptr;
   return dynamic_cast<TiledSolver*>(instance.coarse.solvers[solver_index].get());
 }
 
@@ -79,8 +79,11 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   info.minimum_value = bounds->start_range.minimum;
   info.maximum_value = bounds->start_range.maximum;
   info.step_duration_s = parameters.dt_s;
-  for (const auto& solver : instance->coarse.solvers) {
-    info.coarse_solvers[info.coarse_solver_count++] = solver->get_description();
+  info.accuracy_level_count = instance->coarse.accuracy_level_count;
+  info.coarse_solver_count =
+      static_cast<int32_t>(instance->coarse.solvers.size()) - info.accuracy_level_count;
+  for (int32_t index = 0; index < info.coarse_solver_count; ++index) {
+    info.coarse_solvers[index] = instance->coarse.solvers[index]->get_description();
   }
   info.relaxation_solver_index = instance->coarse.relaxation_solver_index;
   info.middle_solver_index = instance->coarse.middle_solver_index;
@@ -92,7 +95,7 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
 template <typename Function>
 int32_t call_coarse_solver(void* pointer, int32_t solver_index, const Function& function) {
   Instance& instance = get_instance(pointer);
-  if (solver_index < 0 || solver_index >= instance.info.coarse_solver_count) return kFailure;
+  if (solver_index < 0 || solver_index >= std::ssize(instance.coarse.solvers)) return kFailure;
   const size_t reduced_count = instance.info.coarse_solvers[solver_index].reduced_value_count;
   function(instance, *instance.coarse.solvers[solver_index],
            reduced_count == 0 ? instance.get_value_count() : reduced_count);
@@ -152,6 +155,16 @@ int32_t advance_tile(void* pointer, const PararealGang* description, int32_t sol
   return gang.is_abandoned() ? kFailure : kSuccess;
 }
 
+int32_t estimate_coarse(void* pointer, int32_t solver_index, int64_t first_step_index,
+                        int64_t step_count, double* work, double* defect) {
+  return call_coarse_solver(
+      pointer, solver_index, [&](const Instance&, const CoarseSolver& solver, size_t) {
+        const SolveEstimate estimate = solver.estimate_solve(first_step_index, step_count);
+        *work = estimate.work;
+        *defect = estimate.defect_k;
+      });
+}
+
 int32_t get_error_bounds(void* pointer, int64_t /*first_step_index*/, int64_t step_count,
                          double* lipschitz_bound, double* rounding_bound) {
   const Instance& instance = get_instance(pointer);
@@ -197,6 +210,7 @@ const PararealModel& get_model() {
     table.write_initial_state = write_initial_state;
     table.advance_fine = advance_fine;
     table.advance_coarse = advance_coarse;
+    table.estimate_coarse = estimate_coarse;
     table.get_error_bounds = get_error_bounds;
     table.restrict_state = restrict_state;
     table.prolong_state = prolong_state;

@@ -10,12 +10,20 @@
 
 namespace parareal::ocean_heat {
 
+// As the results of `estimate_coarse` in model.h.
+struct SolveEstimate {
+  double work;
+  double defect_k;
+};
+
 // Constructors run for every job on every node, so solvers defer expensive setup to first use.
 class CoarseSolver {
  public:
   virtual ~CoarseSolver() = default;
 
   virtual PararealCoarseSolver get_description() const = 0;
+  // The default has the declared cost, and the defect of a first-order solver or a merged grid.
+  virtual SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const;
   // Advances `state`, the reduced one if the solver has one. Returns the cost in physics cell
   // updates, which includes the solver's algebra at the price of algebra_cost.h.
   virtual int64_t advance_state(std::span<double> state, int64_t first_step_index,
@@ -26,11 +34,12 @@ class CoarseSolver {
 };
 
 struct CoarseSolverSet {
-  // In order of preference. Stored runs refer to solvers by index, so add new ones at the end.
+  // In order of preference. The accuracy levels are last.
   std::vector<std::unique_ptr<CoarseSolver>> solvers;
   // As in PararealModelInfo.
   int relaxation_solver_index = 0;
   int middle_solver_index = 0;
+  int accuracy_level_count = 0;
 };
 
 // The solvers share the fine solver's `integrator`.

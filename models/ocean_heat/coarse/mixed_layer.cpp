@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <vector>
 
+#include "ocean_heat/coarse/multirate_limits.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
 namespace {
 
-// The step times a rate must stay below these: the explicit part's stability region holds a disc
-// of radius 0.66 for upwind advection and, with a margin, the interval [-1.8, 0] for diffusion.
-constexpr double kMaxAdvectionNumber = 0.66;
-constexpr double kMaxDiffusionNumber = 0.9;
 constexpr double kMaxStepGrowthFactor = 3;
 // A step combines two fields of earlier tendencies. One more pass stands for the interpolation of
 // the level below, the last level's mean, and the copies of each macro step.
@@ -93,20 +90,12 @@ double* MixedLayer::allocate_field() {
 }
 
 int64_t MixedLayer::choose_step_count(int64_t step_index, double mean_current_scale) const {
-  const Basin& basin = solve_.basin;
   const MultirateSettings& settings = solve_.settings;
-  const HorizontalRates& rates = horizontal_rates_;
-  const int level_count = partition_.mixed_level_count;
-  const double damping_rate = rates.diffusion + get_face_rate(basin, level_count, level_count - 1) +
-                              basin.step_duration_s * basin.stencil.restoring_rate;
-  double max_count = std::min({
-      1 / (mean_current_scale * rates.advection / kMaxAdvectionNumber +
-           damping_rate / kMaxDiffusionNumber),
-      settings.mixed_layer.compute_max_step_count(basin, step_index),
-      settings.mixed_layer.max_courant_number / rates.advection,
-      // The first step has no history, so it is a fine step.
-      kMaxStepGrowthFactor * step_counts_[0],
-  });
+  // The first step has no history, so it is a fine step.
+  double max_count =
+      std::min(kMaxStepGrowthFactor * step_counts_[0],
+               compute_max_mixed_step_count(solve_.basin, settings, partition_.mixed_level_count,
+                                            horizontal_rates_, mean_current_scale, step_index));
   if (settings.end_grading > 0) {
     max_count = std::min(max_count,
                          static_cast<double>(solve_.end_index - step_index) / settings.end_grading);

@@ -36,9 +36,7 @@ constexpr MultirateSettings kWeatherMiddle = {.name = "multirate-middle",
 // Convection entrains thin levels more often, and their diffusive exchange is faster. The errors of
 // both grow with (step / thickness)^2.
 double compute_resolution_factor(const Axis& depth) {
-  const auto face =
-      std::upper_bound(depth.faces_m.begin() + 1, depth.faces_m.end() - 1, kReferenceDepthM);
-  return std::clamp((*face - *(face - 1)) / kReferenceThicknessM, 1.0, 2.5);
+  return std::clamp(get_thermocline_thickness_m(depth) / kReferenceThicknessM, 1.0, 2.5);
 }
 
 // The methods are of second order.
@@ -81,6 +79,25 @@ MultirateSettings get_middle_settings(const Basin& basin, double tolerance_k) {
   }
   settings.end_grading /= basin.forcing.has_weather ? tolerance_factor : factor;
   return settings;
+}
+
+MultirateSettings get_level_settings(const Basin& basin, int level_index) {
+  MultirateSettings settings = basin.forcing.has_weather ? kWeatherMiddle : kSeasonalMiddle;
+  const double factor = std::sqrt(std::ldexp(1.0, level_index - 3));
+  for (StepLimits* limits : {&settings.mixed_layer, &settings.deep_levels}) {
+    limits->max_duration_s *= factor;
+    limits->start_grading /= factor;
+  }
+  settings.mixed_layer.max_courant_number *= std::max(1.0, factor / 2);
+  settings.deep_levels.max_courant_number *= factor;
+  settings.end_grading /= factor;
+  return settings;
+}
+
+double get_thermocline_thickness_m(const Axis& depth) {
+  const auto face =
+      std::upper_bound(depth.faces_m.begin() + 1, depth.faces_m.end() - 1, kReferenceDepthM);
+  return *face - *(face - 1);
 }
 
 }  // namespace parareal::ocean_heat

@@ -12,6 +12,8 @@ namespace parareal::ocean_heat {
 // slowly there. See journal/throughput-schedule.md.
 inline constexpr double kMinMultirateToleranceK = 5e-6;
 
+inline constexpr int kAccuracyLevelCount = 16;
+
 // A step is the longest that is stable and that these limits allow, and at least one fine step.
 struct StepLimits {
   double max_duration_s;
@@ -46,5 +48,12 @@ MultirateSettings get_relaxation_settings(const Basin& basin);
 
 // The middle solver, whose defect in a slice of about three days is under tolerance_k / 512.
 MultirateSettings get_middle_settings(const Basin& basin, double tolerance_k);
+
+// The middle solver's step limits, scaled by 2^((level_index - 3) / 2) whatever the tolerance, so
+// that each level has about twice the defect of the one before.
+MultirateSettings get_level_settings(const Basin& basin, int level_index);
+
+// The thickness of the level at a depth of 100 m, or of the last level.
+double get_thermocline_thickness_m(const Axis& depth);
 
 }  // namespace parareal::ocean_heat

@@ -23,14 +23,17 @@ class MultirateSolver final : public TiledSolver {
         run_step_count_(run_step_count) {}
 
   PararealCoarseSolver get_description() const override;
+  SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const override;
   int64_t advance_tile(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
                        int64_t step_count) override;
 
  private:
+  const std::vector<HorizontalRates>& get_level_rates() const;
+
   const Integrator& integrator_;
   MultirateSettings settings_;
   int64_t run_step_count_;
-  std::vector<HorizontalRates> level_rates_;  // Empty until the first solve.
+  mutable std::vector<HorizontalRates> level_rates_;  // Empty until first used.
 };
 
 }  // namespace parareal::ocean_heat

@@ -1,0 +1,17 @@
+// Predicts a multirate solve without running it. journal/scheme-choice.md has its accuracy.
+#pragma once
+
+#include <span>
+
+#include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/coarse/multirate_settings.h"
+#include "ocean_heat/coarse/step_interval.h"
+
+namespace parareal::ocean_heat {
+
+// `level_rates` is the result of compute_level_rates.
+SolveEstimate estimate_multirate_solve(const Basin& basin,
+                                       std::span<const HorizontalRates> level_rates,
+                                       const MultirateSettings& settings, StepInterval steps);
+
+}  // namespace parareal::ocean_heat
