@@ -71,9 +71,13 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
                     status.at("run_id").get<std::string>(), digest);
 }
 
-Result<void> check_certificates(const pb::Problem& problem, std::span<const SavedSlice> slices) {
-  if (slices.empty()) return {};
-  pb::Certificate predecessor = make_initial_certificate(problem, slices.front().certificate);
+Result<std::vector<SavedSlice>> list_checked_slices(const RemoteRun& run,
+                                                    const pb::Problem& problem, bool is_complete) {
+  Result<SliceList> list = run.list_slices(0);
+  RETURN_IF_ERROR(list);
+  std::vector<SavedSlice> slices = std::move(list->slices);
+  pb::Certificate predecessor = make_initial_certificate(
+      problem, slices.empty() ? pb::Certificate() : slices.front().certificate);
   for (const SavedSlice& slice : slices) {
     if (const char* field = find_inconsistent_field(problem, predecessor, slice.certificate)) {
       return make_error(ErrorCode::kDataLoss,
@@ -83,7 +87,11 @@ Result<void> check_certificates(const pb::Problem& problem, std::span<const Save
     }
     predecessor = slice.certificate;
   }
-  return {};
+  if (is_complete && std::ssize(slices) != problem.slice_count()) {
+    return make_error(ErrorCode::kDataLoss, "run {} is complete but lists {} of {} slices",
+                      run.get_id(), slices.size(), problem.slice_count());
+  }
+  return slices;
 }
 
 }  // namespace parareal::cli

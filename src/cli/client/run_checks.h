@@ -2,7 +2,7 @@
 // gives kDataLoss.
 #pragma once
 
-#include <span>
+#include <vector>
 
 #include "cli/client/remote_run.h"
 #include "protocol/job.pb.h"
@@ -13,8 +13,9 @@ namespace parareal::cli {
 // version 4 does not send that problem, which then stays incomplete.
 Result<pb::Job> parse_stored_job(const nlohmann::json& status);
 
-// `slices` begin at slice 0. Each must continue its predecessor's output, and have the error bound
-// that its jump and the constants of `problem` give, within the tolerance.
-Result<void> check_certificates(const pb::Problem& problem, std::span<const SavedSlice> slices);
+// Each slice must continue its predecessor's output, and have the error bound that its jump and the
+// constants of `problem` give, within the tolerance.
+Result<std::vector<SavedSlice>> list_checked_slices(const RemoteRun& run,
+                                                    const pb::Problem& problem, bool is_complete);
 
 }  // namespace parareal::cli

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "cli/client/run_checks.h"
+#include "cli/jobs/model_inheritance.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
@@ -13,12 +15,8 @@ using nlohmann::json;
 
 constexpr size_t kMaxPathSizeBytes = 4096;
 
-struct StartPoint {
-  int64_t step_index;
-  std::vector<double> state;
-};
-
-Result<StartPoint> read_state_file(const json& source, const std::filesystem::path& job_directory) {
+Result<Continuation> read_state_file(const json& source,
+                                     const std::filesystem::path& job_directory) {
   const json parent{{"continue_from", source}};
   JsonReader reader = JsonReader(parent, "the job").get_object("continue_from");
   const std::filesystem::path path = job_directory / reader.get_text("path", kMaxPathSizeBytes);
@@ -35,13 +33,12 @@ Result<StartPoint> read_state_file(const json& source, const std::filesystem::pa
         "--raw writes it",
         path.string());
   }
-  StartPoint start{step_index, std::vector<double>(bytes->size() / sizeof(double))};
+  Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}};
   std::memcpy(start.state.data(), bytes->data(), bytes->size());
   return start;
 }
 
-// Also adds the run's [model] keys to `model_table`, and its inputs to `job`.
-Result<StartPoint> download_final_state(const RemoteRun& run, json& model_table, LoadedJob& job) {
+Result<Continuation> download_final_state(const RemoteRun& run) {
   const Result<json> status = run.get_status("?job=1");
   RETURN_IF_ERROR(status);
   if (status->at("state") != "complete") {
@@ -50,48 +47,50 @@ Result<StartPoint> download_final_state(const RemoteRun& run, json& model_table,
   }
   Result<LoadedJob> earlier_job = download_job(run, *status);
   RETURN_IF_ERROR(earlier_job);
-  job.arrays.merge(earlier_job->arrays);
-  for (const auto& [key, value] : status->at("job").at("model").items()) {
-    model_table.emplace(key, value);
-  }
-
   const pb::Problem& problem = earlier_job->get_problem();
-  const Result<SliceList> list = run.list_slices(problem.slice_count() - 1);
-  RETURN_IF_ERROR(list);
-  const SavedSlice& last_slice = list->slices.at(0);
+  const Result<std::vector<SavedSlice>> slices =
+      list_checked_slices(run, problem, /*is_complete=*/true);
+  RETURN_IF_ERROR(slices);
   Result<std::vector<double>> state =
-      run.download_blob(last_slice.certificate.output(), last_slice.holder_urls);
+      run.download_blob(slices->back().certificate.output(), slices->back().holder_urls);
   RETURN_IF_ERROR(state);
-  return StartPoint{problem.first_step_index() + problem.step_count(), *std::move(state)};
+  const int64_t step_index = problem.first_step_index() + problem.step_count();
+  return Continuation{step_index, *std::move(state), *std::move(earlier_job)};
 }
 
 }  // namespace
 
-Result<void> resolve_continuation(json& document, const std::filesystem::path& job_directory,
-                                  Connection& connection, LoadedJob& job) {
+Result<std::optional<Continuation>> read_continuation(const json& document,
+                                                      const std::filesystem::path& job_directory,
+                                                      Connection& connection) {
   const json source = document.value("continue_from", json());
-  if (source.is_null()) return {};
-  if (!(source.is_string() || source.is_object()) || document.contains("first_step")) {
+  if (source.is_null()) return std::optional<Continuation>();
+  if (!(source.is_string() || source.is_object()) || document.contains("first_step") ||
+      document.contains(json::json_pointer("/model/inputs") / kInitialStateInputName)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "continue_from={} is invalid; expected a run ID in quotes or {{ path, step }}, "
-        "and no first_step",
+        "and neither first_step nor model.inputs.initial_state",
         source.dump());
   }
-  Result<StartPoint> start = [&]() -> Result<StartPoint> {
+  Result<Continuation> continuation = [&]() -> Result<Continuation> {
     if (source.is_object()) return read_state_file(source, job_directory);
     const Result<RemoteRun> run = connection.get_run(source);
     RETURN_IF_ERROR(run);
-    return download_final_state(*run, document["model"], job);
+    return download_final_state(*run);
   }();
-  RETURN_IF_ERROR(start);
+  RETURN_IF_ERROR(continuation);
+  return std::optional(*std::move(continuation));
+}
 
+Result<void> apply_continuation(Continuation continuation, json& document, LoadedJob& job) {
   document.erase("continue_from");
-  document["first_step"] = start->step_index;
-  const std::vector<int64_t> shape{std::ssize(start->state)};
+  document["first_step"] = continuation.step_index;
+  const std::vector<int64_t> shape{std::ssize(continuation.state)};
   document["model"]["inputs"][kInitialStateInputName] =
-      job.add_array(shape, std::move(start->state));
-  return {};
+      job.add_array(shape, std::move(continuation.state));
+  if (!continuation.earlier_job) return {};
+  return inherit_model(*std::move(continuation.earlier_job), document, job);
 }
 
 }  // namespace parareal::cli

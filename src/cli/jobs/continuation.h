@@ -1,17 +1,28 @@
+// The key `continue_from` of a job: a run ID, or {path, step} of a raw state file.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "cli/client/connection.h"
 #include "cli/jobs/loaded_job.h"
 
 namespace parareal::cli {
 
-// Replaces the key `continue_from` of a job's `document`, if it is there, by `first_step` and the
-// input `initial_state`, whose values go to `job`. The value is a run ID, whose [model] keys then
-// are the defaults, or {path, step} of a raw state file relative to `job_directory`.
-Result<void> resolve_continuation(nlohmann::json& document,
-                                  const std::filesystem::path& job_directory,
-                                  Connection& connection, LoadedJob& job);
+struct Continuation {
+  int64_t step_index;
+  std::vector<double> state;
+  std::optional<LoadedJob> earlier_job;  // Absent for a state file.
+};
+
+// Empty if `document` has no `continue_from`. A path is relative to `job_directory`.
+Result<std::optional<Continuation>> read_continuation(const nlohmann::json& document,
+                                                      const std::filesystem::path& job_directory,
+                                                      Connection& connection);
+
+// Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model] keys
+// and inputs of the earlier job that `document` lacks. The values of the inputs go to `job`.
+Result<void> apply_continuation(Continuation continuation, nlohmann::json& document,
+                                LoadedJob& job);
 
 }  // namespace parareal::cli

@@ -8,6 +8,7 @@
 #include "cli/jobs/continuation.h"
 #include "cli/jobs/current_adjuster.h"
 #include "cli/jobs/input_cache.h"
+#include "cli/jobs/model_inheritance.h"
 #include "cli/jobs/ocean_job.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
@@ -44,12 +45,21 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   std::vector<std::string> warnings;
   // parse_job refuses a [model] that is not a table.
   if (document["model"].is_object()) {
+    auto read_result = read_continuation(document, path.parent_path(), connection);
+    RETURN_IF_ERROR(read_result);
+    std::optional<Continuation> continuation = *std::move(read_result);
+    netcdf::InputArrays grid;
+    if (continuation && continuation->earlier_job) {
+      const LoadedJob& earlier_job = *continuation->earlier_job;
+      document["model"].emplace("name", earlier_job.get_problem().model().name());
+      grid = get_inherited_grid(earlier_job, document["model"]);
+    }
     const Result<netcdf::ModelInputs> inputs =
-        caches.inputs.read_inputs(document["model"], path.parent_path(), job);
+        caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
     warnings = inputs->warnings;
     apply_initial_date(*inputs, document, warnings);
-    RETURN_IF_ERROR(resolve_continuation(document, path.parent_path(), connection, job));
+    if (continuation) RETURN_IF_ERROR(apply_continuation(*std::move(continuation), document, job));
   }
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);

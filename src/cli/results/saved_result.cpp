@@ -46,16 +46,10 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<LoadedJob> job = download_job(run, result.status_);
   RETURN_IF_ERROR(job);
   result.job_ = *std::move(job);
-  Result<SliceList> list = run.list_slices(0);
-  RETURN_IF_ERROR(list);
-  result.slices_ = std::move(list->slices);
-  RETURN_IF_ERROR(check_certificates(result.job_.get_problem(), result.slices_));
-
-  const int slice_count = result.job_.get_problem().slice_count();
-  if (!result.is_partial() && std::ssize(result.slices_) != slice_count) {
-    return make_error(ErrorCode::kDataLoss, "run {} is complete but lists {} of {} slices",
-                      run.get_id(), result.slices_.size(), slice_count);
-  }
+  Result<std::vector<SavedSlice>> slices =
+      list_checked_slices(run, result.job_.get_problem(), !result.is_partial());
+  RETURN_IF_ERROR(slices);
+  result.slices_ = *std::move(slices);
   return result;
 }
 

@@ -46,7 +46,8 @@ class SavedResult {
   Result<std::vector<double>> download_start_state(int slice_index) const;
 
  private:
-  SavedResult(RemoteRun run, ReadOptions options) : run_(std::move(run)), options_(options) {}
+  SavedResult(RemoteRun run, ReadOptions options)
+      : run_(std::move(run)), options_(std::move(options)) {}
 
   RemoteRun run_;
   ReadOptions options_;

@@ -1,0 +1,148 @@
+#include "cli/jobs/model_inheritance.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "cli/support/console.h"
+#include "job/job_json.h"
+#include "ocean_heat/ocean_heat.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+// Keys of a [model] table. That of an input is "inputs.NAME".
+using KeySet = std::set<std::string>;
+
+bool is_ocean_heat(const LoadedJob& job) {
+  return job.get_problem().model().name() == ocean_heat::get_model().name;
+}
+
+// Adds the entries of `earlier_table` that `table` lacks, and returns the keys that differ.
+KeySet merge_tables(const json& earlier_table, json& table) {
+  KeySet changed_keys;
+  const auto merge_entries = [&](const json& earlier, json& later, const std::string& prefix) {
+    for (const auto& [key, value] : later.items()) {
+      if (value != earlier.value(key, json())) changed_keys.insert(prefix + key);
+    }
+    for (const auto& [key, value] : earlier.items()) later.emplace(key, value);
+  };
+  merge_entries(earlier_table.value("inputs", json::object()), table["inputs"], "inputs.");
+  merge_entries(earlier_table, table, "");
+  changed_keys.erase("inputs");
+  changed_keys.erase(fmt::format("inputs.{}", kInitialStateInputName));
+  return changed_keys;
+}
+
+Error refuse_keys(const KeySet& keys, const LoadedJob& earlier_job, std::string_view property) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.{} would change the {} of {}, which this job continues; expected the "
+                    "value of that run, or none",
+                    fmt::join(keys, " or model."), property, earlier_job.source);
+}
+
+Result<void> check_ocean_keys(const KeySet& changed_keys, const LoadedJob& earlier_job,
+                              const json& earlier_table) {
+  const json inputs = earlier_table.value("inputs", json::object());
+  const bool is_floor_generated =
+      !inputs.contains("initial_temperature") && !inputs.contains("bathymetry");
+  for (const std::string& key : changed_keys) {
+    if (key == "inputs.longitude" || key == "inputs.latitude" || key == "inputs.depth") {
+      return refuse_keys({"inputs", "region"}, earlier_job, "grid");
+    }
+    if (key == "grid" || key == "dx_m" || key == "depth_m")
+      return refuse_keys({key}, earlier_job, "grid");
+    if (key == "inputs.initial_temperature" || key == "inputs.bathymetry" ||
+        (key == "seed" && is_floor_generated)) {
+      return refuse_keys({key}, earlier_job, "coast and sea floor");
+    }
+    if (key == "start_date" || key == "time_offset_s")
+      return refuse_keys({key}, earlier_job, "clock");
+  }
+  return {};
+}
+
+Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earlier_table,
+                                 json& document) {
+  json& table = document["model"];
+  table["inputs"].erase(
+      "depth_bounds");  // The earlier run may have the same levels without bounds.
+  const KeySet changed_keys = merge_tables(earlier_table, table);
+  RETURN_IF_ERROR(check_ocean_keys(changed_keys, earlier_job, earlier_table));
+  if (changed_keys.contains("dt_s") && table["dt_s"].is_number()) {
+    // Step n is at time_offset_s + n * dt_s, and both runs must agree at n = first_step.
+    table["time_offset_s"] =
+        earlier_table.value("time_offset_s", 0.0) +
+        document["first_step"].get<double>() *
+            (earlier_table.at("dt_s").get<double>() - table["dt_s"].get<double>());
+  }
+  return {};
+}
+
+// The step duration and the fields that locate the state in space and time.
+Result<json> describe_axes(LoadedJob& job) {
+  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
+  RETURN_IF_ERROR(model);
+  const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
+  RETURN_IF_ERROR(fields);
+  json axes = json::array({(*model)->get_info().step_duration_s});
+  for (const ModelField& field : *fields) {
+    if (field.role == PARAREAL_FIELD_INTEGRAL) continue;
+    axes.push_back(
+        {field.name, field.units, field.shape, format_hex(compute_digest(field.values))});
+  }
+  return axes;
+}
+
+Result<void> check_plugin_keys(const KeySet& changed_keys, LoadedJob& earlier_job,
+                               const json& document, const LoadedJob& job) {
+  if (changed_keys.empty()) return {};
+  const std::string key_list = fmt::format("model.{}", fmt::join(changed_keys, ", model."));
+  if (!is_model_installed(earlier_job)) {
+    print_note(
+        fmt::format("warning: {}: the model is not installed here, so the effect of {} on "
+                    "its step duration and grid is not checked",
+                    job.source, key_list));
+    return {};
+  }
+  Result<pb::Job> parsed_job = parse_job(document);
+  RETURN_IF_ERROR(parsed_job);
+  LoadedJob later_job{"with the changed " + key_list, *std::move(parsed_job), job.arrays, {}};
+  const Result<json> later_axes = describe_axes(later_job);
+  RETURN_IF_ERROR(later_axes);
+  earlier_job.job.mutable_problem()->mutable_model()->clear_version();
+  const Result<json> earlier_axes = describe_axes(earlier_job);
+  RETURN_IF_ERROR(earlier_axes);
+  if (*later_axes == *earlier_axes) return {};
+  return refuse_keys(changed_keys, earlier_job, "clock or grid");
+}
+
+}  // namespace
+
+netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job, const json& model_table) {
+  if (!is_ocean_heat(earlier_job) || model_table.contains("region") ||
+      model_table.contains(json::json_pointer("/inputs/initial_temperature"))) {
+    return {};
+  }
+  const KeySet grid_names{"longitude", "latitude", "depth", "bathymetry"};
+  netcdf::InputArrays grid;
+  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
+    if (!grid_names.contains(input.name())) continue;
+    grid[input.name()] = {{input.shape().begin(), input.shape().end()},
+                          *earlier_job.arrays.at(input.blob().digest())};
+  }
+  return grid;
+}
+
+Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job) {
+  const json earlier_table = format_job(earlier_job.job).at("model");
+  if (document["model"]["name"] != earlier_table.at("name"))
+    return refuse_keys({"name"}, earlier_job, "model");
+  job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
+  if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
+  const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
+  return check_plugin_keys(changed_keys, earlier_job, document, job);
+}
+
+}  // namespace parareal::cli

@@ -1,0 +1,18 @@
+// Which [model] keys and inputs of an earlier run a continuation inherits, and which it may change.
+#pragma once
+
+#include "cli/jobs/loaded_job.h"
+#include "netcdf/ocean_inputs.h"
+
+namespace parareal::cli {
+
+// The `grid` of netcdf::read_model_inputs for `model_table`, the [model] table of a job file. Empty
+// if that table defines a grid itself, which inherit_model then compares with the earlier one.
+netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job,
+                                       const nlohmann::json& model_table);
+
+// Adds the keys and inputs of `earlier_job` that `document` lacks, and their arrays to `job`. Fails
+// on a key or input that changes the state's grid, its mask or its model time.
+Result<void> inherit_model(LoadedJob earlier_job, nlohmann::json& document, LoadedJob& job);
+
+}  // namespace parareal::cli
