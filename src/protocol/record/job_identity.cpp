@@ -6,8 +6,16 @@
 namespace parareal {
 namespace {
 
+// Clients of scheme version 4 did not yet derive these inputs of ocean-heat from a job's files.
+std::set<std::string> find_added_input_names(const pb::Problem& stored_problem) {
+  if (stored_problem.scheme().version() > 4 || stored_problem.model().name() != "ocean-heat")
+    return {};
+  return {"depth_bounds", "surface_temperature_times", "velocity_potential"};
+}
+
 std::string serialize_submitted_fields(const pb::Job& job,
-                                       const std::set<std::string>& ignored_keys) {
+                                       const std::set<std::string>& ignored_keys,
+                                       const std::set<std::string>& ignored_input_names) {
   const pb::Problem& original = job.problem();
   pb::Job copy = job;
   pb::Problem& problem = *copy.mutable_problem();
@@ -20,7 +28,9 @@ std::string serialize_submitted_fields(const pb::Job& job,
   *problem.mutable_scheme_options() = original.scheme_options();
   pb::ModelSpecification& model = *problem.mutable_model();
   model.set_name(original.model().name());
-  *model.mutable_inputs() = original.model().inputs();
+  for (const pb::ModelInput& input : original.model().inputs()) {
+    if (!ignored_input_names.contains(input.name())) *model.add_inputs() = input;
+  }
   for (const pb::ModelParameter& parameter : original.model().parameters()) {
     if (!ignored_keys.contains(parameter.key())) *model.add_parameters() = parameter;
   }
@@ -35,8 +45,9 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
     added_keys.erase(parameter.key());
   }
-  return serialize_submitted_fields(submission.job(), added_keys) ==
-         serialize_submitted_fields(stored_job, {});
+  return serialize_submitted_fields(submission.job(), added_keys,
+                                    find_added_input_names(stored_job.problem())) ==
+         serialize_submitted_fields(stored_job, {}, {});
 }
 
 }  // namespace parareal

@@ -6,7 +6,7 @@
 namespace parareal {
 
 // Ignores what an upgrade changes: versions, the fields that complete_problem derives, and the
-// defaults of model parameters that `stored_job` lacks.
+// default parameters and derived inputs that `stored_job` lacks.
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job);
 
 }  // namespace parareal

@@ -25,5 +25,21 @@ TEST(JobIdentityTest, AddedParameterIsIgnoredOnlyWithItsDefault) {
   EXPECT_FALSE(is_same_job(submission, stored_job));
 }
 
+TEST(JobIdentityTest, DerivedInputIsIgnoredOnlyIfTheStoredJobPredatesIt) {
+  pb::Job stored_job;
+  stored_job.mutable_problem()->mutable_model()->set_name("ocean-heat");
+  stored_job.mutable_problem()->mutable_scheme()->set_version(4);
+  pb::ClientRequest::Submit submission;
+  *submission.mutable_job() = stored_job;
+  pb::ModelInput& input =
+      *submission.mutable_job()->mutable_problem()->mutable_model()->add_inputs();
+  input.set_name("bathymetry");
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  input.set_name("velocity_potential");
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+  stored_job.mutable_problem()->mutable_scheme()->set_version(5);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+}
+
 }  // namespace
 }  // namespace parareal
