@@ -12,7 +12,8 @@ namespace {
 
 AxisWeights select_index(size_t index) { return {{{index, 1}}}; }
 
-Result<AxisWeights> compute_time_weights(const OceanField& field, Warnings& warnings) {
+// A single record lies in the middle of the year.
+Result<Axis> select_records(const OceanField& field, Warnings& warnings) {
   const size_t length = std::max<size_t>(field.source.get_length(kTime), 1);
   const Interval indexes =
       field.options.time_indexes.value_or(Interval{0, static_cast<double>(length - 1)});
@@ -23,20 +24,13 @@ Result<AxisWeights> compute_time_weights(const OceanField& field, Warnings& warn
                       length - 1);
   }
   const size_t record_count = last_index - first_index + 1;
-  if (record_count == 1) return select_index(first_index);
+  if (record_count == 1) return Axis{{0.5}, {first_index}, false, {}};
   if (!field.type.has_annual_cycle) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} time records; expected one: select it with time_index = 0 to {}",
                       record_count, length - 1);
   }
-  const Result<Axis> axis =
-      field.source.read_annual_axis(field.options, first_index, record_count, warnings);
-  RETURN_IF_ERROR(axis);
-  std::vector<double> centres(record_count);
-  for (size_t index = 0; index < record_count; ++index) {
-    centres[index] = (static_cast<double>(index) + 0.5) / static_cast<double>(record_count);
-  }
-  return compute_weights(kTime, *axis, centres);
+  return field.source.read_annual_axis(field.options, first_index, record_count, warnings);
 }
 
 Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind kind,
@@ -58,12 +52,12 @@ Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind ki
   return compute_weights(kind, *axis, grid[kind]);
 }
 
-Result<GridWeights> compute_grid_weights(const OceanField& field, const TargetGrid& grid,
-                                         Warnings& warnings) {
+Result<GridWeights> compute_grid_weights(const OceanField& field, const Axis& records,
+                                         const TargetGrid& grid) {
   GridWeights weights;
-  for (const AxisKind kind : {kTime, kDepth, kLatitude, kLongitude}) {
-    Result<AxisWeights> axis_weights = kind == kTime ? compute_time_weights(field, warnings)
-                                                     : compute_spatial_weights(field, kind, grid);
+  for (const size_t index : records.file_indexes) weights[kTime].push_back({{index, 1}});
+  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
+    Result<AxisWeights> axis_weights = compute_spatial_weights(field, kind, grid);
     RETURN_IF_ERROR(axis_weights);
     weights[kind] = *std::move(axis_weights);
   }
@@ -90,14 +84,19 @@ std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& sh
   return result;
 }
 
-Result<RegriddedField> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                        const RegriddedField* bathymetry, Warnings& warnings) {
-  const Result<GridWeights> weights = compute_grid_weights(field, grid, warnings);
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const RegriddedField* bathymetry, Warnings& warnings) {
+  const Result<Axis> records = select_records(field, warnings);
+  RETURN_IF_ERROR(records);
+  const Result<GridWeights> weights = compute_grid_weights(field, *records, grid);
   RETURN_IF_ERROR(weights);
   Shape shape;
   std::ranges::transform(*weights, shape.begin(), std::ranges::size);
   RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, shape)));
-  return convert_field_values(field, *weights, bathymetry, grid[kDepth], warnings);
+  Result<RegriddedField> values =
+      convert_field_values(field, *weights, bathymetry, grid[kDepth], warnings);
+  RETURN_IF_ERROR(values);
+  return OceanRecords{*std::move(values), records->coordinates};
 }
 
 }  // namespace parareal::netcdf

@@ -49,10 +49,13 @@ Result<void> check_input_size(std::span<const int64_t> shape);
 // Omits the axes that arrays of this type lack.
 std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape);
 
-// Bathymetry is positive down and missing on land. A field with an annual cycle has equally spaced
-// records, of which record k of n is centred at (k + 0.5) / n years. `bathymetry` is the job's, or
-// null.
-Result<RegriddedField> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                        const RegriddedField* bathymetry, Warnings& warnings);
+struct OceanRecords {
+  RegriddedField field;
+  std::vector<double> times;  // Of each record, as ascending fractions of the year.
+};
+
+// Bathymetry is positive down and missing on land. `bathymetry` is the job's, or null.
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const RegriddedField* bathymetry, Warnings& warnings);
 
 }  // namespace parareal::netcdf

@@ -107,14 +107,17 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
   std::optional<RegriddedField> bathymetry = get_existing_bathymetry(existing_arrays);
   for (const OceanField& field : *fields) {
     Warnings warnings;
-    Result<RegriddedField> values =
+    Result<OceanRecords> records =
         read_ocean_field(field, *grid, bathymetry ? &*bathymetry : nullptr, warnings);
-    if (!values) return add_input_context(field.options, values.error());
+    if (!records) return add_input_context(field.options, records.error());
     append_warnings(field.options, warnings, inputs.warnings);
-    if (is_bathymetry(field)) bathymetry = *values;
+    if (is_bathymetry(field)) bathymetry = records->field;
     if (field.type.name == "initial_temperature") read_initial_date(field, inputs);
-    inputs.arrays[field.options.name] = {get_array_shape(field.type, values->shape),
-                                         std::move(values->values)};
+    if (field.type.has_annual_cycle) {
+      inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
+    }
+    inputs.arrays[field.options.name] = {get_array_shape(field.type, records->field.shape),
+                                         std::move(records->field.values)};
   }
   return inputs;
 }

@@ -218,14 +218,17 @@ TEST_F(InputsTest, SurfaceTemperatureBecomesAnAnnualCycleFromJanuary) {
   EXPECT_THAT(read_values("surface_temperature"), ElementsAre(7, 7, 7, 7, 7, 7));
 }
 
-TEST_F(InputsTest, RecordsBetweenTheCentresAreInterpolatedAcrossTheNewYear) {
+TEST_F(InputsTest, RecordsKeepTheirValuesAndTheirTimesOfYear) {
   TestFile file = make_surface_file("degC", [](TestPoint& point) { return point["time"] / 9; });
   file.axes.push_back(
       {"time", {0, 90, 180, 270}, {{"units", "days since 1-1-1"}, {"calendar", "360_day"}}});
   add_input("surface_temperature", file);
   const std::vector<double> values = read_values("surface_temperature");
   EXPECT_THAT((std::vector{values[0], values[6], values[12], values[18]}),
-              ElementsAre(5, 15, 25, 15));
+              ElementsAre(0, 10, 20, 30));
+  EXPECT_THAT(read_values("surface_temperature_times"),
+              Pointwise(DoubleNear(1e-6), {0.0, 90.0 / 365, 181.0 / 365, 273.0 / 365}));
+  EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("set time_stamp")));
 }
 
 TEST_F(InputsTest, SurfaceTemperatureOfAVolumeIsItsShallowestLevel) {

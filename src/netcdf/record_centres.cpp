@@ -95,7 +95,8 @@ Times shift_to_centres(const Times& times, int direction) {
   for (const double time : times) {
     const auto index =
         std::ranges::lower_bound(sorted_times, time) - sorted_times.begin() + direction;
-    const bool has_neighbour = index >= 0 && index < std::ssize(times);
+    const bool has_neighbour = index >= 0 && index < std::ssize(times) &&
+                               std::abs(sorted_times[index] - time) < 1.5 * spacing;
     centres.push_back(has_neighbour ? (time + sorted_times[index]) / 2
                                     : time + direction * spacing / 2);
   }
@@ -162,13 +163,14 @@ Times infer_centres_from_stamps(const RecordTimes& records, Warnings& warnings) 
     return convert_from_month_numbers(stamps.calendar, centres);
   }
   const double spacing_days = compute_median_spacing(stamps.day_numbers);
-  if (records.time_stamp == TimeStamp::kUnknownInMean) {
-    if (monthly && monthly->are_at_month_limits()) {
-      return compute_centres_from_limits(stamps, first_date.day < 15 ? 1 : -1);
-    }
-    if (std::abs(spacing_days - 1) < 1e-3 && first_date.time_of_day_s == 0) {
-      return compute_centres_from_limits(stamps, 1);
-    }
+  if (std::abs(spacing_days - 1) < 1e-3 && first_date.time_of_day_s == 0) {
+    Times centres = stamps.day_numbers;
+    for (double& day_number : centres) day_number += 0.5;
+    return centres;
+  }
+  if (records.time_stamp == TimeStamp::kUnknownInMean && monthly &&
+      monthly->are_at_month_limits()) {
+    return compute_centres_from_limits(stamps, first_date.day < 15 ? 1 : -1);
   }
   if (spacing_days > 2 && (!monthly || monthly->are_at_month_limits())) {
     warnings.push_back(fmt::format(

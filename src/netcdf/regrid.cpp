@@ -7,10 +7,8 @@
 namespace parareal::netcdf {
 namespace {
 
-// Points closer than this fraction of the source's spacing coincide. Monthly means, which lie up to
-// two days from equal spacing, must not be smoothed by interpolation.
-constexpr double kSpatialMatchFraction = 1e-3;
-constexpr double kTemporalMatchFraction = 0.1;
+// Points closer than this fraction of the source's spacing coincide.
+constexpr double kMatchFraction = 1e-3;
 
 // Cell i spans edges i and i + 1. Edges lie midway between the points.
 std::vector<double> compute_edges(std::span<const double> points) {
@@ -30,15 +28,14 @@ size_t find_cell(std::span<const double> edges, double point) {
   return std::ranges::upper_bound(inner_edges, point) - inner_edges.begin();
 }
 
-std::vector<Weight> compute_linear_weights(std::span<const double> points, double point,
-                                           double match_fraction) {
+std::vector<Weight> compute_linear_weights(std::span<const double> points, double point) {
   const size_t upper = std::ranges::upper_bound(points, point) - points.begin();
   if (upper == 0) return {{0, 1}};
   const size_t lower = upper - 1;
   if (upper == points.size()) return {{lower, 1}};
   const double fraction = (point - points[lower]) / (points[upper] - points[lower]);
-  if (fraction < match_fraction) return {{lower, 1}};
-  if (fraction > 1 - match_fraction) return {{upper, 1}};
+  if (fraction < kMatchFraction) return {{lower, 1}};
+  if (fraction > 1 - kMatchFraction) return {{upper, 1}};
   return {{lower, 1 - fraction}, {upper, fraction}};
 }
 
@@ -55,7 +52,7 @@ std::vector<Weight> compute_overlap_weights(std::span<const double> edges, doubl
 
 Result<void> check_coverage(AxisKind kind, std::span<const double> edges,
                             std::span<const double> target) {
-  const double margin = kSpatialMatchFraction * (edges[1] - edges[0]);
+  const double margin = kMatchFraction * (edges[1] - edges[0]);
   const double start = kind == kDepth ? 0 : edges.front();
   if (target.front() >= start - margin && target.back() <= edges.back() + margin) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -112,14 +109,12 @@ std::vector<size_t> list_source_indexes(const AxisWeights& weights) {
 
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
                                     std::span<const double> target) {
-  const Axis axis = kind == kLongitude ? align_longitude_axis(source, target.front(), target.back())
-                    : source.is_periodic ? repeat_axis(source, 1, -1, 1)
-                                         : source;
+  const Axis axis =
+      kind == kLongitude ? align_longitude_axis(source, target.front(), target.back()) : source;
   std::vector<double> edges = compute_edges(axis.coordinates);
   if (!axis.bounds.empty()) edges.back() = std::max(edges.back(), axis.bounds.back().second);
   RETURN_IF_ERROR(check_coverage(kind, edges, target));
   const std::vector<double> target_edges = compute_edges(target);
-  const double match_fraction = kind == kTime ? kTemporalMatchFraction : kSpatialMatchFraction;
 
   AxisWeights weights(target.size());
   for (size_t index = 0; index < target.size(); ++index) {
@@ -128,9 +123,8 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
     const size_t cell = find_cell(edges, target[index]);
     const bool is_averaged = (kind == kLatitude || kind == kLongitude) &&
                              end - start > 1.5 * (edges[cell + 1] - edges[cell]);
-    weights[index] = is_averaged
-                         ? compute_overlap_weights(edges, start, end)
-                         : compute_linear_weights(axis.coordinates, target[index], match_fraction);
+    weights[index] = is_averaged ? compute_overlap_weights(edges, start, end)
+                                 : compute_linear_weights(axis.coordinates, target[index]);
     for (Weight& weight : weights[index]) weight.index = axis.file_indexes[weight.index];
   }
   return weights;

@@ -52,12 +52,10 @@ Result<RecordCentres> read_record_centres(const Variable& time, size_t first_ind
       warnings);
 }
 
-// Returns a year with a fraction. Each month maps to the same month of the model's 365 days, except
-// that a year of 360 days is stretched evenly.
+// Returns a year with a fraction. Each month maps to the same month of the model's 365 days.
 double convert_to_model_year(const Calendar& calendar, double day_number) {
   constexpr Calendar kModelCalendar(Calendar::kNoLeap);
   const double month_number = calendar.convert_to_month_number(day_number);
-  if (calendar.get_kind() == Calendar::k360Day) return month_number / 12;
   return (kModelCalendar.convert_from_month_number(month_number) -
           kModelCalendar.get_day_number({0})) /
          365;
@@ -74,15 +72,16 @@ Result<Axis> read_annual_axis(const Variable& time, size_t first_index, size_t r
   for (double& time : years) time = convert_to_model_year(centres->times.calendar, time);
   const auto [first_year, last_year] = std::ranges::minmax(years);
   const double mean_spacing = 1.0 / static_cast<double>(years.size());
-  if (!centres->is_climatology && last_year - first_year > 1 - mean_spacing / 2) {
+  for (double& year : years) year = std::fmod(round_coordinate(year - std::floor(year)), 1);
+  // `cdo ydaymean` writes no bounds, and stamps each day in the last year that has it.
+  const bool is_climatology = centres->is_climatology || std::ranges::is_sorted(years);
+  if (!is_climatology && last_year - first_year > 1 - mean_spacing / 2) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} records span {:.2f} years; expected one annual cycle: select it with "
                       "time_index = [first, last]",
                       years.size(), last_year - first_year);
   }
-  for (double& year : years) year = round_coordinate(year - std::floor(year));
   Axis axis = make_sorted_axis(years);
-  axis.is_periodic = true;
   double previous_fraction = axis.coordinates.back() - 1;
   for (const double fraction : axis.coordinates) {
     const double gap = fraction - std::exchange(previous_fraction, fraction);

@@ -12,7 +12,7 @@
 
 namespace parareal::netcdf {
 
-// Returns the periodic axis, with coordinates in [0, 1], of consecutive records of the coordinate
+// Returns the axis, with fractions of the year in [0, 1), of consecutive records of the coordinate
 // variable `time`. Fails unless they cover one year exactly once.
 Result<Axis> read_annual_axis(const Variable& time, size_t first_index, size_t record_count,
                               TimeStamp time_stamp, Warnings& warnings);

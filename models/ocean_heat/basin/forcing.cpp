@@ -1,5 +1,6 @@
 #include "ocean_heat/basin/forcing.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numbers>
@@ -32,14 +33,24 @@ void add_weather(double time_s, ForcingSample& sample) {
   sample.heat_flux_k_m_s += kDiurnalFluxKMS * compute_sine(time_days);
 }
 
+// Returns the number of records up to `fraction` of the year, plus the weight of the next one.
+double find_record_position(const Forcing& forcing, double fraction) {
+  const std::vector<double>& times = forcing.record_times;
+  if (times.empty()) return fraction * static_cast<double>(forcing.target_records.size()) + 0.5;
+  const auto later = std::ranges::upper_bound(times, fraction);
+  const double earlier_time = later == times.begin() ? times.back() - 1 : *(later - 1);
+  const double later_time = later == times.end() ? times.front() + 1 : *later;
+  return static_cast<double>(later - times.begin()) +
+         (fraction - earlier_time) / (later_time - earlier_time);
+}
+
 }  // namespace
 
 ForcingSample Forcing::compute_sample(double time_s) const {
   time_s += time_offset_s;
   const double time_years = time_s / kYearDurationS;
   const auto record_count = static_cast<int64_t>(target_records.size());
-  const double position =
-      (time_years - std::floor(time_years)) * static_cast<double>(record_count) + 0.5;
+  const double position = find_record_position(*this, time_years - std::floor(time_years));
   const auto later_index = static_cast<int64_t>(position);
   ForcingSample sample{
       .earlier_targets = target_records[(later_index + record_count - 1) % record_count].data(),

@@ -27,7 +27,7 @@ struct ForcingSample {
 
 // Fields are two-dimensional, in the block layout.
 struct Forcing {
-  // Restoring targets over a periodic year of 365 days; record k is centred at (k + 0.5) / count.
+  // Restoring targets over a periodic year of 365 days.
   std::vector<AlignedVector<double>> target_records;
   // The spatial phase of the weather systems.
   AlignedVector<double> weather_cosines;
@@ -35,6 +35,8 @@ struct Forcing {
   bool has_seasonal_heating = false;
   bool has_seasonal_currents = false;
   bool has_weather = false;
+  // The fraction of the year at each record, ascending. If it is empty, (k + 0.5) / count.
+  std::vector<double> record_times = {};
   double time_offset_s = 0;  // From 1 January to step index 0.
 
   // `time_s` counts from step index 0.

@@ -76,6 +76,20 @@ Result<void> read_depth_bounds(const PararealConfig& config, Inputs& inputs) {
       bounds.size(), bounds.front(), inputs.depths.size() + 1);
 }
 
+Result<void> read_record_times(const PararealConfig& config, Inputs& inputs) {
+  std::span<const double>& times = inputs.surface_temperature_times;
+  RETURN_IF_ERROR(read_axis(config, "surface_temperature_times", {0, 1 - 1e-7, "years"}, times));
+  if (times.empty() || times.size() * inputs.latitudes.size() * inputs.longitudes.size() ==
+                           inputs.surface_temperature.size()) {
+    if (inputs.surface_temperature.empty()) times = {};
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.surface_temperature_times has {} values; expected one for each "
+                    "record of surface_temperature",
+                    times.size());
+}
+
 }  // namespace
 
 Result<Inputs> read_inputs(const PararealConfig& config) {
@@ -103,6 +117,7 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
                              inputs.northward_velocity));
   RETURN_IF_ERROR(read_array(config, "surface_temperature", {kAnySize, ny, nx}, kTemperatures,
                              inputs.surface_temperature));
+  RETURN_IF_ERROR(read_record_times(config, inputs));
   RETURN_IF_ERROR(read_array(config, "velocity_potential", {kAnySize, ny, nx},
                              {-1e12, 1e12, "m^2/s"}, inputs.velocity_potential));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},

@@ -16,11 +16,12 @@ struct Inputs {
   std::span<const double> depths;
   std::span<const double> depth_bounds = {};  // [nz + 1], from 0: the faces of the levels.
 
-  std::span<const double> bathymetry;               // [ny][nx]
-  std::span<const double> initial_temperature;      // [nz][ny][nx]
-  std::span<const double> eastward_velocity;        // [nz][ny][nx]
-  std::span<const double> northward_velocity;       // [nz][ny][nx]
-  std::span<const double> surface_temperature;      // [record][ny][nx]
+  std::span<const double> bathymetry;                      // [ny][nx]
+  std::span<const double> initial_temperature;             // [nz][ny][nx]
+  std::span<const double> eastward_velocity;               // [nz][ny][nx]
+  std::span<const double> northward_velocity;              // [nz][ny][nx]
+  std::span<const double> surface_temperature;             // [record][ny][nx]
+  std::span<const double> surface_temperature_times = {};  // [record], as fractions of the year.
   std::span<const double> velocity_potential = {};  // [nz][ny][nx]; see current_adjustment.h.
 
   // The state that a continued run starts from. The service loads it; the model needs its range.

@@ -108,6 +108,8 @@ Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs)
   forcing.has_seasonal_heating = !has_input_targets;
   forcing.has_seasonal_currents = !inputs.has_currents();
   forcing.has_weather = parameters.weather;
+  forcing.record_times.assign(inputs.surface_temperature_times.begin(),
+                              inputs.surface_temperature_times.end());
   forcing.time_offset_s = parameters.clock.compute_forcing_offset_s();
 
   FaceVelocities velocities = make_unadjusted_currents(*grid, parameters, inputs);

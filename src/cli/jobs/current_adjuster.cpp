@@ -18,7 +18,8 @@ constexpr const char* kPotentialName = "velocity_potential";
 // Returns the keys and inputs of a [model] table on which the unadjusted currents depend.
 json select_current_keys(const json& model_table) {
   json selection = model_table.value("inputs", json::object());
-  for (const char* name : {"surface_temperature", kInitialStateInputName, kPotentialName}) {
+  for (const char* name : {"surface_temperature", "surface_temperature_times",
+                           kInitialStateInputName, kPotentialName}) {
     selection.erase(name);
   }
   for (const char* key : {"grid", "dx_m", "depth_m", "seed", "peak_current_m_s"}) {
