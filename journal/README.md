@@ -36,6 +36,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [client](client.md) | How does the command fail over, start clusters and write results? |
 | [http-api](http-api.md) | How are the API, the Python client and the status page served? |
 | [netcdf](netcdf.md) | Where is NetCDF converted, and how is it written at disk speed? |
+| [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 
 ## Verification

@@ -4,6 +4,7 @@ import subprocess
 
 import numpy as np
 import pytest
+import xarray
 from netcdf_files import make_dataset, make_input, read_initial_state, solve_job
 
 COAST = {"lat": [41.0, 43.0], "lon": [10.5, 11.5, 12.5, 13.5]}
@@ -165,6 +166,22 @@ def test_insulated_basin_conserves_heat(tmp_path, has_given_currents):
     end, _ = solve_job(tmp_path, model, steps=20000)
     assert end.ocean_heat_content.item() == pytest.approx(start.ocean_heat_content.item(), rel=1e-8)
     assert ("the given currents were adjusted by" in stderr) == has_given_currents
+
+
+def test_continuation_with_other_currents_conserves_heat(cluster, make_job, tmp_path):
+    values = np.random.default_rng(3).uniform(2, 28, (1, 12, 14))
+    make_dataset(values, lat=np.arange(40.0, 52), lon=np.arange(14.0)).to_netcdf(
+        tmp_path / "input.nc"
+    )
+    inputs = dict.fromkeys(["initial_temperature", "surface_temperature"], make_input())
+    keys = {"model": {"restoring_time_days": 1e12, "inputs": inputs}}
+    heat_contents = []
+    for _ in range(2):
+        run_id = cluster.complete_run(make_job(slices=2, tolerance=0, **keys))
+        cluster.run("fetch", run_id, "--output", tmp_path / "result.nc")
+        heat_contents.extend(xarray.load_dataset(tmp_path / "result.nc").ocean_heat_content.values)
+        keys = {"continue_from": run_id, "model": {"peak_current_m_s": 2}}
+    assert heat_contents == pytest.approx([heat_contents[0]] * 4, rel=1e-8)
 
 
 def test_keys_without_effect_get_a_warning(tmp_path):

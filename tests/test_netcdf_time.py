@@ -191,7 +191,8 @@ def test_start_date_shifts_generated_forcing_like_first_step(client, tmp_path):
     expected, _ = solve_job(tmp_path, model, steps=200, first_step=181 * 144)
     job_path = tmp_path / "dated.toml"
     job_path.write_text(
-        "steps = 200\nslices = 1\n[model]\ngrid = [8, 6, 3]\nweather = true\nstart_date = 2030-07-01"
+        "steps = 200\nslices = 1\n[model]\ngrid = [8, 6, 3]\nweather = true\n"
+        "start_date = 2030-07-01"
     )
     client.run("serial", job_path, "--output", tmp_path / "dated.nc")
     result = xarray.load_dataset(tmp_path / "dated.nc")
