@@ -1,4 +1,4 @@
-parareal_add_component(worker DEPENDS parareal_model_loader parareal_transport
+parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
                        EXCLUDE model_loader.cpp)
 
 # The client loads models too, and needs nothing else of this directory.

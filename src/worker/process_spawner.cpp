@@ -10,20 +10,22 @@
 #include <array>
 #include <csignal>
 
+#include "gang/session_socket.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
 namespace {
 
-constexpr int kKillPipeDescriptor = kWorkerChannelDescriptor + 1;
+constexpr int kKillPipeDescriptor = kWorkerDescriptorSocket + 1;
 
 // Returns 0 or an error number.
-int spawn_process(const WorkerCommand& command, int channel, int kill_pipe,
+int spawn_process(const WorkerCommand& command, int channel, int descriptor_socket, int kill_pipe,
                   SpawnedProcess& process) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  // `kill_pipe` was opened after both ends of `channel`, so the first dup2 cannot overwrite it.
+  // Each descriptor was opened after both ends of the previous one, so no dup2 overwrites it.
   posix_spawn_file_actions_adddup2(&actions, channel, kWorkerChannelDescriptor);
+  posix_spawn_file_actions_adddup2(&actions, descriptor_socket, kWorkerDescriptorSocket);
   posix_spawn_file_actions_adddup2(&actions, kill_pipe, kKillPipeDescriptor);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   // Asio does not set FD_CLOEXEC on its sockets.
@@ -61,19 +63,21 @@ bool arm_kill_pipe(int read_end, pid_t process_group_id) {
 Result<SpawnedProcess> spawn_worker(const WorkerCommand& command) {
   const auto make_spawn_error = [&] { return make_errno_error("start", "a worker process"); };
   SpawnedProcess process;
+  auto channels = create_socket_pair(SOCK_STREAM);
+  RETURN_IF_ERROR(channels);
+  process.channel = std::move(channels->front());
+  auto descriptor_sockets = create_socket_pair(SOCK_SEQPACKET);
+  RETURN_IF_ERROR(descriptor_sockets);
+  process.descriptor_socket = std::move(descriptor_sockets->front());
   std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    return make_spawn_error();
-  }
-  process.channel = FileDescriptor(ends[0]);
-  const FileDescriptor child_channel(ends[1]);
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_spawn_error();
   const FileDescriptor child_pipe(ends[0]);
   process.kill_pipe = FileDescriptor(ends[1]);
 
   if (command.directories != nullptr)
     process.temporary_directory = command.directories->make_path();
-  errno = spawn_process(command, child_channel.get(), child_pipe.get(), process);
+  errno = spawn_process(command, channels->back().get(), descriptor_sockets->back().get(),
+                        child_pipe.get(), process);
   if (errno != 0) return make_spawn_error();
   process.process_descriptor =
       FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));

@@ -22,6 +22,7 @@ struct WorkerCommand {
 struct SpawnedProcess {
   pid_t process_id = -1;
   FileDescriptor channel;
+  FileDescriptor descriptor_socket;
   FileDescriptor process_descriptor;  // Readable once the child has exited.
   // When this closes, as it does if the daemon is killed, the kernel kills the whole group.
   FileDescriptor kill_pipe;

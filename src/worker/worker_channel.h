@@ -15,6 +15,8 @@ namespace parareal {
 inline constexpr const char* kWorkerFlag = "--worker";
 // A stream socket that carries frames in both directions. The model's output goes to stderr.
 inline constexpr int kWorkerChannelDescriptor = 3;
+// A packet socket on which the daemon passes the descriptors that some requests take.
+inline constexpr int kWorkerDescriptorSocket = 4;
 
 // The file to which a worker writes output `output_index`. It writes them in ascending order.
 // Output 0 goes to `output_path_prefix` itself, which may be a spare file.

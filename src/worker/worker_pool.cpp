@@ -27,11 +27,16 @@ void WorkerPool::prepare_worker(const pb::Problem& problem) {
   if (const auto worker = acquire_worker(problem)) release_worker(*worker);
 }
 
-Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(const pb::Problem& problem) {
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
+    const pb::Problem& problem, const pb::WorkerRequest* first_request) {
+  const auto send_first_request = [first_request](WorkerProcess& worker) {
+    if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
+  };
   const Digest digest = compute_problem_digest(problem);
   for (Entry& entry : entries_) {
     if (entry.idle_since_time && entry.problem_digest == digest && entry.worker->is_running()) {
       entry.idle_since_time.reset();
+      send_first_request(*entry.worker);
       return entry.worker;
     }
   }
@@ -41,6 +46,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(const pb::Prob
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker});
+  send_first_request(**worker);
   (*worker)->send_request(make_creation_request(store_, problem, *inputs),
                           [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
   evict_workers();

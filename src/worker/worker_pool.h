@@ -41,7 +41,10 @@ class WorkerPool {
   // one does not suffice: the next task may preempt it.
   void prepare_worker(const pb::Problem& problem);
   // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
-  Result<std::shared_ptr<WorkerProcess>> acquire_worker(const pb::Problem& problem);
+  // It gets `first_request`, if there is one, before a new model is created; the response is
+  // ignored.
+  Result<std::shared_ptr<WorkerProcess>> acquire_worker(
+      const pb::Problem& problem, const pb::WorkerRequest* first_request = nullptr);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
 

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "gang/session_socket.h"
 #include "protocol/core/environment.h"
 #include "transport/connection.h"
 
@@ -46,6 +47,7 @@ WorkerProcess::WorkerProcess(const asio::any_io_executor& executor, SpawnedProce
     : process_id_(process.process_id),
       channel_(executor, process.channel.release()),
       process_descriptor_(executor, process.process_descriptor.release()),
+      descriptor_socket_(std::move(process.descriptor_socket)),
       kill_pipe_(std::move(process.kill_pipe)),
       continue_timer_(executor) {}
 
@@ -61,6 +63,12 @@ void WorkerProcess::send_request(const pb::WorkerRequest& request,
   if (!std::exchange(is_writing_, true)) {
     asio::co_spawn(channel_.get_executor(), write_requests(shared_from_this()),
                    propagate_exception);
+  }
+}
+
+void WorkerProcess::pass_descriptor(FileDescriptor descriptor) {
+  if (!send_packet(descriptor_socket_.get(), {.descriptor = std::move(descriptor)}, MSG_DONTWAIT)) {
+    descriptor_socket_ = FileDescriptor();
   }
 }
 

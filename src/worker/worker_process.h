@@ -29,6 +29,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
 
   // Requires is_running(). Requests may be pipelined.
   void send_request(const pb::WorkerRequest& request, ResponseHandler handle_response);
+  // For a request that takes a descriptor. If this fails, so does the request.
+  void pass_descriptor(FileDescriptor descriptor);
   // All three act on the whole process group. `reason` completes the sentence "the model ...".
   void suspend();
   void resume();
@@ -52,6 +54,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   const pid_t process_id_;
   boost::asio::posix::stream_descriptor channel_;
   boost::asio::posix::stream_descriptor process_descriptor_;
+  FileDescriptor descriptor_socket_;
   const FileDescriptor kill_pipe_;
   boost::asio::steady_timer continue_timer_;
   std::string queued_frames_;

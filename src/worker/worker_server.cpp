@@ -18,6 +18,7 @@
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
 #include "transport/frame.h"
+#include "worker/gang_roles.h"
 #include "worker/model_loader.h"
 #include "worker/worker_channel.h"
 
@@ -115,6 +116,13 @@ class WorkerServer {
         return {};
       case pb::WorkerRequest::kIdentifiedModelName:
         return identify_model(request.identified_model_name(), response);
+      case pb::WorkerRequest::kStartMember:
+        gang_roles_.start_member(request.start_member());
+        return {};
+      case pb::WorkerRequest::kServeMember:
+        return gang_roles_.serve_member(model_, problem_);
+      case pb::WorkerRequest::kCollectAttempt:
+        return gang_roles_.serve_collector(request.collect_attempt());
       case pb::WorkerRequest::REQUEST_NOT_SET:
         break;
     }
@@ -177,6 +185,7 @@ class WorkerServer {
   pb::Problem problem_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
+  GangRoles gang_roles_;
 };
 
 bool read_request(pb::WorkerRequest& request) {
@@ -194,6 +203,7 @@ bool read_request(pb::WorkerRequest& request) {
 // The daemon must win the core, and outlive its workers when memory runs out.
 void configure_process() {
   fcntl(kWorkerChannelDescriptor, F_SETFD, FD_CLOEXEC);
+  fcntl(kWorkerDescriptorSocket, F_SETFD, FD_CLOEXEC);
   prctl(PR_SET_NAME, "parareal-worker");
   std::ignore = nice(kNiceIncrement);
   std::ofstream("/proc/self/oom_score_adj") << kOutOfMemoryScoreAdjustment;

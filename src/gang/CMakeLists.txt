@@ -1,0 +1,1 @@
+parareal_add_component(gang DEPENDS parareal_transport)

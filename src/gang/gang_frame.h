@@ -1,0 +1,56 @@
+// The framing of links between the workers of a gang; see docs/formats.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "common/result.h"
+#include "gang/byte_queue.h"
+#include "gang/gang.pb.h"
+
+namespace parareal {
+
+inline constexpr int kCollectorIndex = -1;
+
+enum class FrameKind : uint32_t {
+  kHeartbeat = 1,
+  kControl = 2,  // A pb::GangControl.
+  kTile = 3,     // The values of a scattered or gathered tile.
+  kMessage = 4,  // A halo, a reduction or another message of the model.
+};
+
+// Identifies the state to which a frame belongs.
+struct FrameTag {
+  uint64_t attempt_id = 0;
+  uint32_t sequence_number = 0;  // Of the attempt's solves, from 1. 0 if the frame concerns none.
+  int32_t slice_index = 0;
+
+  auto operator<=>(const FrameTag&) const = default;
+};
+
+struct GangFrame {
+  FrameKind kind = FrameKind::kHeartbeat;
+  FrameTag tag{};
+  std::span<const std::byte> payload{};
+
+  // Requires a frame of take_gang_frame, whose payload is aligned.
+  std::span<const double> get_values() const {
+    return {reinterpret_cast<const double*>(payload.data()), payload.size() / sizeof(double)};
+  }
+};
+
+void append_gang_frame(const GangFrame& frame, ByteQueue& output);
+
+// Consumes the first frame of `input` if it is complete, and otherwise reserves space for it. The
+// payload points into `input`. Fails on a wrong checksum or an excessive size.
+Result<std::optional<GangFrame>> take_gang_frame(ByteQueue& input);
+
+Result<pb::GangControl> parse_control_frame(const GangFrame& frame);
+
+Error make_unexpected_frame_error(const GangFrame& frame);
+
+pb::GangFailureReport make_failure_report(pb::GangFailureReport::Cause cause, int member_index,
+                                          const std::string& message);
+
+}  // namespace parareal

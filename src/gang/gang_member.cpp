@@ -1,0 +1,179 @@
+#include "gang/gang_member.h"
+
+#include <sys/prctl.h>
+
+#include "gang/tiling_description.h"
+#include "scheme/model/task_execution.h"
+#include "scheme/tiling/tile_task_execution.h"
+
+namespace parareal {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The default of 50 us would delay every halo that follows a sleep.
+constexpr unsigned long kTimerSlackNs = 1000;
+
+// Holds the member's tile during one attempt.
+class AttemptSolver final : private GangChannel {
+ public:
+  AttemptSolver(ModelInstance& model, const pb::Problem& problem, MemberAttempt& attempt,
+                TaskMeter& meter, int session_socket)
+      : model_(model),
+        problem_(problem),
+        attempt_(attempt),
+        meter_(meter),
+        session_socket_(session_socket) {}
+
+  // Returns only with an error, which may be the end of the attempt.
+  Result<void> solve_commands() {
+    RETURN_IF_ERROR(announce_readiness());
+    while (true) {
+      auto command = attempt_.wait_for_command();
+      RETURN_IF_ERROR(command);
+      RETURN_IF_ERROR(solve_command(*command));
+    }
+  }
+
+ private:
+  Result<void> announce_readiness() {
+    const auto roster = attempt_.wait_for_roster();
+    RETURN_IF_ERROR(roster);
+    member_index_ = roster->receiver_index();
+    member_count_ = roster->members_size();
+    pb::GangControl control;
+    pb::GangControl::Ready& ready = *control.mutable_ready();
+    if (member_index_ == 0 && member_count_ > 1) describe_tiling(model_.get_info().tiling, ready);
+    return attempt_.send_to_collector({attempt_.get_id()}, control);
+  }
+
+  Result<void> solve_command(MemberCommand& command) {
+    tag_ = command.tag;
+    if (command.description.has_input()) {
+      state_ = std::move(command.input);
+      RETURN_IF_ERROR(set_layout(command.description));
+    }
+    SessionPacket event;
+    *event.message.mutable_tile_start() = command.description.task();
+    send_packet(session_socket_, event);
+
+    pb::GangControl control;
+    pb::GangControl::Report& report = *control.mutable_report();
+    meter_.start_task();
+    const Result<void> status = gang_ ? solve_tile(command.description, report)
+                                      : solve_unsplit(command.description.task(), report);
+    *report.mutable_measurement() = meter_.finish_task();
+    report.mutable_measurement()->set_byte_time_s(byte_time_s_);
+
+    event.message.mutable_tile_end()->set_is_finished(static_cast<bool>(status));
+    *event.message.mutable_tile_end()->mutable_measurement() = report.measurement();
+    send_packet(session_socket_, event);
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(attempt_.send_to_collector(tag_, control));
+    return send_output();
+  }
+
+  Result<void> set_layout(const pb::GangControl::Command& command) {
+    gang_.reset();
+    if (command.tiles().empty()) return {};
+    if (member_index_ < 0 || member_index_ >= command.tiles_size() ||
+        command.tiles_size() > member_count_) {
+      return make_error(ErrorCode::kInvalidArgument, "tile_count={} does not fit member_index={}",
+                        command.tiles_size(), member_index_);
+    }
+    auto tiles = parse_tiles(command, model_.get_info().tiling);
+    RETURN_IF_ERROR(tiles);
+    gang_.emplace(static_cast<GangChannel&>(*this), *std::move(tiles), member_index_);
+    return {};
+  }
+
+  Result<void> solve_tile(const pb::GangControl::Command& command,
+                          pb::GangControl::Report& report) {
+    gang_->set_hints({command.step_time_s(), command.exchange_latency_s(), command.byte_time_s()});
+    const Result<double> work = execute_tile_task(model_, problem_, command.task(), *gang_, state_);
+    RETURN_IF_ERROR(work);
+    report.set_work(*work);
+    return {};
+  }
+
+  Result<void> solve_unsplit(const pb::Task& task, pb::GangControl::Report& report) {
+    const std::span<const double> input = state_;
+    TaskOutput output = execute_task(model_, problem_, task, std::span(&input, 1));
+    if (output.arrays.size() != 1) return Error{ErrorCode::kModelFailure, output.result.failure()};
+    state_ = std::move(output.arrays[0]);
+    report.set_work(output.result.work());
+    report.set_output_digest(output.result.outputs(0).digest());
+    return report_work(output.result.work());
+  }
+
+  // The link's copy is the snapshot, so the next command may advance the tile at once.
+  Result<void> send_output() {
+    const std::span bytes = std::as_bytes(std::span(state_));
+    const auto start_time = Clock::now();
+    RETURN_IF_ERROR(attempt_.send_frame(kCollectorIndex, {FrameKind::kTile, tag_, bytes}));
+    const std::chrono::duration<double> duration = Clock::now() - start_time;
+    byte_time_s_ = duration.count() / static_cast<double>(bytes.size());
+    return {};
+  }
+
+  Result<void> send(int member_index, std::span<const std::byte> data) override {
+    meter_.start_communication();
+    Result<void> status = attempt_.send_frame(member_index, {FrameKind::kMessage, tag_, data});
+    meter_.finish_send(data.size());
+    return status;
+  }
+
+  Result<void> receive(int member_index, std::span<std::byte> data) override {
+    meter_.start_communication();
+    Result<GangFrame> frame = attempt_.receive_frame(member_index);
+    // The model may have left messages of an earlier solve unread.
+    while (frame && frame->tag < tag_) frame = attempt_.receive_frame(member_index);
+    meter_.finish_receive();
+    RETURN_IF_ERROR(frame);
+    if (frame->kind != FrameKind::kMessage || frame->tag != tag_) {
+      return make_unexpected_frame_error(*frame);
+    }
+    if (frame->payload.size() != data.size()) {
+      return make_error(ErrorCode::kModelFailure, "member_index={} sent size_bytes={}; expected {}",
+                        member_index, frame->payload.size(), data.size());
+    }
+    std::ranges::copy(frame->payload, data.begin());
+    return {};
+  }
+
+  Result<void> report_work(double work) override {
+    return meter_.charge_work(work,
+                              [this](double duration_s) { return attempt_.sleep_for(duration_s); });
+  }
+
+  ModelInstance& model_;
+  const pb::Problem& problem_;
+  MemberAttempt& attempt_;
+  TaskMeter& meter_;
+  const int session_socket_;
+  int member_index_ = 0;
+  int member_count_ = 0;
+  FrameTag tag_;
+  std::optional<TileGang> gang_;  // Absent if `state_` is the whole state.
+  std::vector<double> state_;
+  double byte_time_s_ = 0;
+};
+
+}  // namespace
+
+GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor session_socket,
+                       MemberClock clock, const GangLinkOptions& options)
+    : session_socket_(std::move(session_socket)),
+      meter_(settings, std::move(clock)),
+      network_(settings.member_id(), session_socket_.get(), options, meter_) {}
+
+void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
+  prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
+    AttemptSolver solver(model, problem, *attempt, meter_, session_socket_.get());
+    // It has no effect if the cause was a link, which is reported already, or the attempt's end.
+    attempt->report_solve_failure(solver.solve_commands().error());
+  }
+}
+
+}  // namespace parareal

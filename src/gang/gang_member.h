@@ -1,0 +1,24 @@
+// A worker's role as a member of gangs.
+#pragma once
+
+#include "gang/member_network.h"
+#include "scheme/model/model_instance.h"
+
+namespace parareal {
+
+class GangMember {
+ public:
+  // Answers its peers from now on, so the model may take any time to be created.
+  GangMember(const pb::GangMemberSettings& settings, FileDescriptor session_socket,
+             MemberClock clock, const GangLinkOptions& options);
+
+  // Solves the commands of one attempt after another, until the daemon closes the session socket.
+  void serve_attempts(ModelInstance& model, const pb::Problem& problem);
+
+ private:
+  const FileDescriptor session_socket_;
+  TaskMeter meter_;
+  MemberNetwork network_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,59 @@
+// Measures a member's task, and charges its artificial cost.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <limits>
+
+#include "gang/gang.pb.h"
+#include "gang/member_clock.h"
+
+namespace parareal {
+
+// Only is_overdue may be called from another thread than the solver's.
+class TaskMeter {
+ public:
+  // Sleeps for at most `duration_s`, which may be 0. Fails once the attempt has ended.
+  using SleepFunction = std::function<Result<void>(double duration_s)>;
+
+  TaskMeter(pb::GangMemberSettings settings, MemberClock clock)
+      : settings_(std::move(settings)), clock_(std::move(clock)) {}
+
+  void start_task();
+  pb::TileMeasurement finish_task();
+
+  // The time between `start_communication` and either of the others is not busy time.
+  void start_communication() { communication_start_time_s_ = clock_.get_time_s(); }
+  void finish_send(size_t size_bytes);
+  void finish_receive();
+
+  // Returns once the task's busy time covers the cost of all its work so far. Computation and the
+  // overshoot of a sleep therefore count toward the cost, and communication does not.
+  Result<void> charge_work(double work, const SleepFunction& sleep_for);
+
+  // Whether the computation and the current wait, if any, have exceeded solve_timeout_s. The wait
+  // counts so that members which wait for each other time out too.
+  bool is_overdue() const { return clock_.get_time_s() > deadline_s_; }
+
+ private:
+  static constexpr double kNoDeadline = std::numeric_limits<double>::infinity();
+
+  double get_busy_time_s() const;
+  void finish_communication();
+  // Returns the part of the busy time in which this thread had the CPU.
+  double update_busy_cpu_time();
+
+  const pb::GangMemberSettings settings_;
+  const MemberClock clock_;
+  std::atomic<double> deadline_s_ = kNoDeadline;
+  pb::TileMeasurement measurement_;
+  double start_time_s_ = 0;
+  double communication_start_time_s_ = 0;
+  bool was_sending_ = false;
+  double busy_cpu_time_s_ = 0;
+  // The readings of the last update_busy_cpu_time.
+  double last_busy_time_s_ = 0;
+  double last_cpu_time_s_ = 0;
+};
+
+}  // namespace parareal

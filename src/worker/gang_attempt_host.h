@@ -1,0 +1,62 @@
+// Runs the collectors of the attempts that this node leads, and publishes their outputs.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "worker/gang_member_host.h"
+
+namespace parareal {
+
+// Use it on the event loop only.
+class GangAttemptHost {
+ public:
+  // Never called from within a member function, or for an attempt that has ended.
+  struct Handlers {
+    std::function<void(GangAttemptId attempt_id, const pb::TaskResult& result,
+                       const GangTiming& timing)>
+        handle_task_finished;
+    std::function<void(GangAttemptId attempt_id, const GangFailure& failure)> handle_failed;
+  };
+
+  GangAttemptHost(GangServices services, GangMemberHost& member_host, Handlers handlers)
+      : services_(std::move(services)), member_host_(member_host), handlers_(std::move(handlers)) {}
+  ~GangAttemptHost();
+
+  // See GangEnvironment.
+  void start_attempt(GangAttemptId attempt_id, const pb::Job& job,
+                     const std::vector<GangMemberAddress>& members);
+  void submit_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split);
+  void end_attempt(GangAttemptId attempt_id);
+
+ private:
+  struct SubmittedTask {
+    BlobHandle input;  // Null if it continues from the previous task.
+    std::filesystem::path output_path;
+  };
+  struct Attempt {
+    std::vector<GangMemberAddress> members;
+    int64_t state_size_bytes = 0;
+    std::shared_ptr<GangSession> session{};  // Null once the attempt has failed.
+    std::deque<SubmittedTask> tasks{};       // Those whose output is not written yet.
+  };
+
+  Result<void> start_session(GangAttemptId attempt_id, const pb::Job& job, Attempt& attempt);
+  Result<void> send_task(Attempt& attempt, const pb::Task& task, bool must_check_split) const;
+  void handle_message(GangAttemptId attempt_id, const pb::GangSessionMessage& message);
+  void commit_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output);
+  void publish_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output,
+                      const Result<BlobHandle>& blob);
+  // Reports the failure after the outputs that are being committed.
+  void fail_attempt(GangAttemptId attempt_id, const GangFailure& failure);
+  void fail_locally(GangAttemptId attempt_id, const Error& error);
+  void report_failure(GangAttemptId attempt_id, const GangFailure& failure);
+  void end_session(Attempt& attempt) const;
+
+  const GangServices services_;
+  GangMemberHost& member_host_;
+  const Handlers handlers_;
+  std::map<GangAttemptId, Attempt> attempts_;
+};
+
+}  // namespace parareal

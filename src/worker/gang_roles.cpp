@@ -1,0 +1,68 @@
+#include "worker/gang_roles.h"
+
+#include <malloc.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include "gang/gang_collector.h"
+#include "worker/worker_channel.h"
+
+namespace parareal {
+namespace {
+
+// Waits for the next WorkerProcess::pass_descriptor.
+Result<FileDescriptor> receive_descriptor() {
+  pollfd request{kWorkerDescriptorSocket, POLLIN, 0};
+  TEMP_FAILURE_RETRY(poll(&request, 1, /*timeout=*/-1));
+  auto packet = receive_packet(kWorkerDescriptorSocket);
+  if (!packet || !*packet || (*packet)->descriptor.get() < 0) {
+    return make_error(ErrorCode::kIo, "the worker did not get a descriptor from its daemon");
+  }
+  return std::move((*packet)->descriptor);
+}
+
+}  // namespace
+
+Result<GangLinkOptions> GangRoles::load_link_options(const pb::GangLinkSettings& settings) {
+  if (!tls_context_) {
+    auto context = TlsContext::create(settings.certificate_file(), settings.key_file());
+    RETURN_IF_ERROR(context);
+    tls_context_ = *std::move(context);
+  }
+  return GangLinkOptions{*tls_context_,
+                         std::chrono::microseconds(settings.heartbeat_interval_us())};
+}
+
+Result<std::unique_ptr<GangMember>> GangRoles::create_member(
+    const pb::GangMemberSettings& settings) {
+  const auto clock_memory = receive_descriptor();
+  RETURN_IF_ERROR(clock_memory);
+  auto session_socket = receive_descriptor();
+  RETURN_IF_ERROR(session_socket);
+  const auto clock = MemberClock::map(*clock_memory);
+  RETURN_IF_ERROR(clock);
+  const auto options = load_link_options(settings.links());
+  RETURN_IF_ERROR(options);
+  return std::make_unique<GangMember>(settings, *std::move(session_socket), *clock, *options);
+}
+
+Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
+                                     const pb::Problem& problem) {
+  RETURN_IF_ERROR(member_);
+  RETURN_IF_ERROR(model);
+  std::exchange(*member_, nullptr)->serve_attempts(**model, problem);
+  malloc_trim(0);  // An idle worker keeps no tiles or link buffers.
+  return {};
+}
+
+Result<void> GangRoles::serve_collector(const pb::GangCollectorSettings& settings) {
+  const auto session_socket = receive_descriptor();
+  RETURN_IF_ERROR(session_socket);
+  const auto options = load_link_options(settings.links());
+  RETURN_IF_ERROR(options);
+  collect_attempt(settings, session_socket->get(), *options);
+  malloc_trim(0);
+  return {};
+}
+
+}  // namespace parareal

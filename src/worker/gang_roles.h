@@ -1,0 +1,27 @@
+// A worker's side of the requests that make it a member or a collector.
+#pragma once
+
+#include <memory>
+
+#include "gang/gang_member.h"
+
+namespace parareal {
+
+class GangRoles {
+ public:
+  // A failure is returned by the `serve_member` that follows.
+  void start_member(const pb::GangMemberSettings& settings) { member_ = create_member(settings); }
+  // Both return when the daemon ends the session.
+  Result<void> serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
+                            const pb::Problem& problem);
+  Result<void> serve_collector(const pb::GangCollectorSettings& settings);
+
+ private:
+  Result<std::unique_ptr<GangMember>> create_member(const pb::GangMemberSettings& settings);
+  Result<GangLinkOptions> load_link_options(const pb::GangLinkSettings& settings);
+
+  std::unique_ptr<TlsContext> tls_context_;
+  Result<std::unique_ptr<GangMember>> member_ = {nullptr};
+};
+
+}  // namespace parareal
