@@ -7,14 +7,20 @@ target_link_libraries(parareal_model_loader PUBLIC parareal_common parareal_ocea
 
 if(PARAREAL_BUILD_TESTS)
   set(test_model_directory ${PROJECT_BINARY_DIR}/test_models)
-  add_library(faulty_model MODULE testing/faulty_model.cpp)
-  target_include_directories(faulty_model PRIVATE ${PROJECT_SOURCE_DIR}/include)
-  set_target_properties(faulty_model PROPERTIES PREFIX "" OUTPUT_NAME faulty
-                        LIBRARY_OUTPUT_DIRECTORY ${test_model_directory})
-  # The client of a sanitizer run is not instrumented, and loads the model too.
-  target_compile_options(faulty_model PRIVATE -fno-sanitize=all)
-  target_link_options(faulty_model PRIVATE -fno-sanitize=all)
-  add_dependencies(worker_test faulty_model parareald)
+  set(tiled_model_directory ${PROJECT_BINARY_DIR}/tiled_test_model)
+  function(add_test_model name directory)
+    add_library(${name}_model MODULE testing/${name}_model.cpp)
+    target_include_directories(${name}_model PRIVATE ${PROJECT_SOURCE_DIR}/include)
+    set_target_properties(${name}_model PROPERTIES PREFIX "" OUTPUT_NAME ${name}
+                          LIBRARY_OUTPUT_DIRECTORY ${directory})
+    # The client of a sanitizer run is not instrumented, and loads the model too.
+    target_compile_options(${name}_model PRIVATE -fno-sanitize=all)
+    target_link_options(${name}_model PRIVATE -fno-sanitize=all)
+  endfunction()
+  add_test_model(faulty ${test_model_directory})
+  add_test_model(tiled ${tiled_model_directory})
+  add_dependencies(worker_test faulty_model tiled_model parareald)
   target_compile_definitions(worker_test PRIVATE TEST_MODEL_DIRECTORY="${test_model_directory}"
+                             TILED_MODEL_DIRECTORY="${tiled_model_directory}"
                              WORKER_EXECUTABLE="$<TARGET_FILE:parareald>")
 endif()
