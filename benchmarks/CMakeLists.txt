@@ -9,3 +9,8 @@ add_executable(io_benchmark io_benchmark_main.cpp)
 target_link_libraries(io_benchmark PRIVATE parareal_daemon)
 target_compile_definitions(io_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>")
 add_dependencies(io_benchmark parareald)
+
+add_executable(gang_benchmark gang_benchmark_main.cpp)
+target_link_libraries(gang_benchmark PRIVATE parareal_daemon parareal_standard_cases)
+target_compile_definitions(gang_benchmark PRIVATE WORKER_EXECUTABLE="$<TARGET_FILE:parareald>")
+add_dependencies(gang_benchmark parareald)
