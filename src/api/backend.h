@@ -40,15 +40,19 @@ struct BlobContent {
   std::function<bool(std::span<std::byte>)> read_next;
 };
 
+// A member solves one tile of a task. A collector stands for the whole task, and has no solve slot.
+enum class SpanRole { kTask, kMember, kCollector };
+
 // One uninterrupted period in which a task occupied a solve slot.
 struct TaskSpan {
   std::string run_id;
   pb::Task task;
   pb::TaskResult result;      // Empty unless the task finished in this span.
-  int slot_index = 0;         // Spans with equal slot_index do not overlap.
+  int slot_index = 0;         // Negative for a collector. Spans with equal ones do not overlap.
   int64_t start_time_us = 0;  // Unix time.
   int64_t duration_us = 0;
   std::string outcome;  // "finished", "suspended", "cancelled" or "failed".
+  SpanRole role = SpanRole::kTask;
 };
 
 // One Prometheus sample. It is a counter if `name` ends in "_total", and otherwise a gauge.

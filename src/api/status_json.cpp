@@ -161,6 +161,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
 }
 
 json format_trace(const std::string& node_name, std::span<const TaskSpan> spans) {
+  constexpr std::array kRoleNames = {"task", "member", "collector"};
   const uint32_t process_id = compute_trace_process_id(node_name);
   json events = json::array();
   events.push_back({{"name", "process_name"},
@@ -182,6 +183,7 @@ json format_trace(const std::string& node_name, std::span<const TaskSpan> spans)
                         {"kind", kind},
                         {"solver_index", span.task.solver_index()},
                         {"is_chain", span.task.is_chain()},
+                        {"role", kRoleNames.at(static_cast<size_t>(span.role))},
                         {"outcome", span.outcome},
                         {"work", span.result.work()},
                         {"inputs", format_digest_prefixes(span.task.inputs())},

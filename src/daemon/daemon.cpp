@@ -172,10 +172,30 @@ class Daemon {
         *tls_context_, *store_, options,
         TransportHandlers{[this](std::string_view message) { host_->handle_message(message); },
                           post_to_host(&NodeHost::handle_blob_received),
-                          std::bind_front(&Logger::write_log, &logger_)});
+                          std::bind_front(&Logger::write_log, &logger_),
+                          [this](GangMemberId member_id, FileDescriptor socket) {
+                            host_->handle_gang_connection(member_id, std::move(socket));
+                          }});
     return store_result(
         Transport::create(event_loop_, transfer_loop_, config_.listen_address, *link_context_),
         transport_);
+  }
+
+  GangServices make_gang_services() {
+    pb::GangLinkSettings link_settings;
+    // A model may change its worker's directory.
+    link_settings.set_certificate_file(std::filesystem::absolute(config_.certificate_file));
+    link_settings.set_key_file(std::filesystem::absolute(config_.key_file));
+    link_settings.set_heartbeat_interval_us(config_.node.heartbeat_interval /
+                                            std::chrono::microseconds(1));
+    return {event_loop_.get_executor(),
+            transfer_loop_.get_executor(),
+            *store_,
+            *worker_pool_,
+            *transport_,
+            config_.node.address,
+            link_settings,
+            config_.cost_scale};
   }
 
   Result<void> start_node_and_api(const NodeConfig& node_config, const StoredState& stored_state,
@@ -188,14 +208,14 @@ class Daemon {
                                 *transport_,
                                 *worker_pool_,
                                 *task_runner_,
+                                make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),
                                 std::bind_front(&Daemon::store_member_addresses, this)};
     host_.emplace(services, node_config, stored_state);
     backend_.emplace(BackendServices{
-        event_loop_, transfer_loop_, *store_, *host_, *problem_completer_, [this, services] {
-          return collect_metrics(services, link_context_->statistics, host_->get_trace());
-        }});
+        event_loop_, transfer_loop_, *store_, *host_, *problem_completer_,
+        [this, services] { return collect_metrics(services, link_context_->statistics, *host_); }});
     const api::ServerConfig server_config{
         .node_name = node_config.name,
         .listen_host = config_.api_listen_address.host,

@@ -8,13 +8,21 @@ namespace parareal {
 
 std::vector<api::Metric> collect_metrics(const NodeServices& services,
                                          const TransportStatistics& transport,
-                                         const TaskTrace& trace) {
+                                         const NodeHost& host) {
   std::vector<api::Metric> metrics;
   const auto add_metric = [&](const char* name, const auto& value, const char* help) {
     metrics.push_back({name, help, static_cast<double>(value)});
   };
 
-  add_metric("busy_seconds_total", trace.get_busy_seconds(), "Time that tasks held a solve slot.");
+  add_metric("busy_seconds_total", host.get_trace().get_busy_seconds(),
+             "Time that tasks held a solve slot.");
+  const GangMemberStatistics gangs = host.get_gang_statistics();
+  add_metric("gang_member_seconds_total", gangs.reserved_seconds_total,
+             "Time that gang members existed and were not suspended.");
+  add_metric("gang_busy_seconds_total", gangs.busy_seconds_total,
+             "Time that gang members computed tiles that they finished.");
+  add_metric("gang_communication_seconds_total", gangs.communication_seconds_total,
+             "Time that gang members sent, received and waited during those tiles.");
   const WorkerPoolStatistics workers = services.worker_pool.get_statistics();
   add_metric("workers", workers.process_count, "Worker processes, idle ones included.");
   add_metric("workers_started_total", workers.started_process_total, "Workers started for tasks.");

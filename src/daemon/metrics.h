@@ -10,6 +10,6 @@ namespace parareal {
 
 std::vector<api::Metric> collect_metrics(const NodeServices& services,
                                          const TransportStatistics& transport,
-                                         const TaskTrace& trace);
+                                         const NodeHost& host);
 
 }  // namespace parareal

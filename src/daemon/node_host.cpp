@@ -12,6 +12,7 @@ constexpr size_t kMaxTraceSpanCount = 8192;
 NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& stored_state)
     : services_(std::move(services)),
       trace_(kMaxTraceSpanCount),
+      gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
       tick_timer_(services_.event_loop) {
   node_.emplace(std::move(config), stored_state, static_cast<Environment&>(*this));
   schedule_tick(Duration::zero());
@@ -74,6 +75,10 @@ void NodeHost::handle_task_finished(TaskId task_id, const pb::TaskResult& result
 void NodeHost::handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message) {
   trace_.record_end(task_id, "failed");
   if (!is_stopped_) node_->handle_task_failed(task_id, failure, message);
+}
+
+void NodeHost::handle_gang_connection(GangMemberId member_id, FileDescriptor socket) {
+  gang_host_.accept_connection(member_id, std::move(socket));
 }
 
 Instant NodeHost::get_time() const {

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "daemon/gang_host.h"
 #include "daemon/logger.h"
 #include "daemon/task_trace.h"
 #include "protocol/node.h"
@@ -26,6 +27,7 @@ struct NodeServices {
   Transport& transport;
   WorkerPool& worker_pool;
   TaskRunner& task_runner;
+  GangServices gangs;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
   std::function<void(std::vector<std::string> addresses)> store_member_addresses;
@@ -48,9 +50,11 @@ class NodeHost final : private Environment {
   void handle_blob_lost(const Digest& digest, const Error& cause);
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
+  void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
 
   bool is_ready() const { return !is_stopped_ && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
+  GangMemberStatistics get_gang_statistics() const { return gang_host_.get_statistics(); }
   const TaskTrace& get_trace() const { return trace_; }
 
  private:
@@ -70,6 +74,7 @@ class NodeHost final : private Environment {
   void suspend_task(TaskId task_id) override;
   void resume_task(TaskId task_id) override;
   void cancel_task(TaskId task_id) override;
+  GangEnvironment* get_gang_environment() override { return &gang_host_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
 
@@ -78,6 +83,7 @@ class NodeHost final : private Environment {
 
   const NodeServices services_;
   TaskTrace trace_;
+  GangHost gang_host_;
   boost::asio::steady_timer tick_timer_;
   RequestId last_request_id_ = 0;
   std::map<RequestId, ResponseHandler> response_handlers_;

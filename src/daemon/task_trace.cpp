@@ -11,10 +11,12 @@ int64_t count_microseconds(std::chrono::nanoseconds duration) {
 
 }  // namespace
 
-void TaskTrace::record_start(TaskId task_id, const std::string& run_id, const pb::Task& task) {
+void TaskTrace::record_start(TaskId task_id, const std::string& run_id, const pb::Task& task,
+                             api::SpanRole role) {
   OpenTask& open_task = open_tasks_[task_id];
   open_task.span.run_id = run_id;
   open_task.span.task = task;
+  open_task.span.role = role;
   begin_span(open_task);
 }
 
@@ -42,11 +44,12 @@ void TaskTrace::record_end(TaskId task_id, const std::string& outcome,
 }
 
 void TaskTrace::begin_span(OpenTask& task) {
-  int slot_index = 0;
+  const bool has_slot = task.span.role != api::SpanRole::kCollector;
+  int slot_index = has_slot ? 0 : -1;
   const auto occupies_slot = [&](const auto& entry) {
     return entry.second.span_start_time && entry.second.span.slot_index == slot_index;
   };
-  while (std::ranges::any_of(open_tasks_, occupies_slot)) ++slot_index;
+  while (std::ranges::any_of(open_tasks_, occupies_slot)) slot_index += has_slot ? 1 : -1;
   task.span.slot_index = slot_index;
   task.span.start_time_us = count_microseconds(std::chrono::system_clock::now().time_since_epoch());
   task.span_start_time = Clock::now();
@@ -57,7 +60,7 @@ void TaskTrace::end_span(OpenTask& task, const std::string& outcome) {
   task.span_start_time.reset();
   task.span.duration_us = count_microseconds(duration);
   task.span.outcome = outcome;
-  busy_duration_ += duration;
+  if (task.span.slot_index >= 0) busy_duration_ += duration;
   spans_.push_back(task.span);
   if (spans_.size() > max_span_count_) spans_.pop_front();
 }
@@ -65,7 +68,9 @@ void TaskTrace::end_span(OpenTask& task, const std::string& outcome) {
 double TaskTrace::get_busy_seconds() const {
   Clock::duration duration = busy_duration_;
   for (const auto& [task_id, task] : open_tasks_) {
-    if (task.span_start_time) duration += Clock::now() - *task.span_start_time;
+    if (task.span_start_time && task.span.slot_index >= 0) {
+      duration += Clock::now() - *task.span_start_time;
+    }
   }
   return std::chrono::duration<double>(duration).count();
 }

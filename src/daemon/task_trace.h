@@ -15,7 +15,8 @@ class TaskTrace {
  public:
   explicit TaskTrace(size_t max_span_count) : max_span_count_(max_span_count) {}
 
-  void record_start(TaskId task_id, const std::string& run_id, const pb::Task& task);
+  void record_start(TaskId task_id, const std::string& run_id, const pb::Task& task,
+                    api::SpanRole role = api::SpanRole::kTask);
   // All three ignore a task that has ended.
   void record_suspension(TaskId task_id);
   void record_resumption(TaskId task_id);
@@ -23,7 +24,7 @@ class TaskTrace {
 
   // The spans that have ended, oldest first.
   std::vector<api::TaskSpan> get_spans() const { return {spans_.begin(), spans_.end()}; }
-  // The total length of all spans since the start, including those in progress.
+  // The total length of all spans in solve slots since the start, including those in progress.
   double get_busy_seconds() const;
 
  private:

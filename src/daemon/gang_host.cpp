@@ -1,0 +1,107 @@
+#include "daemon/gang_host.h"
+
+namespace parareal {
+
+GangHost::GangHost(const GangServices& services, TaskTrace& trace, std::function<Node*()> get_node)
+    : trace_(trace),
+      get_node_(std::move(get_node)),
+      member_host_(services, {std::bind_front(&GangHost::handle_member_failed, this),
+                              std::bind_front(&GangHost::handle_tile_started, this),
+                              std::bind_front(&GangHost::handle_tile_ended, this)}),
+      attempt_host_(services, member_host_,
+                    {std::bind_front(&GangHost::handle_task_finished, this),
+                     std::bind_front(&GangHost::handle_attempt_failed, this)}) {}
+
+void GangHost::start_member(GangMemberId member_id, const std::string& run_id,
+                            const std::shared_ptr<const pb::Job>& job) {
+  members_.emplace(member_id, TracedMember{next_trace_id_--, run_id});
+  member_host_.start_member(member_id, *job);
+}
+
+void GangHost::suspend_member(GangMemberId member_id) {
+  if (const auto entry = members_.find(member_id); entry != members_.end()) {
+    entry->second.is_suspended = true;
+    trace_.record_suspension(entry->second.trace_id);
+    member_host_.suspend_member(member_id);
+  }
+}
+
+void GangHost::resume_member(GangMemberId member_id) {
+  if (const auto entry = members_.find(member_id); entry != members_.end()) {
+    entry->second.is_suspended = false;
+    trace_.record_resumption(entry->second.trace_id);
+    member_host_.resume_member(member_id);
+  }
+}
+
+void GangHost::stop_member(GangMemberId member_id) {
+  if (const auto entry = members_.extract(member_id)) {
+    trace_.record_end(entry.mapped().trace_id, "cancelled");
+    member_host_.stop_member(member_id);
+  }
+}
+
+void GangHost::handle_member_failed(GangMemberId member_id, const std::string& message) {
+  trace_.record_end(members_.extract(member_id).mapped().trace_id, "failed");
+  if (Node* node = get_node_()) node->handle_gang_member_failed(member_id, message);
+}
+
+void GangHost::handle_tile_started(GangMemberId member_id, const pb::Task& task) {
+  const TracedMember& member = members_.at(member_id);
+  pb::Task tile_task = task;
+  tile_task.clear_inputs();  // The collector's span has the digests and the work.
+  trace_.record_start(member.trace_id, member.run_id, tile_task, api::SpanRole::kMember);
+  if (member.is_suspended) trace_.record_suspension(member.trace_id);
+}
+
+void GangHost::handle_tile_ended(GangMemberId member_id,
+                                 const pb::GangSessionMessage::TileEnd& end) {
+  trace_.record_end(members_.at(member_id).trace_id, end.is_finished() ? "finished" : "cancelled");
+}
+
+void GangHost::start_attempt(GangAttemptId attempt_id, const std::string& run_id,
+                             const std::shared_ptr<const pb::Job>& job,
+                             const std::vector<GangMemberAddress>& members) {
+  attempts_.emplace(attempt_id, TracedAttempt{next_trace_id_--, run_id});
+  attempt_host_.start_attempt(attempt_id, *job, members);
+}
+
+void GangHost::submit_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split) {
+  if (const auto entry = attempts_.find(attempt_id); entry != attempts_.end()) {
+    entry->second.tasks.push_back(task);
+    if (entry->second.tasks.size() == 1) start_collector_span(entry->second);
+    attempt_host_.submit_task(attempt_id, task, must_check_split);
+  }
+}
+
+void GangHost::start_collector_span(const TracedAttempt& attempt) {
+  trace_.record_start(attempt.trace_id, attempt.run_id, attempt.tasks.front(),
+                      api::SpanRole::kCollector);
+}
+
+void GangHost::end_attempt(GangAttemptId attempt_id) {
+  if (const auto entry = attempts_.extract(attempt_id)) {
+    trace_.record_end(entry.mapped().trace_id, "cancelled");
+    attempt_host_.end_attempt(attempt_id);
+  }
+}
+
+void GangHost::handle_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
+                                    const GangTiming& timing) {
+  TracedAttempt& attempt = attempts_.at(attempt_id);
+  trace_.record_end(attempt.trace_id, "finished", result);
+  attempt.tasks.pop_front();
+  if (!attempt.tasks.empty()) {
+    pb::Task& next_task = attempt.tasks.front();
+    if (next_task.inputs().empty()) *next_task.mutable_inputs() = result.outputs();
+    start_collector_span(attempt);
+  }
+  if (Node* node = get_node_()) node->handle_gang_task_finished(attempt_id, result, timing);
+}
+
+void GangHost::handle_attempt_failed(GangAttemptId attempt_id, const GangFailure& failure) {
+  trace_.record_end(attempts_.extract(attempt_id).mapped().trace_id, "failed");
+  if (Node* node = get_node_()) node->handle_gang_failed(attempt_id, failure);
+}
+
+}  // namespace parareal
