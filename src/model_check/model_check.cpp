@@ -9,6 +9,7 @@
 #include "model_check/coarse_checks.h"
 #include "model_check/determinism_checks.h"
 #include "model_check/prediction.h"
+#include "model_check/tile_checks.h"
 #include "scheme/selection/problem_completion.h"
 
 namespace parareal::model_check {
@@ -28,6 +29,8 @@ class Checker {
         options_(options) {}
 
   Result<Report> run_checks() {
+    auto gang = std::make_unique<ProcessGang>();
+    RETURN_IF_ERROR(gang->start_members(kMaxCheckedTileCount, model_, submitted_problem_, inputs_));
     RETURN_IF_ERROR(recreate_instance());
     RETURN_IF_ERROR(complete_problem(*instance_, problem_));
     report_.model_name = model_.name;
@@ -37,6 +40,10 @@ class Checker {
     RETURN_IF_ERROR(collect_samples());
     RETURN_IF_ERROR(recreate_instance());
     RETURN_IF_ERROR(check_solvers());
+    if (report_.is_passed() && problem_.max_tile_count() > 0) {
+      report_.findings.push_back(check_tiles(*instance_, problem_, samples_, *gang));
+    }
+    gang.reset();
     // Growth is meaningless for a solver that is not a function of its arguments.
     if (report_.is_passed()) RETURN_IF_ERROR(check_bounds());
     instance_.reset();

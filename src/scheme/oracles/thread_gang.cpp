@@ -21,6 +21,7 @@ struct Message {
 struct Member {
   std::map<int, std::deque<Message>> messages_by_sender;
   std::condition_variable changed;
+  int awaited_index = -1;  // The member from which this one needs a message that is not sent yet.
   bool has_ended = false;
 };
 
@@ -45,6 +46,7 @@ class ThreadChannel final : public GangChannel {
     const std::scoped_lock lock(shared_.mutex);
     Member& receiver = shared_.members[member_index];
     receiver.messages_by_sender[member_index_].push_back(std::move(message));
+    if (receiver.awaited_index == member_index_) receiver.awaited_index = -1;
     ++shared_.queued_message_count;
     receiver.changed.notify_one();
     return {};
@@ -54,6 +56,15 @@ class ThreadChannel final : public GangChannel {
     std::unique_lock lock(shared_.mutex);
     Member& receiver = shared_.members[member_index_];
     std::deque<Message>& messages = receiver.messages_by_sender[member_index];
+    if (messages.empty()) {
+      for (int index = member_index; index >= 0; index = shared_.members[index].awaited_index) {
+        if (index != member_index_) continue;
+        return make_error(ErrorCode::kModelFailure,
+                          "deadlock: members {} and {} wait for each other", member_index_,
+                          member_index);
+      }
+      receiver.awaited_index = member_index;
+    }
     receiver.changed.wait(
         lock, [&] { return !messages.empty() || shared_.members[member_index].has_ended; });
     if (messages.empty() || messages.front().data.size() != data.size()) {
@@ -120,25 +131,23 @@ Result<std::vector<ThreadGangCounters>> run_thread_gang(
   return counters;
 }
 
-Result<ThreadGangOutput> execute_task_on_threads(
-    const PararealModel& model, const pb::Problem& problem,
-    std::span<const std::span<const double>> model_inputs, const pb::Task& task,
-    std::span<const double> state, const std::vector<PararealTile>& tiles, const GangHints& hints) {
+Result<ThreadGangOutput> solve_tiles_on_threads(const PararealTiling& tiling,
+                                                std::span<const double> state,
+                                                const std::vector<PararealTile>& tiles,
+                                                const TileSolver& solve_tile,
+                                                const GangHints& hints) {
   TaskOutput output;
   std::vector<double>& end_state = output.arrays.emplace_back(state.size());
   std::vector<double> works(tiles.size());
-  const auto solve_tile = [&](TileGang& gang) -> Result<void> {
-    const auto instance = ModelInstance::create(model, problem, model_inputs);
-    RETURN_IF_ERROR(instance);
-    const PararealTiling& tiling = (*instance)->get_info().tiling;
+  const auto run_member = [&](TileGang& gang) -> Result<void> {
     std::vector<double> tile_state = extract_tile(tiling, gang.get_tile(), state);
-    const Result<double> work = execute_tile_task(**instance, problem, task, gang, tile_state);
+    const Result<double> work = solve_tile(gang, tile_state);
     RETURN_IF_ERROR(work);
     works[gang.get_interface().member_index] = *work;
     insert_tile(tiling, gang.get_tile(), tile_state, end_state);
     return {};
   };
-  auto counters = run_thread_gang(tiles, solve_tile, hints);
+  auto counters = run_thread_gang(tiles, run_member, hints);
   RETURN_IF_ERROR(counters);
   if (const auto [minimum, maximum] = std::ranges::minmax(works); minimum != maximum) {
     return make_error(ErrorCode::kModelFailure,
@@ -147,6 +156,24 @@ Result<ThreadGangOutput> execute_task_on_threads(
   output.result.set_work(works.front());
   *output.result.add_outputs() = describe_blob(end_state);
   return ThreadGangOutput{std::move(output), *std::move(counters)};
+}
+
+Result<ThreadGangOutput> execute_task_on_threads(
+    const PararealModel& model, const pb::Problem& problem,
+    std::span<const std::span<const double>> model_inputs, const pb::Task& task,
+    std::span<const double> state, const std::vector<PararealTile>& tiles, const GangHints& hints) {
+  const auto first_instance = ModelInstance::create(model, problem, model_inputs);
+  RETURN_IF_ERROR(first_instance);
+  const auto solve_tile = [&](TileGang& gang, std::span<double> tile_state) -> Result<double> {
+    if (gang.get_interface().member_index == 0) {
+      return execute_tile_task(**first_instance, problem, task, gang, tile_state);
+    }
+    const auto instance = ModelInstance::create(model, problem, model_inputs);
+    RETURN_IF_ERROR(instance);
+    return execute_tile_task(**instance, problem, task, gang, tile_state);
+  };
+  return solve_tiles_on_threads((*first_instance)->get_info().tiling, state, tiles, solve_tile,
+                                hints);
 }
 
 }  // namespace parareal

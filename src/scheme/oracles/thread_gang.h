@@ -19,7 +19,7 @@ struct ThreadGangCounters {
 };
 
 // Calls `run_member` on one thread per tile. Returns each member's counters, or the first error,
-// which also ends the others' waits. A message that is never received is an error.
+// which also ends the others' waits. A deadlock and a message that is never received are errors.
 Result<std::vector<ThreadGangCounters>> run_thread_gang(
     const std::vector<PararealTile>& tiles,
     const std::function<Result<void>(TileGang&)>& run_member, const GangHints& hints = {});
@@ -28,6 +28,16 @@ struct ThreadGangOutput {
   TaskOutput output;  // Must equal that of execute_task.
   std::vector<ThreadGangCounters> members;
 };
+
+// Advances a member's `tile_state` in place, and returns the whole solve's work.
+using TileSolver = std::function<Result<double>(TileGang& gang, std::span<double> tile_state)>;
+
+// Scatters `state`, calls `solve_tile` on one thread per tile, and gathers the output.
+Result<ThreadGangOutput> solve_tiles_on_threads(const PararealTiling& tiling,
+                                                std::span<const double> state,
+                                                const std::vector<PararealTile>& tiles,
+                                                const TileSolver& solve_tile,
+                                                const GangHints& hints);
 
 // Solves `task` from `state`, with one new instance of `model` per tile. `problem` is complete, and
 // `model_inputs` is as for ModelInstance::create.
