@@ -138,16 +138,18 @@ std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_d
 
 }  // namespace
 
-void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names) {
+void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names,
+                       int timeout_scale) {
   const HistoryChecker& checker = cluster.get_checker();
   for (const auto& [run_id, run] : checker.get_runs()) {
-    cluster.wait_for_outcome(run_id, kOutcomeTimeout * cluster.get_options().heartbeat_interval);
+    cluster.wait_for_outcome(
+        run_id, timeout_scale * kOutcomeTimeout * cluster.get_options().heartbeat_interval);
   }
   if (checker.is_record_loss_allowed()) return;
   for (const auto& entry : checker.get_runs()) {
     const std::string& run_id = entry.first;
     cluster.wait_until_clear([&] { return find_pending_repair(cluster, run_id, excluded_names); },
-                             get_repair_timeout(cluster));
+                             timeout_scale * get_repair_timeout(cluster));
     fetch_states(cluster, run_id, excluded_names);
   }
   cluster.wait_until_clear([&] { return find_unlisted_run(cluster); }, get_repair_timeout(cluster));

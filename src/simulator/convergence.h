@@ -10,7 +10,8 @@ namespace parareal::simulator {
 
 // Every run has ended, every saved output is fsynced in two failure domains and can be fetched, and
 // no run refers to a drained or removed node. Copies on `excluded_names` do not count.
-void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names = {});
+void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names = {},
+                       int timeout_scale = 1);
 
 // Nothing computes, no request is unanswered, and the disks hold nothing but saved states and
 // inputs. Then deletes every run, after which they hold no state.

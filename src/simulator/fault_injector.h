@@ -17,8 +17,10 @@ class FaultInjector {
   // Draws a subset of the fault kinds and injects them until stop. The cluster is healthy.
   // No single fault lasts longer than `max_fault_duration`.
   void start(Duration max_fault_duration);
-  // Ends every fault, except that a destroyed machine stays down, and runs the cluster until every
-  // node has the modes that were last requested.
+  // After `start`: breaks links and one node's workers permanently, but none of the intact node.
+  void inject_lasting_faults();
+  // Ends every other fault, except that a destroyed machine stays down, and runs the cluster until
+  // every node has the modes that were last requested.
   void stop();
   // Removes the destroyed machines, as an operator would. Returns whether there were any.
   bool remove_destroyed_nodes();

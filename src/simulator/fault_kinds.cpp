@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "simulator/fault_injector.h"
+#include "simulator/lasting_faults.h"
 
 namespace parareal::simulator {
 namespace {
@@ -11,6 +12,16 @@ using namespace std::chrono_literals;
 constexpr int kMaxJoinCount = 10;
 
 }  // namespace
+
+void FaultInjector::inject_lasting_faults() {
+  if (random_.draw_boolean(0.7))
+    break_random_links(cluster_, 0.4 * random_.draw_fraction(), intact_node_);
+  SimulatedNode& node = draw_node();
+  if (&node == intact_node_) return;
+  const WorkerDefect defect = random_.draw_element(kWorkerDefects);
+  loop_.log("FAULT gives the workers of {} defect {}", node.get_name(), static_cast<int>(defect));
+  node.set_worker_defect(defect);
+}
 
 void FaultInjector::crash_node() {
   const CrashKind kind = random_.draw_boolean(0.5) ? CrashKind::kProcess : CrashKind::kPowerLoss;

@@ -29,7 +29,8 @@ void HistoryChecker::add_disk(const std::string& node_name, const std::string& f
   disks_[node_name] = {failure_domain, &disk};
 }
 
-void HistoryChecker::record_worker_death(const std::string& run_id) {
+void HistoryChecker::record_worker_death(const std::string& run_id, int node_index) {
+  runs_[run_id].worker_death_node_indexes.insert(node_index);
   ++runs_[run_id].worker_death_count;
 }
 
@@ -162,7 +163,8 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
   loop_.require(run.reference->has_failure() || is_record_loss_allowed_ ||
-                    run.worker_death_count >= kMinFatalWorkerDeathCount,
+                    (run.worker_death_count >= kMinFatalWorkerDeathCount &&
+                     run.worker_death_node_indexes.size() > 1),
                 "guarantee 6: run {} failed without cause: {}: {}", status.run_id(),
                 status.failure().code(), status.failure().message());
 }

@@ -35,6 +35,7 @@ class HistoryChecker {
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     int worker_death_count = 0;
+    std::set<int> worker_death_node_indexes;
   };
 
   HistoryChecker(EventLoop& loop, const ReferenceSet& references)
@@ -46,7 +47,7 @@ class HistoryChecker {
   // They may fail, be forgotten or go back, but their certificates must still be right.
   void allow_record_loss() { is_record_loss_allowed_ = true; }
   bool is_record_loss_allowed() const { return is_record_loss_allowed_; }
-  void record_worker_death(const std::string& run_id);
+  void record_worker_death(const std::string& run_id, int node_index);
 
   KnowledgeSnapshot record_request(const pb::ClientRequest& request);
   void check_response(const pb::ClientRequest& request, const KnowledgeSnapshot& snapshot,

@@ -24,4 +24,19 @@ void break_link(SimulatedCluster& cluster, int first_index, int second_index, Li
   cluster.get_network().set_link_fault(second_index, first_index, fault);
 }
 
+void break_random_links(SimulatedCluster& cluster, double probability,
+                        const SimulatedNode* intact_node) {
+  Random& random = cluster.get_loop().get_random();
+  for (const SimulatedNode& first : cluster.get_nodes()) {
+    for (const SimulatedNode& second : cluster.get_nodes()) {
+      if (&second == &first) break;
+      if (&first == intact_node || &second == intact_node || !random.draw_boolean(probability))
+        continue;
+      std::pair indexes(first.get_index(), second.get_index());
+      if (random.draw_boolean(0.5)) std::swap(indexes.first, indexes.second);
+      break_link(cluster, indexes.first, indexes.second, random.draw_element(kLinkDefects));
+    }
+  }
+}
+
 }  // namespace parareal::simulator

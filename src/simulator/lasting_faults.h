@@ -11,7 +11,15 @@ inline constexpr std::array kLinkDefects{LinkDefect::kBroken, LinkDefect::kOneWa
                                          LinkDefect::kNoBlobs, LinkDefect::kHighLatency,
                                          LinkDefect::kLowBandwidth};
 
+inline constexpr std::array kWorkerDefects{WorkerDefect::kDies, WorkerDefect::kOutOfMemory,
+                                           WorkerDefect::kCannotStart, WorkerDefect::kHangs,
+                                           WorkerDefect::kSlow};
+
 // kOneWay and kNoBlobs affect only what `first_index` sends.
 void break_link(SimulatedCluster& cluster, int first_index, int second_index, LinkDefect defect);
+
+// Gives each link a random defect with `probability`, except those of `intact_node` if it is set.
+void break_random_links(SimulatedCluster& cluster, double probability,
+                        const SimulatedNode* intact_node = nullptr);
 
 }  // namespace parareal::simulator

@@ -5,6 +5,7 @@
 
 #include "forecast/forecast.h"
 #include "simulator/client_requests.h"
+#include "simulator/lasting_faults.h"
 #include "simulator/night_jobs.h"
 #include "simulator/run_recorder.h"
 #include "simulator/simulated_cluster.h"
@@ -32,6 +33,7 @@ class Night {
   Result<NightResult> run() {
     add_nodes();
     cluster_.wait_until_formed();
+    inject_lasting_faults();
     start_time_ = loop_.get_time();
     for (size_t index = 0; index < jobs_.size(); ++index) schedule_submission(index);
     loop_.schedule(from_seconds(options_.event_time_s), [this] { inject_faults(); });
@@ -108,6 +110,18 @@ class Night {
                                handle_status(index, next);
                              });
     });
+  }
+
+  void inject_lasting_faults() {
+    break_random_links(cluster_, options_.broken_link_share);
+    std::set<int> faulty_indexes;
+    while (std::ssize(faulty_indexes) <
+           std::lround(options_.faulty_node_share * options_.node_count)) {
+      SimulatedNode& node = loop_.get_random().draw_element(cluster_.get_nodes());
+      if (!faulty_indexes.insert(node.get_index()).second) continue;
+      node.set_worker_defect(
+          kWorkerDefects[(options_.seed + faulty_indexes.size()) % kWorkerDefects.size()]);
+    }
   }
 
   void inject_faults() {

@@ -31,6 +31,9 @@ struct NightOptions {
   // The shares of the nodes that die or freeze for good at `event_time_s`.
   double killed_share = 0;
   double paused_share = 0;
+  // The shares of the links, and of the nodes' workers, that have a defect all night.
+  double broken_link_share = 0;
+  double faulty_node_share = 0;
   // If not empty, one more AN run with this schedule is submitted at `event_time_s`.
   std::string added_schedule;
   pb::Priority added_priority = pb::PRIORITY_URGENT;

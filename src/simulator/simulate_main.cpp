@@ -100,6 +100,8 @@ void add_night_cluster_options(CLI::App& command, NightOptions& options) {
       ->check(CLI::Range(1.0, 100.0));
   command.add_option("--killed-share", options.killed_share)->check(is_minority);
   command.add_option("--paused-share", options.paused_share)->check(is_minority);
+  command.add_option("--broken-link-share", options.broken_link_share)->check(is_minority);
+  command.add_option("--faulty-node-share", options.faulty_node_share)->check(is_minority);
   command.add_option("--seed", options.seed, "Of the simulated cluster");
   const auto add_quantity = [&](const char* name, double& value, const char* description) {
     return command.add_option(name, value, description)->check(CLI::NonNegativeNumber);

@@ -50,6 +50,16 @@ struct MachineFaults {
   int64_t wall_clock_offset_ms = 0;
 };
 
+// Unlike MachineFaults, a defect never ends.
+enum class WorkerDefect {
+  kNone,
+  kDies,         // A broken model library.
+  kOutOfMemory,  // Only fine solves die.
+  kCannotStart,
+  kHangs,
+  kSlow,
+};
+
 enum class CrashKind { kProcess, kPowerLoss };
 
 class SimulatedNode final : public Environment, public NetworkEndpoint {
@@ -61,6 +71,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   const std::string& get_name() const { return config_.name; }
   SimulatedDisk& get_disk() { return disk_; }
   MachineFaults& get_faults() { return faults_; }
+  void set_worker_defect(WorkerDefect defect) { worker_defect_ = defect; }
   const SimulatedProcessor& get_processor() const { return processor_; }
   bool is_running() const { return node_ != nullptr; }
   bool is_paused() const { return is_paused_; }
@@ -132,6 +143,8 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   const StoredBlob* read_blob(const Digest& digest);
   void discard_blob(const Digest& digest);
   bool read_task_inputs(const pb::Job& job, const pb::Task& task);
+  bool draw_worker_death(const pb::Task& task);
+  double get_worker_slowdown() const;
   void finish_task(TaskId task_id, const pb::TaskResult& result);
   void fail_task(TaskId task_id, TaskFailure failure, const std::string& message);
   bool upload_inputs(const pb::Job& job);
@@ -142,6 +155,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   NodeConfig config_;
   MachineProperties properties_;
   MachineFaults faults_;
+  WorkerDefect worker_defect_ = WorkerDefect::kNone;
   SimulatedDisk disk_;
   std::vector<std::string> member_addresses_;
   SimulatedProcessor processor_;

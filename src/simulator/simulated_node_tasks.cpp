@@ -19,6 +19,9 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
   if (!read_task_inputs(*job, task)) {
     return fail_task(task_id, TaskFailure::kLocal, "an input is missing or corrupt");
   }
+  if (worker_defect_ == WorkerDefect::kCannotStart) {
+    return fail_task(task_id, TaskFailure::kLocal, "cannot start a worker");
+  }
   const pb::TaskResult* result =
       context_.references.has_reference(job->problem())
           ? context_.references.get_reference(job->problem()).find_task_result(task)
@@ -33,13 +36,25 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
     work_s += output.size_bytes() * properties_.blob_byte_cost_s;
   }
   Random& random = loop_.get_random();
-  if (random.draw_boolean(faults_.worker_death_probability)) {
+  work_s *= get_worker_slowdown();
+  if (draw_worker_death(task)) {
     return processor_.start_task(task_id, work_s * random.draw_fraction(), [=, this] {
-      context_.checker.record_worker_death(run_id);
+      context_.checker.record_worker_death(run_id, index_);
       fail_task(task_id, TaskFailure::kWorkerDied, "the worker was killed");
     });
   }
   processor_.start_task(task_id, work_s, [=, this] { finish_task(task_id, *result); });
+}
+
+bool SimulatedNode::draw_worker_death(const pb::Task& task) {
+  return loop_.get_random().draw_boolean(faults_.worker_death_probability) ||
+         worker_defect_ == WorkerDefect::kDies ||
+         (worker_defect_ == WorkerDefect::kOutOfMemory && task.kind() == pb::TASK_KIND_FINE);
+}
+
+double SimulatedNode::get_worker_slowdown() const {
+  if (worker_defect_ == WorkerDefect::kHangs) return 1e7;
+  return worker_defect_ == WorkerDefect::kSlow ? 30 : 1;
 }
 
 bool SimulatedNode::read_task_inputs(const pb::Job& job, const pb::Task& task) {
