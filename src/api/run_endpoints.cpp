@@ -36,7 +36,7 @@ Result<std::string> get_run_id(const Request& request) {
 json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
   json document = format_run(run);
   const auto finish_time = forecast.finish_times_ms.find(run.run_id());
-  if (is_active(run) && finish_time != forecast.finish_times_ms.end()) {
+  if (is_active(run) && run.stall_cause().empty() && finish_time != forecast.finish_times_ms.end()) {
     document["expected_finish_at_ms"] = finish_time->second;
   }
   return document;

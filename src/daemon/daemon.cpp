@@ -12,6 +12,7 @@
 #include "daemon/api_backend.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
+#include "daemon/process_settings.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
@@ -69,6 +70,7 @@ class Daemon {
     RETURN_IF_ERROR(
         store_result(read_member_file(config_.member_file), stored_state.member_addresses));
     NodeConfig node_config = config_.node;
+    node_config.memory_bytes = get_memory_limit_bytes();
     node_config.models = start_workers();
     node_config.random_seed = generate_random_seed();
     RETURN_IF_ERROR(start_transport());
