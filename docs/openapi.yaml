@@ -473,6 +473,8 @@ components:
           enum: [waiting_for_predecessor, fetching, queued, correcting, solving, saving, unreachable]
         consumed_input_count: { type: integer, description: The sweeps that have reached it. }
         fine_solve_count: { type: integer }
+        gang_size: { type: integer, description: The slots that solve it together. Absent without a gang. }
+        blocking_run_id: { type: string, description: "Of a queued slice: the run that holds its node's slots." }
     SliceList:
       type: object
       required: [state, accepted_count, slice_count, slices]

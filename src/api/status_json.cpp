@@ -123,6 +123,10 @@ json format_activity(const pb::RunStatus& run) {
                       {"phase", get_choice_name(kPhaseNames, slice.phase())},
                       {"consumed_input_count", slice.consumed_input_count()},
                       {"fine_solve_count", slice.fine_solve_count()}});
+    if (slice.gang_size() > 0) slices.back()["gang_size"] = slice.gang_size();
+    if (!slice.blocking_run_id().empty()) {
+      slices.back()["blocking_run_id"] = slice.blocking_run_id();
+    }
   }
   return slices;
 }

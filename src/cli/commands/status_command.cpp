@@ -31,6 +31,10 @@ std::string format_activity(const json& activity) {
       phase = fmt::format("waiting for slice {} on {}", slice["waits_for"]["slice_index"].dump(),
                           slice["waits_for"]["node"].get<std::string>());
     }
+    if (slice.contains("gang_size")) phase += " on a gang of " + slice["gang_size"].dump();
+    if (slice.contains("blocking_run_id")) {
+      phase += " behind run " + slice["blocking_run_id"].get<std::string>();
+    }
     rows.push_back({slice.at("slice_index").dump(), slice.at("node"),
                     slice.at("consumed_input_count").dump(), slice.at("fine_solve_count").dump(),
                     phase});

@@ -94,7 +94,8 @@ pb::SliceActivity Slice::get_activity() const {
   pb::SliceActivity activity;
   activity.set_slice_index(slice_index_);
   activity.set_node_name(context_.runtime.get_name());
-  activity.set_phase(computation_ ? computation_->get_phase() : pb::SliceActivity::PHASE_FETCHING);
+  activity.set_phase(pb::SliceActivity::PHASE_FETCHING);
+  if (computation_) computation_->describe_phase(activity);
   if (computation_)
     activity.set_consumed_input_count(computation_->get_output().consumed_input_count);
   activity.set_fine_solve_count(

@@ -94,6 +94,17 @@ std::optional<pb::Failure> SliceComputation::get_failure() const {
   return failure_;
 }
 
+void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
+  activity.set_phase(get_phase());
+  activity.set_gang_size(gang_size_);
+  if (activity.phase() != pb::SliceActivity::PHASE_QUEUED) return;
+  for (const auto& [task_id, task] : services_.scheduler.get_tasks()) {
+    if (task.state == ScheduledTask::State::kRunning) {
+      activity.set_blocking_run_id(task.run->get_id());
+    }
+  }
+}
+
 pb::SliceActivity::Phase SliceComputation::get_phase() const {
   if (get_output().certificate) return pb::SliceActivity::PHASE_SAVING;
   if (gang_size_ > 0) return pb::SliceActivity::PHASE_SOLVING;
@@ -101,7 +112,8 @@ pb::SliceActivity::Phase SliceComputation::get_phase() const {
                                                 : pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR;
   for (const auto& [key, task_id] : task_ids_) {
     const ScheduledTask& task = *services_.scheduler.find_task(task_id);
-    if (task.state == ScheduledTask::State::kQueued) {
+    if (task.state == ScheduledTask::State::kQueued ||
+        task.state == ScheduledTask::State::kSuspended) {
       phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
     } else if (task.is_chain()) {
       return pb::SliceActivity::PHASE_CORRECTING;

@@ -49,13 +49,13 @@ class SliceComputation : private TaskSource {
   // ended already, whose replay must still succeed.
   std::optional<pb::Failure> get_failure() const;
   bool has_tasks() const { return !task_ids_.empty(); }
-  pb::SliceActivity::Phase get_phase() const;
-  // 0 unless the slice waits for a gang.
-  int get_gang_size() const { return gang_size_; }
+  // Sets the phase, and the gang or the other run for which the slice waits.
+  void describe_phase(pb::SliceActivity& activity) const;
 
  private:
   const pb::TaskResult* request_task(const pb::Task& task) override;
   const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override;
+  pb::SliceActivity::Phase get_phase() const;
   void require_task(const pb::Task& task);
   // Returns whether the run's gang has solved the task or is doing so.
   bool delegate_to_gang(const pb::Task& task, const std::string& key);
