@@ -24,8 +24,12 @@ constexpr size_t kMaxRunningSolveCount = 2;
 
 struct QueuedSolve {
   pb::GangSessionMessage::Submission submission;
-  // A split check's first solve, on another layout. Only its result is kept.
+  // It is solved on another layout, and the next solve must give the same result.
   bool is_reference = false;
+  // It takes so few steps that its reference can be solved unsplit.
+  bool is_probe = false;
+
+  bool has_output() const { return !is_reference && !is_probe; }
 };
 
 struct RunningSolve {
@@ -74,14 +78,21 @@ class Collector {
       has_session_ended_ = !packet;
       if (!packet || !*packet) return;
       if (const pb::GangSessionMessage& message = (*packet)->message; message.has_submission()) {
-        if (message.submission().must_check_split() && can_split(message.submission().task())) {
-          queued_solves_.push_back({message.submission(), /*is_reference=*/true});
-        }
-        queued_solves_.push_back({message.submission()});
+        queue_task(message.submission());
       } else {
         links_.add_connection(**std::move(packet));
       }
     }
+  }
+
+  void queue_task(const pb::GangSessionMessage::Submission& submission) {
+    if (submission.must_check_split() && can_split(submission.task())) {
+      // Two layouts could agree with each other and differ from the unsplit solve.
+      queued_solves_.push_back({.submission = submission, .is_reference = true, .is_probe = true});
+      queued_solves_.push_back({.submission = submission, .is_probe = true});
+      queued_solves_.push_back({.submission = submission, .is_reference = true});
+    }
+    queued_solves_.push_back({submission});
   }
 
   Result<void> handle_frame(int member_index, const GangFrame& frame) {
@@ -155,7 +166,7 @@ class Collector {
     if (!can_split(request.submission.task())) return nullptr;
     if (!request.is_reference) return balancer_->get_layout();
     // One tile less moves the boundaries, and also exposes a dependence on the tile count.
-    if (get_tile_count() == 2) return nullptr;
+    if (request.is_probe || get_tile_count() == 2) return nullptr;
     return std::make_shared<const TileLayout>(
         compute_tile_layout(tiling_, get_initial_speeds(get_tile_count() - 1)));
   }
@@ -183,6 +194,7 @@ class Collector {
     pb::GangControl control;
     pb::GangControl::Command& command = *control.mutable_command();
     *command.mutable_task() = task;
+    command.set_is_probe(request.is_probe);
     command.set_has_input(!input.empty());
     if (layout && !input.empty()) describe_tiles(layout->tiles, command);
     command.set_step_time_s(hints_.step_time_s);
@@ -197,15 +209,15 @@ class Collector {
         links_.send_tile(index, tag, input);
       }
     }
-    resident_layout_ = request.is_reference ? std::nullopt : std::optional(layout);
+    resident_layout_ = request.has_output() ? std::optional(layout) : std::nullopt;
     running_solves_.push_back(
         {request, tag, scatter_time, GatheredSolve(tiling_, layout, take_buffer())});
   }
 
   Result<void> finish_solve(RunningSolve& solve) {
     free_buffer_ = solve.output.take_state();
-    if (solve.request.is_reference) {
-      reference_result_ = solve.output.compute_result(free_buffer_);
+    if (!solve.request.has_output()) {
+      check_split(solve, solve.output.compute_result(free_buffer_));
       return start_solves();
     }
     std::swap(last_output_, free_buffer_);
@@ -215,21 +227,26 @@ class Collector {
     RETURN_IF_ERROR(start_solves());  // The members compute while the output is hashed and written.
 
     *output.mutable_result() = solve.output.compute_result(last_output_);
-    const auto reference = std::exchange(reference_result_, std::nullopt);
-    if (!solve.output.has_consistent_work() ||
-        (reference && reference->SerializeAsString() != output.result().SerializeAsString())) {
-      fail_attempt(pb::GangFailureReport::CAUSE_SPLIT_MISMATCH, -1,
-                   make_error(ErrorCode::kModelFailure,
-                              "the output or the work of slice_index={} depends on its tiles",
-                              solve.tag.slice_index));
-      return {};
-    }
+    check_split(solve, output.result());
+    if (has_failed_) return {};
     const auto checksum = write_blob_file(solve.request.submission.output_path(),
                                           std::as_bytes(std::span(last_output_)));
     RETURN_IF_ERROR(checksum);
     output.set_checksum(*checksum);
     send_packet(session_socket_, packet);
     return {};
+  }
+
+  void check_split(const RunningSolve& solve, const pb::TaskResult& result) {
+    const auto reference = std::exchange(
+        reference_result_, solve.request.is_reference ? std::optional(result) : std::nullopt);
+    if (!solve.output.has_consistent_work() ||
+        (reference && reference->SerializeAsString() != result.SerializeAsString())) {
+      fail_attempt(pb::GangFailureReport::CAUSE_SPLIT_MISMATCH, -1,
+                   make_error(ErrorCode::kModelFailure,
+                              "the output or the work of slice_index={} depends on its tiles",
+                              solve.tag.slice_index));
+    }
   }
 
   void evaluate_measurements(const RunningSolve& solve, pb::GangSessionMessage::Output& output) {

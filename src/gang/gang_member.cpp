@@ -14,6 +14,14 @@ using Clock = std::chrono::steady_clock;
 // The default of 50 us would delay every halo that follows a sleep.
 constexpr unsigned long kTimerSlackNs = 1000;
 
+// The second step uses a halo that the first has changed.
+constexpr int64_t kProbeStepCount = 2;
+
+pb::Problem make_probe_problem(pb::Problem problem) {
+  problem.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
+  return problem;
+}
+
 // Holds the member's tile during one attempt.
 class AttemptSolver final : private GangChannel {
  public:
@@ -21,6 +29,7 @@ class AttemptSolver final : private GangChannel {
                 TaskMeter& meter, int session_socket)
       : model_(model),
         problem_(problem),
+        probe_problem_(make_probe_problem(problem)),
         attempt_(attempt),
         meter_(meter),
         session_socket_(session_socket) {}
@@ -61,7 +70,7 @@ class AttemptSolver final : private GangChannel {
     pb::GangControl::Report& report = *control.mutable_report();
     meter_.start_task();
     const Result<void> status = gang_ ? solve_tile(command.description, report)
-                                      : solve_unsplit(command.description.task(), report);
+                                      : solve_unsplit(command.description, report);
     *report.mutable_measurement() = meter_.finish_task();
     report.mutable_measurement()->set_byte_time_s(byte_time_s_);
 
@@ -71,6 +80,10 @@ class AttemptSolver final : private GangChannel {
     RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(attempt_.send_to_collector(tag_, control));
     return send_output();
+  }
+
+  const pb::Problem& get_problem(const pb::GangControl::Command& command) const {
+    return command.is_probe() ? probe_problem_ : problem_;
   }
 
   Result<void> set_layout(const pb::GangControl::Command& command) {
@@ -90,15 +103,18 @@ class AttemptSolver final : private GangChannel {
   Result<void> solve_tile(const pb::GangControl::Command& command,
                           pb::GangControl::Report& report) {
     gang_->set_hints({command.step_time_s(), command.exchange_latency_s(), command.byte_time_s()});
-    const Result<double> work = execute_tile_task(model_, problem_, command.task(), *gang_, state_);
+    const Result<double> work =
+        execute_tile_task(model_, get_problem(command), command.task(), *gang_, state_);
     RETURN_IF_ERROR(work);
     report.set_work(*work);
     return {};
   }
 
-  Result<void> solve_unsplit(const pb::Task& task, pb::GangControl::Report& report) {
+  Result<void> solve_unsplit(const pb::GangControl::Command& command,
+                             pb::GangControl::Report& report) {
     const std::span<const double> input = state_;
-    TaskOutput output = execute_task(model_, problem_, task, std::span(&input, 1));
+    TaskOutput output =
+        execute_task(model_, get_problem(command), command.task(), std::span(&input, 1));
     if (output.arrays.size() != 1) return Error{ErrorCode::kModelFailure, output.result.failure()};
     state_ = std::move(output.arrays[0]);
     report.set_work(output.result.work());
@@ -148,6 +164,7 @@ class AttemptSolver final : private GangChannel {
 
   ModelInstance& model_;
   const pb::Problem& problem_;
+  const pb::Problem probe_problem_;
   MemberAttempt& attempt_;
   TaskMeter& meter_;
   const int session_socket_;

@@ -1,6 +1,7 @@
 #include "gang/member_network.h"
 
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -33,6 +34,7 @@ std::shared_ptr<MemberAttempt> MemberNetwork::wait_for_attempt() {
 }
 
 void MemberNetwork::run_event_loop() {
+  prctl(PR_SET_NAME, "gang-network");
   SocketPoller poller(options_.heartbeat_interval);
   while (!has_session_ended_) {
     // First, since a later handler may replace the attempt.

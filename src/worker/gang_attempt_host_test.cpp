@@ -355,6 +355,14 @@ TEST_F(GangAttemptTest, SplitCheckFindsADependenceOnTheLayout) {
   }
 }
 
+TEST_F(GangAttemptTest, SplitCheckFindsADifferenceFromTheUnsplitSolve) {
+  create_job("bias");
+  add_node(3);
+  start_attempt();
+  submit_tasks(1, pb::TASK_KIND_FINE, /*must_check_split=*/true);
+  expect_failure(Cause::kSplitMismatch, -1, "slice_index=0");
+}
+
 TEST_F(GangAttemptTest, CorruptInputIsTheLeadersFaultAndIsDiscarded) {
   add_node(2);
   start_attempt();

@@ -2,7 +2,9 @@
 // Its coarse solver, which cannot be split, halves the state.
 //
 //   level_count = 1
-//   fault = "none"       or what member 1 does: "error", "hang", "deadlock" or "mismatch"
+//   fault = "none"       or what member 1 does: "error", "hang", "deadlock" or "mismatch",
+//                        which changes a value in a solve of more than two steps;
+//                        "bias" changes every value, equally on any tiles
 //   pid_directory = ""   where each member writes its process ID, to a file named after its index
 #include <parareal/model.h>
 #include <unistd.h>
@@ -79,9 +81,9 @@ void write_process_id(int member_index) {
   std::filesystem::rename(path + ".partial", path);
 }
 
-int32_t inject_fault(const PararealGang& gang, double* tile_state) {
+int32_t inject_fault(const PararealGang& gang, double* tile_state, int64_t step_count) {
   while (fault == "hang") pause();
-  if (fault == "mismatch") tile_state[0] += 1;
+  if (fault == "mismatch" && step_count > 2) tile_state[0] += 1;
   if (fault == "deadlock")
     return gang.receive_message(gang.host, 1 - gang.member_index, nullptr, 0);
   return fault == "error" ? 1 : 0;
@@ -91,10 +93,13 @@ int32_t advance_tile(void* /*instance*/, const PararealGang* gang, int32_t /*sol
                      double* tile_state, int64_t first_step_index, int64_t step_count,
                      double* /*work*/) {
   const bool is_faulty = gang->member_index == 1 || fault == "deadlock";
-  if (is_faulty && inject_fault(*gang, tile_state) != 0) return 1;
+  if (is_faulty && inject_fault(*gang, tile_state, step_count) != 0) return 1;
   const PararealTile& tile = gang->tiles[gang->member_index];
   const int64_t height = tile.end[0] - tile.begin[0];
   const int64_t width = tile.end[1] - tile.begin[1];
+  if (fault == "bias") {
+    std::for_each_n(tile_state, level_count * height * width, [](double& value) { value += 1; });
+  }
   std::vector<double> padded_values(level_count * (height + 2) * (width + 2));
   const auto get_value = [&](int64_t level, int64_t y, int64_t x) -> double& {
     return padded_values[(level * (height + 2) + y + 1) * (width + 2) + x + 1];
