@@ -50,7 +50,9 @@ class Collector {
             settings, session_socket, options,
             {std::bind_front(&Collector::handle_frame, this),
              std::bind_front(&Collector::fail_attempt, this, pb::GangFailureReport::CAUSE_MEMBER)}),
-        is_member_ready_(settings.members_size()) {}
+        is_member_ready_(settings.members_size()),
+        measured_speeds_(settings.members_size()),
+        initial_speeds_(settings.member_speeds().begin(), settings.member_speeds().end()) {}
 
   void run_event_loop() {
     while (!has_session_ended_) {
@@ -104,6 +106,7 @@ class Collector {
     const auto control = parse_control_frame(frame);
     RETURN_IF_ERROR(control);
     if (control->has_report() && has_solve) {
+      if (!are_hints_complete(hints_)) hints_ = parse_hints(control->report().hints());
       return solve->output.add_report(member_index, control->report());
     }
     if (control->has_ready() && !is_member_ready_[member_index]) {
@@ -122,10 +125,14 @@ class Collector {
       const auto tiling = parse_tiling(tiling_description_, get_value_count());
       RETURN_IF_ERROR(tiling);
       tiling_ = *tiling;
-      balancer_.emplace(tiling_, get_initial_speeds(get_tile_count()));
     }
     is_member_ready_[member_index] = true;
-    ++ready_member_count_;
+    measured_speeds_[member_index] = ready.work_per_second();
+    if (!are_hints_complete(hints_)) hints_ = parse_hints(ready.hints());
+    if (++ready_member_count_ == settings_.members_size() && get_tile_count() > 1) {
+      apply_measured_speeds(measured_speeds_, initial_speeds_);
+      balancer_.emplace(tiling_, get_initial_speeds(get_tile_count()));
+    }
     return {};
   }
 
@@ -197,9 +204,7 @@ class Collector {
     command.set_is_probe(request.is_probe);
     command.set_has_input(!input.empty());
     if (layout && !input.empty()) describe_tiles(layout->tiles, command);
-    command.set_step_time_s(hints_.step_time_s);
-    command.set_exchange_latency_s(hints_.exchange_latency_s);
-    command.set_byte_time_s(hints_.byte_time_s);
+    *command.mutable_hints() = describe_hints(hints_);
     for (int index = 0; index < (layout ? std::ssize(layout->tiles) : 1); ++index) {
       links_.send_control(index, tag, control);
       if (input.empty()) continue;
@@ -294,7 +299,7 @@ class Collector {
   }
 
   std::span<const double> get_initial_speeds(size_t member_count) const {
-    return {settings_.member_speeds().data(), member_count};
+    return std::span(initial_speeds_).first(member_count);
   }
 
   const pb::GangCollectorSettings& settings_;
@@ -305,6 +310,8 @@ class Collector {
   bool has_session_ended_ = false;
   std::vector<bool> is_member_ready_;
   int ready_member_count_ = 0;
+  std::vector<double> measured_speeds_;  // In earlier attempts.
+  std::vector<double> initial_speeds_;
 
   pb::GangControl::Ready tiling_description_;  // Holds the column costs of `tiling_`.
   PararealTiling tiling_{};

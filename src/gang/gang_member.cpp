@@ -2,6 +2,10 @@
 
 #include <sys/prctl.h>
 
+#include <cmath>
+#include <numeric>
+
+#include "gang/hint_estimation.h"
 #include "gang/tiling_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/tiling/tile_task_execution.h"
@@ -16,6 +20,20 @@ constexpr unsigned long kTimerSlackNs = 1000;
 
 // The second step uses a halo that the first has changed.
 constexpr int64_t kProbeStepCount = 2;
+// A shorter slice would gain less from a deep halo than the calibration costs.
+constexpr int64_t kMinCalibratedStepCount = 16;
+
+// What a member tells the collector of its next attempt.
+struct MemberHistory {
+  GangHints hints;
+  double work_per_second = 0;
+
+  void record_speed(const pb::TileMeasurement& measurement) {
+    const double sample = measurement.charged_work() / measurement.busy_time_s();
+    if (!std::isfinite(sample) || sample <= 0) return;
+    work_per_second = work_per_second > 0 ? std::midpoint(work_per_second, sample) : sample;
+  }
+};
 
 pb::Problem make_probe_problem(pb::Problem problem) {
   problem.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
@@ -26,12 +44,13 @@ pb::Problem make_probe_problem(pb::Problem problem) {
 class AttemptSolver final : private GangChannel {
  public:
   AttemptSolver(ModelInstance& model, const pb::Problem& problem, MemberAttempt& attempt,
-                TaskMeter& meter, int session_socket)
+                TaskMeter& meter, MemberHistory& history, int session_socket)
       : model_(model),
         problem_(problem),
         probe_problem_(make_probe_problem(problem)),
         attempt_(attempt),
         meter_(meter),
+        history_(history),
         session_socket_(session_socket) {}
 
   // Returns only with an error, which may be the end of the attempt.
@@ -52,6 +71,8 @@ class AttemptSolver final : private GangChannel {
     member_count_ = roster->members_size();
     pb::GangControl control;
     pb::GangControl::Ready& ready = *control.mutable_ready();
+    *ready.mutable_hints() = describe_hints(history_.hints);
+    ready.set_work_per_second(history_.work_per_second);
     if (member_index_ == 0 && member_count_ > 1) describe_tiling(model_.get_info().tiling, ready);
     return attempt_.send_to_collector({attempt_.get_id()}, control);
   }
@@ -62,6 +83,7 @@ class AttemptSolver final : private GangChannel {
       state_ = std::move(command.input);
       RETURN_IF_ERROR(set_layout(command.description));
     }
+    if (gang_) RETURN_IF_ERROR(choose_hints(command.description));
     SessionPacket event;
     *event.message.mutable_tile_start() = command.description.task();
     send_packet(session_socket_, event);
@@ -78,6 +100,7 @@ class AttemptSolver final : private GangChannel {
     *event.message.mutable_tile_end()->mutable_measurement() = report.measurement();
     send_packet(session_socket_, event);
     RETURN_IF_ERROR(status);
+    if (!command.description.is_probe()) history_.record_speed(report.measurement());
     RETURN_IF_ERROR(attempt_.send_to_collector(tag_, control));
     return send_output();
   }
@@ -100,9 +123,35 @@ class AttemptSolver final : private GangChannel {
     return {};
   }
 
+  // Every member with a tile takes the same branch.
+  Result<void> choose_hints(const pb::GangControl::Command& command) {
+    const GangHints hints = parse_hints(command.hints());
+    if (!are_hints_complete(hints) && !command.has_input()) return {};
+    history_.hints = hints;
+    if (are_hints_complete(hints) || command.is_probe() ||
+        problem_.step_count() < kMinCalibratedStepCount * problem_.slice_count()) {
+      return {};
+    }
+    meter_.start_task();
+    const Result<GangHints> measured_hints = measure_hints(command.task());
+    meter_.finish_task();
+    RETURN_IF_ERROR(measured_hints);
+    history_.hints = *measured_hints;
+    return {};
+  }
+
+  Result<GangHints> measure_hints(pb::Task task) {
+    task.set_kind(pb::TASK_KIND_FINE);
+    std::vector<double> state = state_;
+    RETURN_IF_ERROR(execute_tile_task(model_, probe_problem_, task, *gang_, state));
+    return calibrate_hints(*this, member_index_, gang_->get_interface().member_count,
+                           meter_.get_measurement());
+  }
+
   Result<void> solve_tile(const pb::GangControl::Command& command,
                           pb::GangControl::Report& report) {
-    gang_->set_hints({command.step_time_s(), command.exchange_latency_s(), command.byte_time_s()});
+    gang_->set_hints(history_.hints);
+    *report.mutable_hints() = describe_hints(history_.hints);
     const Result<double> work =
         execute_tile_task(model_, get_problem(command), command.task(), *gang_, state_);
     RETURN_IF_ERROR(work);
@@ -167,6 +216,7 @@ class AttemptSolver final : private GangChannel {
   const pb::Problem probe_problem_;
   MemberAttempt& attempt_;
   TaskMeter& meter_;
+  MemberHistory& history_;
   const int session_socket_;
   int member_index_ = 0;
   int member_count_ = 0;
@@ -186,8 +236,9 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
 
 void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
-    AttemptSolver solver(model, problem, *attempt, meter_, session_socket_.get());
+    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());
     // It has no effect if the cause was a link, which is reported already, or the attempt's end.
     attempt->report_solve_failure(solver.solve_commands().error());
   }

@@ -8,6 +8,19 @@
 
 namespace parareal {
 
+pb::GangHintValues describe_hints(const GangHints& hints);
+GangHints parse_hints(const pb::GangHintValues& values);
+
+// Whether a model can choose its halo depth from them.
+inline bool are_hints_complete(const GangHints& hints) {
+  return hints.step_time_s > 0 && hints.exchange_latency_s > 0;
+}
+
+// Collective. Times a few reductions, and returns the same hints on every member. `probe` is this
+// member's measurement of a short fine solve.
+Result<GangHints> calibrate_hints(GangChannel& channel, int member_index, int member_count,
+                                  const pb::TileMeasurement& probe);
+
 // Moves `hints` toward the measurements of one split solve. With `has_opened_links`, the solve's
 // communication time includes handshakes and is ignored.
 void update_hints(std::span<const pb::TileMeasurement> measurements, bool has_opened_links,

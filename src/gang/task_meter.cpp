@@ -28,8 +28,13 @@ void TaskMeter::start_task() {
 
 pb::TileMeasurement TaskMeter::finish_task() {
   deadline_s_ = kNoDeadline;
-  measurement_.set_busy_time_s(get_busy_time_s());
-  return measurement_;
+  return get_measurement();
+}
+
+pb::TileMeasurement TaskMeter::get_measurement() const {
+  pb::TileMeasurement measurement = measurement_;
+  measurement.set_busy_time_s(get_busy_time_s());
+  return measurement;
 }
 
 double TaskMeter::get_busy_time_s() const {

@@ -20,6 +20,7 @@ class TaskMeter {
       : settings_(std::move(settings)), clock_(std::move(clock)) {}
 
   void start_task();
+  pb::TileMeasurement get_measurement() const;
   pb::TileMeasurement finish_task();
 
   // The time between `start_communication` and either of the others is not busy time.

@@ -14,6 +14,21 @@ constexpr double kGainHorizon = 3;
 
 }  // namespace
 
+void apply_measured_speeds(std::span<const double> measured_speeds, std::span<double> speeds) {
+  double total_speed = 0;
+  double total_measured_speed = 0;
+  std::vector<size_t> measured_indexes;
+  for (size_t index = 0; index < speeds.size(); ++index) {
+    if (!std::isfinite(measured_speeds[index]) || measured_speeds[index] <= 0) continue;
+    measured_indexes.push_back(index);
+    total_speed += speeds[index];
+    total_measured_speed += measured_speeds[index];
+  }
+  for (const size_t index : measured_indexes) {
+    speeds[index] = measured_speeds[index] * total_speed / total_measured_speed;
+  }
+}
+
 TileBalancer::TileBalancer(const PararealTiling& tiling, std::span<const double> speeds)
     : tiling_(tiling) {
   set_layout(compute_tile_layout(tiling, speeds));

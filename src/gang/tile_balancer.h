@@ -9,6 +9,9 @@
 
 namespace parareal {
 
+// Replaces `speeds` by the `measured_speeds` that are not 0, converted to the unit of `speeds`.
+void apply_measured_speeds(std::span<const double> measured_speeds, std::span<double> speeds);
+
 // A candidate layout comes from earlier solves and is judged on later ones, so that noise shows no
 // gain.
 class TileBalancer {

@@ -391,6 +391,18 @@ TEST_F(GangAttemptTest, ArtificialCostDoesNotElapseWhileSuspended) {
   EXPECT_LT(node.timings[0].members[1].busy_time, 1s);
 }
 
+TEST_F(GangAttemptTest, FirstSolveOfEachAttemptHasHints) {
+  create_job("needs-hints");
+  job_.mutable_problem()->set_step_count(20 * kSliceCount);
+  add_node(2);
+  for (const int added_member_count : {1, 2}) {
+    add_node(added_member_count);
+    start_attempt();
+    submit_tasks(3);
+    expect_unsplit_results();
+  }
+}
+
 TEST_F(GangAttemptTest, SpinModeConsumesCpuTime) {
   set_slice_cost(400ms, pb::COST_MODE_SPIN);
   add_node(2);
@@ -412,6 +424,8 @@ TEST_F(GangAttemptTest, SlowMemberGetsASmallerTile) {
   expect_unsplit_results();
   EXPECT_EQ(get_leader().timings.front().members[1].cost_share, 0.5);
   EXPECT_LT(get_leader().timings.back().members[1].cost_share, 0.35);
+  solve_first_slice();
+  EXPECT_LT(get_leader().timings.back().members[1].cost_share, 0.35) << "in the next attempt";
 }
 
 }  // namespace

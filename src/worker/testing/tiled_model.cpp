@@ -4,7 +4,8 @@
 //   level_count = 1
 //   fault = "none"       or what member 1 does: "error", "hang", "deadlock" or "mismatch",
 //                        which changes a value in a solve of more than two steps;
-//                        "bias" changes every value, equally on any tiles
+//                        "bias" changes every value, equally on any tiles;
+//                        "needs-hints" fails a solve of more than two steps without hints
 //   pid_directory = ""   where each member writes its process ID, to a file named after its index
 #include <parareal/model.h>
 #include <unistd.h>
@@ -86,6 +87,9 @@ int32_t inject_fault(const PararealGang& gang, double* tile_state, int64_t step_
   if (fault == "mismatch" && step_count > 2) tile_state[0] += 1;
   if (fault == "deadlock")
     return gang.receive_message(gang.host, 1 - gang.member_index, nullptr, 0);
+  if (fault == "needs-hints" && step_count > 2) {
+    return gang.step_time_s > 0 && gang.exchange_latency_s > 0 ? 0 : 1;
+  }
   return fault == "error" ? 1 : 0;
 }
 
