@@ -3,52 +3,69 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
-#include <chrono>
 #include <string_view>
+#include <utility>
 #include <vector>
 
-#include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/benchmark_support.h"
 #include "ocean_heat/problem/problem.h"
 
 namespace parareal::ocean_heat {
 namespace {
 
-constexpr int64_t kSliceStepCount = 391;
 constexpr int kRepetitionCount = 5;
 
-// Prints the minimum, median and maximum of function()'s duration in seconds times `scale`.
+// Returns the sorted results of kRepetitionCount calls of measure().
+template <typename Function>
+auto collect_samples(const Function& measure) {
+  std::array<decltype(measure()), kRepetitionCount> samples;
+  std::ranges::generate(samples, measure);
+  std::ranges::sort(samples);
+  return samples;
+}
+
+// Prints the minimum, median and maximum of function()'s CPU time in seconds times `scale`.
 template <typename Function>
 void print_timing(std::string_view label, std::string_view unit, double scale,
                   const Function& function) {
-  std::vector<double> durations;
-  for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
-    const auto start = std::chrono::steady_clock::now();
-    function();
-    const std::chrono::duration<double> duration = std::chrono::steady_clock::now() - start;
-    durations.push_back(duration.count() * scale);
-  }
-  std::ranges::sort(durations);
+  const auto durations = collect_samples([&] { return scale * measure_cpu_time_s(function); });
   fmt::print("{:<22} min {:8.2f}  median {:8.2f}  max {:8.2f}  {}\n", label, durations.front(),
              durations[kRepetitionCount / 2], durations.back(), unit);
 }
 
-void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>& state) {
-  constexpr int64_t kFirstStepIndex = 100000;  // Solvers take shorter steps early in a run.
-  for (const auto& solver :
-       make_coarse_solvers(integrator, /*tolerance_k=*/1e-3, /*run_step_count=*/200000).solvers) {
+// Returns the cost in physics cell updates.
+int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state, std::span<double> reduced_state) {
+  if (reduced_state.empty()) return solver.advance_state(state, kBenchmarkStepIndex, kSliceStepCount);
+  solver.restrict_state(state, reduced_state);
+  const int64_t cost = solver.advance_state(reduced_state, kBenchmarkStepIndex, kSliceStepCount);
+  solver.prolong_state(reduced_state, state);
+  return cost;
+}
+
+// Each coarse solve follows a fine one, so that a change of the host's speed affects both.
+void benchmark_coarse_solvers(Integrator& integrator, std::vector<double> start) {
+  constexpr int64_t kSpinUpStepCount = 4 * kSliceStepCount;
+  const Grid& grid = integrator.get_basin().grid;
+  Gang gang(grid);
+  integrator.advance_fine(gang, start, kBenchmarkStepIndex - kSpinUpStepCount, kSpinUpStepCount);
+  for (const auto& solver : make_benchmark_solvers(integrator).solvers) {
     const PararealCoarseSolver description = solver->get_description();
-    std::vector<double> output = state;
     std::vector<double> reduced_state(description.reduced_value_count);
-    print_timing(description.name, "ms per slice", 1e3, [&] {
-      if (reduced_state.empty()) {
-        solver->advance_state(output, kFirstStepIndex, kSliceStepCount);
-        return;
-      }
-      solver->restrict_state(state, reduced_state);
-      solver->advance_state(reduced_state, kFirstStepIndex, kSliceStepCount);
-      solver->prolong_state(reduced_state, output);
+    int64_t cost = 0;
+    const auto samples = collect_samples([&] {
+      std::vector<double> state = start;
+      const double fine_time_s = measure_cpu_time_s(
+          [&] { integrator.advance_fine(gang, state, kBenchmarkStepIndex, kSliceStepCount); });
+      state = start;
+      const double time_s = measure_cpu_time_s([&] { cost = run_coarse_solve(*solver, state, reduced_state); });
+      return std::pair(time_s / fine_time_s, time_s);
     });
+    const double charge = static_cast<double>(cost) / static_cast<double>(kSliceStepCount * grid.count_wet_cells());
+    const auto [relative_time, time_s] = samples[kRepetitionCount / 2];
+    fmt::print("{:<22} {:6.1f} ms per slice; of a fine solve: CPU time {:.3f}, charge {:.3f}, ratio {:.2f}\n",
+               description.name, 1e3 * time_s, relative_time, charge, relative_time / charge);
   }
 }
 
