@@ -122,8 +122,12 @@ int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
   int mixed_level_count = has_deep_levels(basin, settings_, {first_step_index, step_count})
                               ? count_mixed_levels(solve)
                               : basin.grid.nz;
+  // Convection that deepens fast would otherwise repeat a macro step for every level.
+  int extra_level_count = 0;
   for (int64_t index = first_step_index; index < solve.end_index && !gang.is_abandoned();) {
     run_partition(solve, index, mixed_level_count);
+    mixed_level_count = std::min(mixed_level_count + extra_level_count, basin.grid.nz);
+    extra_level_count = 2 * extra_level_count + 1;
   }
   std::array counts = {solve.cost.update_count, solve.cost.algebra_cell_count};
   gang.reduce_integers(PARAREAL_REDUCE_SUM, counts);
