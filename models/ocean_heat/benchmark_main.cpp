@@ -36,8 +36,10 @@ void print_timing(std::string_view label, std::string_view unit, double scale,
 }
 
 // Returns the cost in physics cell updates.
-int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state, std::span<double> reduced_state) {
-  if (reduced_state.empty()) return solver.advance_state(state, kBenchmarkStepIndex, kSliceStepCount);
+int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state,
+                         std::span<double> reduced_state) {
+  if (reduced_state.empty())
+    return solver.advance_state(state, kBenchmarkStepIndex, kSliceStepCount);
   solver.restrict_state(state, reduced_state);
   const int64_t cost = solver.advance_state(reduced_state, kBenchmarkStepIndex, kSliceStepCount);
   solver.prolong_state(reduced_state, state);
@@ -59,13 +61,17 @@ void benchmark_coarse_solvers(Integrator& integrator, std::vector<double> start)
       const double fine_time_s = measure_cpu_time_s(
           [&] { integrator.advance_fine(gang, state, kBenchmarkStepIndex, kSliceStepCount); });
       state = start;
-      const double time_s = measure_cpu_time_s([&] { cost = run_coarse_solve(*solver, state, reduced_state); });
+      const double time_s =
+          measure_cpu_time_s([&] { cost = run_coarse_solve(*solver, state, reduced_state); });
       return std::pair(time_s / fine_time_s, time_s);
     });
-    const double charge = static_cast<double>(cost) / static_cast<double>(kSliceStepCount * grid.count_wet_cells());
+    const double charge =
+        static_cast<double>(cost) / static_cast<double>(kSliceStepCount * grid.count_wet_cells());
     const auto [relative_time, time_s] = samples[kRepetitionCount / 2];
-    fmt::print("{:<22} {:6.1f} ms per slice; of a fine solve: CPU time {:.3f}, charge {:.3f}, ratio {:.2f}\n",
-               description.name, 1e3 * time_s, relative_time, charge, relative_time / charge);
+    fmt::print(
+        "{:<22} {:6.1f} ms per slice; of a fine solve: CPU time {:.3f}, charge {:.3f}, ratio "
+        "{:.2f}\n",
+        description.name, 1e3 * time_s, relative_time, charge, relative_time / charge);
   }
 }
 

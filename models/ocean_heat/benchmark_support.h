@@ -9,7 +9,8 @@
 namespace parareal::ocean_heat {
 
 inline constexpr int64_t kSliceStepCount = 391;
-inline constexpr int64_t kBenchmarkStepIndex = 100000;  // Solvers take shorter steps early in a run.
+inline constexpr int64_t kBenchmarkStepIndex =
+    100000;  // Solvers take shorter steps early in a run.
 
 inline CoarseSolverSet make_benchmark_solvers(Integrator& integrator) {
   return make_coarse_solvers(integrator, /*tolerance_k=*/1e-3, /*run_step_count=*/200000);

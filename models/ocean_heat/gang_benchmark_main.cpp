@@ -34,8 +34,8 @@ TiledSolver* find_solver(const CoarseSolverSet& coarse, const std::string& name)
   return nullptr;
 }
 
-Result<void> benchmark_gang(const Options& options, const Basin& basin, std::span<const double> state,
-                            int member_count) {
+Result<void> benchmark_gang(const Options& options, const Basin& basin,
+                            std::span<const double> state, int member_count) {
   const Grid& grid = basin.grid;
   const std::vector<double> column_costs(grid.level_counts.begin(), grid.level_counts.end());
   PararealTiling tiling{};
@@ -49,7 +49,8 @@ Result<void> benchmark_gang(const Options& options, const Basin& basin, std::spa
     TiledSolver* solver = find_solver(coarse, options.solver_name);
     if (solver == nullptr && options.solver_name != "fine") {
       return make_error(ErrorCode::kInvalidArgument,
-                        "--solver is {}; expected fine or a coarse solver that can be split", options.solver_name);
+                        "--solver is {}; expected fine or a coarse solver that can be split",
+                        options.solver_name);
     }
     Gang gang(grid, &host.get_interface());
     for (int index = 0; index < kSolveCount; ++index) {
@@ -74,10 +75,12 @@ Result<void> benchmark_gang(const Options& options, const Basin& basin, std::spa
     modeled_time_s = std::max(modeled_time_s, member.modeled_time_s / kSolveCount);
     message_count += member.sent_message_count / kSolveCount;
   }
-  fmt::print("{:4} members: modeled {:8.4f} s, work {:7.1f} steps, {:5} messages per member, "
-             "CPU {:7.1f} ms in all and {:6.1f} ms at most\n",
-             member_count, modeled_time_s, work, message_count / member_count,
-             1e3 * std::reduce(cpu_times_s.begin(), cpu_times_s.end()), 1e3 * std::ranges::max(cpu_times_s));
+  fmt::print(
+      "{:4} members: modeled {:8.4f} s, work {:7.1f} steps, {:5} messages per member, "
+      "CPU {:7.1f} ms in all and {:6.1f} ms at most\n",
+      member_count, modeled_time_s, work, message_count / member_count,
+      1e3 * std::reduce(cpu_times_s.begin(), cpu_times_s.end()),
+      1e3 * std::ranges::max(cpu_times_s));
   return {};
 }
 

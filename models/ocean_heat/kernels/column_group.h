@@ -3,6 +3,8 @@
 // The rounding bound in docs/ocean-heat.md counts the operations here and in explicit_step.h.
 #pragma once
 
+#include <algorithm>
+
 #include "ocean_heat/kernels/kernels.h"
 #include "ocean_heat/kernels/simd.h"
 
@@ -14,7 +16,7 @@ struct NeighbourWeights {
 };
 
 // At an interior level of a group, every cell and the cell below it are wet, and every face is
-// open. The masks then change no value, so kInterior omits them.
+// open. The masks then change no value, so kInterior omits them. The surface is never interior.
 enum class LevelKind { kAny, kInterior };
 
 // The coefficients of a step of `duration_s`.
@@ -34,33 +36,53 @@ inline Vector compute_upwind_weight(Vector diffusion, Vector advection, Vector v
   return select_max(diffusion + advection * velocity, diffusion);
 }
 
+// What the groups of one span share.
+struct GroupRow {
+  GroupRow(const BasinView& basin, const Step& step, RowSpan span)
+      : basin(basin),
+        step(step),
+        span(span),
+        coefficients(scale_row_coefficients(basin.stencil.rows[span.y_index], step.duration_s,
+                                            step.forcing.current_scale)),
+        column_index(basin.stencil.layout.get_column_index(0, span.y_index)),
+        forcing_index(basin.parent.stencil.layout.get_column_index(
+            basin.x_origin, basin.y_origin + span.y_index)) {}
+
+  const BasinView& basin;
+  const Step& step;
+  RowSpan span;
+  RowCoefficients coefficients;
+  // Of x index 0, in the view and in its parent.
+  int64_t column_index;
+  int64_t forcing_index;
+};
+
 class ColumnGroup {
  public:
-  // `x_index` is a multiple of kLaneCount. Columns outside `span` count as dry and are not written.
-  ColumnGroup(const BasinView& basin, const Step& step, int x_index, RowSpan span)
-      : basin_(basin),
-        step_(step),
-        levels_(basin.stencil.levels.data()),
-        level_indexes_(basin.stencil.level_indexes.data()),
-        lanes_(span.x_begin - x_index, span.x_end - x_index) {
-    const Stencil& stencil = basin.stencil;
+  // `x_index` is a multiple of kLaneCount. Columns outside the span count as dry and are not
+  // written.
+  ColumnGroup(const GroupRow& group_row, int x_index)
+      : basin_(group_row.basin),
+        step_(group_row.step),
+        levels_(basin_.stencil.levels.data()),
+        level_indexes_(basin_.stencil.level_indexes.data()),
+        lanes_(group_row.span.x_begin - x_index, group_row.span.x_end - x_index),
+        column_index_(group_row.column_index + x_index),
+        forcing_index_(group_row.forcing_index + x_index) {
+    const Stencil& stencil = basin_.stencil;
     const BlockLayout& layout = stencil.layout;
-    column_index_ = layout.get_column_index(x_index, span.y_index);
-    forcing_index_ = basin.parent.stencil.layout.get_column_index(basin.x_origin + x_index,
-                                                                  basin.y_origin + span.y_index);
     const int64_t cell_index = layout.get_surface_index(column_index_);
     west_offset_ = layout.get_surface_index(column_index_ - kLaneCount) - cell_index;
     east_offset_ = layout.get_surface_index(column_index_ + kLaneCount) - cell_index;
     north_offset_ = layout.row_stride * layout.level_count;
-    input_ = step.input + cell_index;
-    output_ = step.output + cell_index;
-    eastward_ = basin.velocities.eastward.data() + cell_index;
-    northward_ = basin.velocities.northward.data() + cell_index;
+    input_ = step_.input + cell_index;
+    output_ = step_.output + cell_index;
+    eastward_ = basin_.velocities.eastward.data() + cell_index;
+    northward_ = basin_.velocities.northward.data() + cell_index;
 
     const double* counts = &stencil.level_counts[column_index_];
     level_counts_ = lanes_.select_lanes(load_vector(counts), Vector{});
-    const RowCoefficients row = scale_row_coefficients(stencil.rows[span.y_index], step.duration_s,
-                                                       step.forcing.current_scale);
+    const RowCoefficients& row = group_row.coefficients;
     const Vector x_advection = row.x_advection * load_vector(&stencil.x_advection[x_index]);
     west_ = make_face(counts - 1, row.x_diffusion * load_vector(&stencil.west_diffusion[x_index]),
                       x_advection);
@@ -76,9 +98,24 @@ class ColumnGroup {
   int get_end_level() const {
     return basin_.stencil.block_level_counts[column_index_ / kBlockWidth];
   }
-  // Every level above this one is interior.
-  int get_interior_end_level() const {
-    return basin_.stencil.block_open_level_counts[column_index_ / kBlockWidth] - 1;
+  // Calls visit.operator()<kind>(level) for each level from `first_level` <= 1 down to the end.
+  template <typename Visitor>
+  void visit_levels_downward(int first_level, const Visitor& visit) const {
+    const int interior_end_level = get_interior_end_level();
+    const int end_level = get_end_level();
+    if (first_level == 0) visit.template operator()<LevelKind::kAny>(0);
+    int level = 1;
+    for (; level < interior_end_level; ++level)
+      visit.template operator()<LevelKind::kInterior>(level);
+    for (; level < end_level; ++level) visit.template operator()<LevelKind::kAny>(level);
+  }
+  template <typename Visitor>
+  void visit_levels_upward(const Visitor& visit) const {
+    const int interior_end_level = std::max(get_interior_end_level(), 1);
+    int level = get_end_level() - 1;
+    for (; level >= interior_end_level; --level) visit.template operator()<LevelKind::kAny>(level);
+    for (; level > 0; --level) visit.template operator()<LevelKind::kInterior>(level);
+    visit.template operator()<LevelKind::kAny>(0);
   }
   const LaneRange& get_lanes() const { return lanes_; }
   int64_t get_column_index() const { return column_index_; }
@@ -93,10 +130,18 @@ class ColumnGroup {
 
   // `level` may be nz, which returns unspecified values.
   Vector load_input(int level) const { return load_vector(input_ + level * kBlockWidth); }
+  template <LevelKind kKind = LevelKind::kAny>
+  void store_lanes(double* values, Vector vector) const {
+    if constexpr (kKind == LevelKind::kInterior) {
+      store_vector(values, vector);
+    } else {
+      lanes_.store_lanes(values, vector);
+    }
+  }
   // Dry cells stay +0.0 even next to a non-finite value, so the buffers are safe to reuse.
   template <LevelKind kKind = LevelKind::kAny>
   void store_output(int level, Vector value) const {
-    lanes_.store_lanes(output_ + level * kBlockWidth, mask_dry<kKind>(level, value));
+    store_lanes<kKind>(output_ + level * kBlockWidth, mask_dry<kKind>(level, value));
   }
 
   // Each is nonnegative, and 0 for a closed face.
@@ -157,6 +202,11 @@ class ColumnGroup {
     Vector advection;
   };
 
+  int get_interior_end_level() const {
+    if (!lanes_.is_full()) return 0;
+    return basin_.stencil.block_open_level_counts[column_index_ / kBlockWidth] - 1;
+  }
+
   template <LevelKind kKind>
   Vector mask_from_level(Vector level_counts, int level, Vector value) const {
     if constexpr (kKind == LevelKind::kInterior) return value;
@@ -179,7 +229,7 @@ class ColumnGroup {
   const double* level_indexes_;
   LaneRange lanes_;
   int64_t column_index_;
-  int64_t forcing_index_;                             // The column index in the parent.
+  int64_t forcing_index_;
   int64_t west_offset_, east_offset_, north_offset_;  // To the adjacent groups' cells.
   const double* input_;
   double* output_;
@@ -193,8 +243,9 @@ class ColumnGroup {
 template <typename Visitor>
 void visit_row_groups(const BasinView& basin, const Step& step, RowSpan span,
                       const Visitor& visit) {
+  const GroupRow row(basin, step, span);
   for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end; x_index += kLaneCount) {
-    const ColumnGroup group(basin, step, x_index, span);
+    const ColumnGroup group(row, x_index);
     if (group.get_end_level() > 0) visit(group);
   }
 }

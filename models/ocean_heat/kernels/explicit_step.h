@@ -27,15 +27,9 @@ namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
     const Vector surface_increment = group.compute_surface_increment(centre);
     update_level.operator()<LevelKind::kAny>(
         0, [&](Vector increment) { return increment + surface_increment; });
-    const auto add_no_source = [](Vector increment) { return increment; };
-    const int interior_end_level = group.get_interior_end_level();
-    const int end_level = group.get_end_level();
-    int level = 1;
-    for (; level < interior_end_level; ++level) {
-      update_level.operator()<LevelKind::kInterior>(level, add_no_source);
-    }
-    for (; level < end_level; ++level)
-      update_level.operator()<LevelKind::kAny>(level, add_no_source);
+    group.visit_levels_downward(1, [&]<LevelKind kKind>(int level) {
+      update_level.template operator()<kKind>(level, [](Vector increment) { return increment; });
+    });
   });
   return static_cast<int64_t>(sum_lanes(update_counts));
 }

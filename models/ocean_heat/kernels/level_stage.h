@@ -24,7 +24,7 @@ class LevelRow {
         row_(scale_row_coefficients(view.stencil->rows[y_index], stage.duration_s,
                                     stage.current_scale)) {}
 
-  int64_t get_column_index(int x_index) const { return first_index_ + x_index; }
+  int64_t get_column_index(int64_t x_index) const { return first_index_ + x_index; }
 
   // Returns `value` in the columns that are wet, and +0.0 in the others. `offset` is an x index,
   // plus the row stride for each row to the north.
@@ -36,7 +36,7 @@ class LevelRow {
 
   // Unspecified in dry cells. The values of dry neighbours have no effect, even if not finite.
   template <LevelKind kKind>
-  Vector compute_horizontal_increment(int x_index, Vector centre) const {
+  Vector compute_horizontal_increment(int64_t x_index, Vector centre) const {
     const auto compute_term = [&](int64_t offset, Vector diffusion, Vector advection,
                                   const float* velocities, Vector neighbour) {
       const Vector weight =
@@ -75,7 +75,7 @@ class LevelRow {
 };
 
 template <LevelKind kKind>
-Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int x_index) {
+Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int64_t x_index) {
   const int64_t index = row.get_column_index(x_index);
   const Vector centre = load_vector(stage.input + index);
   Vector vertical = stage.earlier_weight * load_vector(stage.earlier_increments + index) +
@@ -102,19 +102,27 @@ Vector compute_stage_output(const LevelRow& row, const LevelStage& stage, int x_
   const int* level_counts = &view.stencil->block_level_counts[first_block];
   int64_t interior_count = 0;
   Vector update_counts{};
-  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end; x_index += kLaneCount) {
-    double* output = stage.output + row.get_column_index(x_index);
-    const unsigned block = static_cast<unsigned>(x_index) / kBlockWidth;
-    if (level < open_level_counts[block] && x_index >= span.x_begin &&
-        x_index + kLaneCount <= span.x_end) [[likely]] {
-      store_vector(output, compute_stage_output<LevelKind::kInterior>(row, stage, x_index));
-      interior_count += kLaneCount;
-    } else if (level < level_counts[block]) {
+  double* output = stage.output + row.get_column_index(0);
+  const auto get_block = [](int x_index) { return static_cast<unsigned>(x_index) / kBlockWidth; };
+  for (int x_index = span.x_begin & -kLaneCount; x_index < span.x_end;) {
+    int interior_end = x_index;
+    while (x_index >= span.x_begin && interior_end + kLaneCount <= span.x_end &&
+           level < open_level_counts[get_block(interior_end)]) {
+      interior_end += kLaneCount;
+    }
+    interior_count += interior_end - x_index;
+    for (int64_t index = x_index; index < interior_end; index += kLaneCount) {
+      store_vector(output + index, compute_stage_output<LevelKind::kInterior>(row, stage, index));
+    }
+    x_index = interior_end;
+    if (x_index < span.x_end && level < level_counts[get_block(x_index)]) {
       const LaneRange lanes(span.x_begin - x_index, span.x_end - x_index);
-      lanes.store_lanes(output, compute_stage_output<LevelKind::kAny>(row, stage, x_index));
+      lanes.store_lanes(output + x_index,
+                        compute_stage_output<LevelKind::kAny>(row, stage, x_index));
       update_counts +=
           lanes.select_lanes(row.mask_dry<LevelKind::kAny>(x_index, broadcast_value(1)), Vector{});
     }
+    x_index += kLaneCount;
   }
   return interior_count + static_cast<int64_t>(sum_lanes(update_counts));
 }

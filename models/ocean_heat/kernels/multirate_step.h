@@ -28,16 +28,19 @@ class MultistepRightSide {
         last_level_(basin.stencil.layout.level_count - 1),
         surface_index_(basin.stencil.layout.get_surface_index(group.get_column_index())) {}
 
-  Vector compute_value(int level, Vector centre) {
-    const int64_t cell_index = surface_index_ + level * kBlockWidth;
-    const Vector increment = compute_explicit_increment(level, centre);
-    const Vector old_increment = load_vector(multistep_.old_increments + cell_index);
-    group_.get_lanes().store_lanes(multistep_.increments + cell_index, increment);
-    const Vector divergence = compute_divergence(level, centre);
-    const Vector previous = load_vector(multistep_.divergences + cell_index);
-    group_.get_lanes().store_lanes(multistep_.divergences + cell_index, divergence);
-    Vector sum = (increment + multistep_.trend_weight * (increment - old_increment)) +
-                 (multistep_.previous_weight * previous + multistep_.start_weight * divergence);
+  template <LevelKind kKind>
+  Vector compute_value(int level, Vector centre, Vector lower_flux) {
+    const int64_t cell_index = surface_index_ + int64_t{level} * kBlockWidth;
+    const Vector increment = compute_explicit_increment<kKind>(level, centre);
+    const Vector divergence = duration_s_ * group_.get_level_coefficients(level).inverse_thickness *
+                              (lower_flux - upper_flux_);
+    upper_flux_ = lower_flux;
+    Vector sum =
+        ((1 + multistep_.trend_weight) * increment + multistep_.start_weight * divergence) +
+        (multistep_.previous_weight * load_vector(multistep_.divergences + cell_index) -
+         multistep_.trend_weight * load_vector(multistep_.old_increments + cell_index));
+    group_.store_lanes<kKind>(multistep_.increments + cell_index, increment);
+    group_.store_lanes<kKind>(multistep_.divergences + cell_index, divergence);
     if (level == 0) sum += group_.compute_surface_increment(Vector{});
     return centre + multistep_.step_count * sum;
   }
@@ -47,28 +50,21 @@ class MultistepRightSide {
   }
 
  private:
+  template <LevelKind kKind>
   Vector compute_explicit_increment(int level, Vector centre) {
-    Vector increment = group_.compute_horizontal_increment(level, centre);
+    Vector increment = group_.compute_horizontal_increment<kKind>(level, centre);
     if (level == 0) increment -= restoring_weight_ * centre;
-    if (level == last_level_) {
+    if (kKind == LevelKind::kAny && level == last_level_) {
       difference_below_ =
           compute_adjacent_difference(multistep_.below, group_.get_column_index(), centre);
       double* sums = multistep_.last_level_sums + group_.get_column_index();
-      group_.get_lanes().store_lanes(sums, load_vector(sums) + multistep_.sum_weight * centre);
+      group_.store_lanes<kKind>(sums, load_vector(sums) + multistep_.sum_weight * centre);
       increment += multistep_.below.weight * difference_below_;
     }
     return increment;
   }
 
-  Vector compute_divergence(int level, Vector centre) {
-    const Vector lower_flux =
-        group_.compute_vertical_flux(level, group_.load_input(level + 1) - centre);
-    const Vector net_flux = lower_flux - upper_flux_;
-    upper_flux_ = lower_flux;
-    return duration_s_ * group_.get_level_coefficients(level).inverse_thickness * net_flux;
-  }
-
-  const MultistepStep& multistep_;
+  MultistepStep multistep_;  // A copy, which no store can alias.
   const ColumnGroup& group_;
   double duration_s_;
   double restoring_weight_;
@@ -87,14 +83,19 @@ class MultistepRightSide {
   visit_row_groups(basin, step, span, [&](const ColumnGroup& group) {
     MultistepRightSide right_side(basin, multistep, group);
     if (implicit_duration_s > 0) {
-      update_counts += VerticalSolver(group, implicit_duration_s, multistep.scratch)
-                           .solve_columns([&](int level, Vector centre) {
-                             return right_side.compute_value(level, centre);
-                           });
+      update_counts +=
+          VerticalSolver(group, implicit_duration_s, multistep.scratch)
+              .solve_columns([&]<LevelKind kKind>(int level, Vector centre, Vector lower_flux) {
+                return right_side.compute_value<kKind>(level, centre, lower_flux);
+              });
     } else {
-      for (int level = 0; level < group.get_end_level(); ++level) {
-        group.store_output(level, right_side.compute_value(level, group.load_input(level)));
-      }
+      group.visit_levels_downward(0, [&]<LevelKind kKind>(int level) {
+        const Vector centre = group.load_input(level);
+        const Vector lower_flux =
+            group.compute_vertical_flux<kKind>(level, group.load_input(level + 1) - centre);
+        group.store_output<kKind>(level,
+                                  right_side.compute_value<kKind>(level, centre, lower_flux));
+      });
       update_counts += group.get_level_counts();
     }
     max_inversions = select_max(right_side.get_difference_below(), max_inversions);
@@ -117,9 +118,11 @@ class MultistepRightSide {
     if (has_positive_lane(values - maximum)) maximum = find_max_lane(values);
   };
   for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
+    const GroupRow still_row(view, still, {y_index, 0, basin.grid.nx});
+    const GroupRow flowing_row(view, flowing, still_row.span);
     for (int x_index = 0; x_index < basin.grid.nx; x_index += kLaneCount) {
-      const ColumnGroup still_group(view, still, x_index, {y_index, 0, basin.grid.nx});
-      const ColumnGroup flowing_group(view, flowing, x_index, {y_index, 0, basin.grid.nx});
+      const ColumnGroup still_group(still_row, x_index);
+      const ColumnGroup flowing_group(flowing_row, x_index);
       for (int level = 0; level < still_group.get_end_level(); ++level) {
         const Vector diffusion = sum_weights(still_group, level);
         const Vector total = sum_weights(flowing_group, level);

@@ -4,7 +4,6 @@
 
 #include <immintrin.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <cstring>
 
@@ -83,8 +82,14 @@ inline Vector broadcast_value(double value) { return value - Vector{}; }
 // The lanes [begin, end) of a vector. Either bound may lie outside it.
 class LaneRange {
  public:
-  LaneRange(int begin, int end)
-      : mask_((kFullMask << std::max(begin, 0)) & (kFullMask >> std::max(kLaneCount - end, 0))) {}
+  LaneRange(int begin, int end) {
+    if (begin > 0) [[unlikely]]
+      mask_ &= kFullMask << begin;
+    if (end < kLaneCount) [[unlikely]]
+      mask_ &= kFullMask >> (kLaneCount - end);
+  }
+
+  bool is_full() const { return mask_ == kFullMask; }
 
   // Returns `inside` in the lanes of the range, and `outside` in the others.
   Vector select_lanes(Vector inside, Vector outside) const {
@@ -101,7 +106,7 @@ class LaneRange {
 #if defined(__AVX512F__)
     _mm512_mask_storeu_pd(values, mask_, vector);
 #else
-    if (mask_ != kFullMask) [[unlikely]]
+    if (!is_full()) [[unlikely]]
       vector = select_lanes(vector, load_vector(values));
     store_vector(values, vector);
 #endif
@@ -110,7 +115,7 @@ class LaneRange {
  private:
   static constexpr int kFullMask = (1 << kLaneCount) - 1;
 
-  uint8_t mask_;
+  uint8_t mask_ = kFullMask;
 };
 
 inline Vector select_min(Vector left, Vector right) { return left < right ? left : right; }
