@@ -202,7 +202,8 @@ class AttemptSolver final : private GangChannel {
       return make_error(ErrorCode::kModelFailure, "member_index={} sent size_bytes={}; expected {}",
                         member_index, frame->payload.size(), data.size());
     }
-    std::ranges::copy(frame->payload, data.begin());
+    // With libstdc++ 12, std::ranges::copy would move one byte at a time.
+    std::copy_n(frame->payload.data(), data.size(), data.data());
     return {};
   }
 

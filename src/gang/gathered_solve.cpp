@@ -41,7 +41,7 @@ Result<void> GatheredSolve::add_tile(int member_index, std::span<const double> v
   if (layout_) {
     insert_tile(tiling_, layout_->tiles[member_index], values, state_);
   } else {
-    std::ranges::copy(values, state_.begin());
+    state_.assign(values.begin(), values.end());
   }
   --missing_tile_count_;
   return {};
