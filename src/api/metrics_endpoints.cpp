@@ -56,6 +56,10 @@ void add_protocol_metrics(MetricWriter& writer, const NodeStatistics& node) {
                     node.hedged_task_total);
   writer.add_sample("preemptions_total", "Tasks suspended for a more urgent one.",
                     node.preemption_total);
+  writer.add_sample("gang_attempts_total", "Gangs that this node started or resized.",
+                    node.gang_attempt_total);
+  writer.add_sample("gang_failures_total", "Gangs of this node that ended with a failure.",
+                    node.gang_failure_total);
   writer.add_sample("takeovers_total", "Slices taken over from another node.", node.takeover_total);
   writer.add_sample("repaired_copies_total", "Lost copies of saved states that were restored.",
                     node.repaired_copy_total);
