@@ -87,7 +87,15 @@ def test_check_passes_every_solver_of_the_built_in_model(client, make_job):
 def test_check_measures_the_growth_of_a_chaotic_model(client):
     report = client.read_json("model", "check", get_job_path("lorenz96"), "--slices", 20)
     assert get_verdicts(report)["error_bounds"] == "skipped"
+    assert get_verdicts(report)["tiles"] == "passed"
     assert report["max_growth"] > 1000
+
+
+def test_check_passes_the_tiles_of_both_plume_solvers(client):
+    report = client.read_json("model", "check", get_job_path("plume"), "--slices", 3)
+    verdicts = get_verdicts(report)
+    assert "tiles" in verdicts
+    assert set(verdicts.values()) == {"passed"}
 
 
 def test_check_exits_with_1_on_a_false_bound(make_job):
@@ -102,6 +110,12 @@ def test_check_exits_with_2_on_an_invalid_key(client, make_job):
     assert "model.layers=0" in client.run("model", "check", job, exit_code=2).stderr
 
 
+def test_job_with_more_slots_per_solve_than_any_node_is_refused(cluster, make_job):
+    job = make_job(model={"name": "aquifer"}, slots_per_solve=500)
+    for command in ("plan", "submit"):
+        assert "slots_per_solve=500" in cluster.run(command, job, exit_code=2).stderr
+
+
 def test_missing_executable_is_reported_when_the_job_is_read(tmp_path):
     shutil.copy(BUILD_DIRECTORY / "lib/parareal/models/aquifer.so", tmp_path)
     client = Client(environment={"PARAREAL_MODEL_DIRECTORY": tmp_path})
@@ -109,10 +123,16 @@ def test_missing_executable_is_reported_when_the_job_is_read(tmp_path):
     assert "aquifer-solver is missing" in result.stderr
 
 
-def test_tutorial_works_as_written(prefix, tmp_path):
-    text = (REPOSITORY / "docs/own-model.md").read_text()
+@pytest.mark.parametrize(("page", "name"), [("own-model", "decay"), ("splitting-a-model", "plate")])
+def test_tutorial_works_as_written(prefix, tmp_path, page, name):
+    text = (REPOSITORY / f"docs/{page}.md").read_text()
     blocks = re.findall(r"```(\w+)\n(.*?)```", text, re.DOTALL)
-    file_names = {"c": "decay.c", "cmake": "CMakeLists.txt", "toml": "decay.toml"}
+    file_names = {
+        "c": f"{name}.c",
+        "fortran": f"{name}.f90",
+        "cmake": "CMakeLists.txt",
+        "toml": f"{name}.toml",
+    }
     for language, content in blocks:
         if language != "sh":
             (tmp_path / file_names[language]).write_text(content)

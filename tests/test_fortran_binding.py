@@ -13,13 +13,19 @@ C_TYPES_BY_FORTRAN_TYPE = {
     "parareal_coarse_solver": "PararealCoarseSolver",
     "parareal_tiling": "PararealTiling",
     "parareal_model_info": "PararealModelInfo",
+    "parareal_tile": "PararealTile",
+    "parareal_halo": "PararealHalo",
+    "parareal_gang": "PararealGang",
     "parareal_model_table": "PararealModel",
 }
-C_GETTERS_BY_FORTRAN_INTERFACE = {
-    "number_getter": "get_number",
-    "integer_getter": "get_integer",
-    "boolean_getter": "get_boolean",
-    "error_reporter": "report_error",
+C_MEMBERS_BY_FORTRAN_INTERFACE = {
+    "number_getter": "PararealConfig, get_number",
+    "integer_getter": "PararealConfig, get_integer",
+    "boolean_getter": "PararealConfig, get_boolean",
+    "error_reporter": "PararealConfig, report_error",
+    "work_reporter": "PararealGang, report_work",
+    "halo_exchanger": "PararealGang, start_halo_exchange",
+    "integer_reducer": "PararealGang, reduce_integers",
 }
 PRELUDE = """
 #include <parareal/model.h>
@@ -57,20 +63,24 @@ def test_structures_have_same_members(declarations):
         members = re.findall(r"(\w+)(?:\)\(\))?(\[\d+\])?;", bodies[fortran_type])
         checks = [f"ASSERT_SAME_MEMBER({fortran_type}, {c_type}, {name})" for name, _ in members]
         # One initializer per Fortran member reveals a further member in C, even in the padding.
-        initializers = ", ".join("{{0}}" if extent else "0" for _, extent in members)
+        nested_names = re.findall(r"parareal_\w+ (\w+)", bodies[fortran_type])
+        initializers = ", ".join(
+            "{{0}}" if extent or name in nested_names else "0" for name, extent in members
+        )
         assert_compiles(PRELUDE, *structures, *checks, f"{c_type} value = {{{initializers}}};")
 
 
-def test_getters_have_same_signatures(declarations):
+def test_callbacks_have_same_signatures(declarations):
+    # Fortran passes an enumeration as an int.
+    declarations = declarations.replace("int reduction", "PararealReduction reduction")
     prototypes = re.findall(r"^\w+ \w+ \(.*\);$", declarations, re.MULTILINE)
-    assert len(prototypes) == len(C_GETTERS_BY_FORTRAN_INTERFACE)
+    assert len(prototypes) == len(C_MEMBERS_BY_FORTRAN_INTERFACE)
+    aliases = [f"typedef {c_type} {name};" for name, c_type in C_TYPES_BY_FORTRAN_TYPE.items()]
     redeclarations = [
-        f"__typeof__(*MEMBER(PararealConfig, {getter})) {interface};"
-        for interface, getter in C_GETTERS_BY_FORTRAN_INTERFACE.items()
+        f"__typeof__(*MEMBER({member})) {interface};"
+        for interface, member in C_MEMBERS_BY_FORTRAN_INTERFACE.items()
     ]
-    assert_compiles(
-        PRELUDE, "typedef PararealConfig parareal_config;", *prototypes, *redeclarations
-    )
+    assert_compiles(PRELUDE, *aliases, *prototypes, *redeclarations)
 
 
 def test_constants_have_same_values():

@@ -4,10 +4,14 @@ module parareal_model
   implicit none
   private
   public :: get_number, get_integer, get_boolean, report_error
+  public :: parareal_get_tile, parareal_report_work, parareal_reduce_integers
+  public :: parareal_exchange_halo, parareal_start_halo_exchange, parareal_finish_halo_exchange
 
   integer(c_int32_t), parameter, public :: parareal_model_abi_version = 2
   integer, parameter, public :: parareal_max_coarse_solver_count = 8
   integer(c_int32_t), parameter, public :: parareal_fine_solver_index = -1
+  integer(c_int), parameter, public :: parareal_reduce_max = 0
+  integer(c_int), parameter, public :: parareal_reduce_sum = 1
 
   type, bind(c), public :: parareal_config
     type(c_ptr) :: host
@@ -15,6 +19,7 @@ module parareal_model
     real(c_double) :: tolerance
     type(c_funptr) :: get_number, get_integer, get_boolean, get_integers, get_text, get_input
     type(c_funptr) :: report_error
+    integer(c_int32_t) :: slots_per_solve
   end type
 
   type, bind(c), public :: parareal_coarse_solver
@@ -41,6 +46,32 @@ module parareal_model
     integer(c_int32_t) :: relaxation_solver_index
     type(parareal_tiling) :: tiling = parareal_tiling()
     integer(c_int32_t) :: accuracy_level_count = 0
+    integer(c_int32_t) :: slots_per_solve = 0
+  end type
+
+  ! Indexes count from 0, so a tile is state(:, begin(2) + 1:end(2), begin(1) + 1:end(1), :).
+  type, bind(c), public :: parareal_tile
+    integer(c_int64_t) :: begin(2), end(2)
+  end type
+
+  type, bind(c), public :: parareal_halo
+    integer(c_int64_t) :: depth(2) = 0
+    integer(c_int32_t) :: is_periodic(2) = 0, omits_corners = 0
+    type(c_ptr) :: values = c_null_ptr
+    integer(c_int64_t) :: outer_count = 1, inner_count = 1
+    type(c_ptr) :: context = c_null_ptr
+    type(c_funptr) :: get_packed_size = c_null_funptr
+    type(c_funptr) :: pack_region = c_null_funptr, unpack_region = c_null_funptr
+  end type
+
+  type, bind(c), public :: parareal_gang
+    type(c_ptr) :: host
+    integer(c_int64_t) :: layout_id
+    integer(c_int32_t) :: member_index, member_count
+    type(c_ptr) :: tiles
+    real(c_double) :: step_time_s, exchange_latency_s, byte_time_s
+    type(c_funptr) :: report_work, start_halo_exchange, finish_halo_exchange
+    type(c_funptr) :: reduce_integers, send_message, receive_message
   end type
 
   ! PararealModel.
@@ -85,6 +116,26 @@ module parareal_model
       type(parareal_config), intent(in) :: config
       character(kind=c_char), intent(in) :: message(*)
     end subroutine
+
+    integer(c_int32_t) function work_reporter(host, work) bind(c)
+      import
+      type(c_ptr), value :: host
+      real(c_double), value :: work
+    end function
+
+    integer(c_int32_t) function halo_exchanger(host, halo) bind(c)
+      import
+      type(c_ptr), value :: host
+      type(parareal_halo), intent(in), target :: halo
+    end function
+
+    integer(c_int32_t) function integer_reducer(host, reduction, values, count) bind(c)
+      import
+      type(c_ptr), value :: host
+      integer(c_int), value :: reduction
+      integer(c_int64_t), intent(inout) :: values(*)
+      integer(c_int32_t), value :: count
+    end function
   end interface
 
 contains
@@ -124,5 +175,54 @@ contains
     call c_f_procpointer(config%report_error, reporter)
     call reporter(config, message // c_null_char)
   end subroutine
+
+  type(parareal_tile) function parareal_get_tile(gang, member_index) result(tile)
+    type(parareal_gang), intent(in) :: gang
+    integer(c_int32_t), intent(in) :: member_index
+    type(parareal_tile), pointer :: tiles(:)
+    call c_f_pointer(gang%tiles, tiles, [gang%member_count])
+    tile = tiles(member_index + 1)
+  end function
+
+  integer function parareal_report_work(gang, work) result(status)
+    type(parareal_gang), intent(in) :: gang
+    real(c_double), intent(in) :: work
+    procedure(work_reporter), pointer :: reporter
+    call c_f_procpointer(gang%report_work, reporter)
+    status = reporter(gang%host, work)
+  end function
+
+  ! `target` keeps the compiler from assuming that the array behind halo%values stays unchanged.
+  integer function parareal_start_halo_exchange(gang, halo) result(status)
+    type(parareal_gang), intent(in) :: gang
+    type(parareal_halo), intent(in), target :: halo
+    procedure(halo_exchanger), pointer :: exchanger
+    call c_f_procpointer(gang%start_halo_exchange, exchanger)
+    status = exchanger(gang%host, halo)
+  end function
+
+  integer function parareal_finish_halo_exchange(gang, halo) result(status)
+    type(parareal_gang), intent(in) :: gang
+    type(parareal_halo), intent(in), target :: halo
+    procedure(halo_exchanger), pointer :: exchanger
+    call c_f_procpointer(gang%finish_halo_exchange, exchanger)
+    status = exchanger(gang%host, halo)
+  end function
+
+  integer function parareal_exchange_halo(gang, halo) result(status)
+    type(parareal_gang), intent(in) :: gang
+    type(parareal_halo), intent(in), target :: halo
+    status = parareal_start_halo_exchange(gang, halo)
+    if (status == 0) status = parareal_finish_halo_exchange(gang, halo)
+  end function
+
+  integer function parareal_reduce_integers(gang, reduction, values) result(status)
+    type(parareal_gang), intent(in) :: gang
+    integer(c_int), intent(in) :: reduction
+    integer(c_int64_t), intent(inout) :: values(:)
+    procedure(integer_reducer), pointer :: reducer
+    call c_f_procpointer(gang%reduce_integers, reducer)
+    status = reducer(gang%host, reduction, values, size(values))
+  end function
 
 end module

@@ -56,6 +56,8 @@ struct PararealConfig {
   const PararealArray* (*get_input)(const PararealConfig* config, const char* name);
   /* Refuses the job. `message` names the key, its value and the allowed range. */
   void (*report_error)(const PararealConfig* config, const char* message);
+
+  int32_t slots_per_solve; /* The job's key of that name, or 0 if the model may choose. */
 };
 
 typedef struct PararealCoarseSolver {
@@ -102,6 +104,10 @@ typedef struct PararealModelInfo {
    * chooses from its measured errors. Level i has the solver index coarse_solver_count + i. They
    * require `estimate_coarse`, and `advance_tile` must support them if the model has it. */
   int32_t accuracy_level_count;
+  /* The threads or MPI ranks that each solve uses, for which the service reserves as many slots of
+   * one node. 0 means the job's number, or 1. A run keeps its number, which may affect the bits.
+   * Solves of several slots are never split into tiles. */
+  int32_t slots_per_solve;
 } PararealModelInfo;
 
 typedef enum PararealFieldRole {

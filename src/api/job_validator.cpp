@@ -1,11 +1,38 @@
 #include "api/job_validator.h"
 
+#include <algorithm>
+
 #include "api/limits.h"
+#include "api/node_client.h"
 
 namespace parareal::api {
 namespace {
 
 constexpr size_t kMaxRunningValidationCount = 2;
+
+// A node that is down or draining counts, since it may return.
+Result<pb::Problem> check_slots_per_solve(pb::Problem problem, const pb::ClusterStatus& cluster) {
+  int max_slot_count = 0;
+  for (const pb::MemberStatus& member : cluster.members()) {
+    if (member.mode() == pb::NODE_MODE_REMOVED) continue;
+    max_slot_count = std::max(max_slot_count, member.solve_slot_count());
+  }
+  if (problem.slots_per_solve() <= max_slot_count) return problem;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "slots_per_solve={} does not fit on any node; expected at most {}, the largest "
+                    "solve_slots in the cluster",
+                    problem.slots_per_solve(), max_slot_count);
+}
+
+void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
+                                const Callback<pb::Problem>& callback) {
+  backend.complete_problem(submitted_problem, [&backend, callback](Result<pb::Problem> problem) {
+    if (!problem || problem->slots_per_solve() <= 1) return callback(std::move(problem));
+    get_cluster_status(backend, [problem, callback](const Result<pb::ClusterStatus>& cluster) {
+      callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
+    });
+  });
+}
 
 }  // namespace
 
@@ -25,8 +52,8 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    backend_.complete_problem(
-        batch->jobs[batch->completed_count].problem(),
+    complete_and_check_problem(
+        backend_, batch->jobs[batch->completed_count].problem(),
         [this, batch](Result<pb::Problem> problem) { handle_result(batch, std::move(problem)); });
   }
 }

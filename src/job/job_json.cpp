@@ -129,6 +129,8 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_schedule(static_cast<pb::Schedule>(
       job.get_choice("schedule", kScheduleNames, pb::SCHEDULE_THROUGHPUT)));
   problem.set_is_splitting_disabled(!job.get_boolean("splitting", true));
+  problem.set_slots_per_solve(
+      static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
   read_model(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
@@ -211,6 +213,7 @@ json format_job(const pb::Job& job) {
                   {"mode", get_choice_name(kCostModeNames, job.cost_mode())}}}};
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
   if (problem.is_splitting_disabled()) document["splitting"] = false;
+  if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());

@@ -97,7 +97,7 @@ TEST(JobJsonTest, MisspeltRequiredKeyIsReportedAsUnknown) {
 TEST(JobJsonTest, FormattedJobParsesBackToTheSameJob) {
   json document = make_document(make_input({3, 5}));
   document.merge_patch(json::parse(R"({"name": "é", "owner": "a", "first_step": 7,
-      "splitting": false, "max_gang_size": 3,
+      "splitting": false, "max_gang_size": 3, "slots_per_solve": 2,
       "retention_days": 0.5, "solve_timeout_s": 3, "priority": "low", "scheme": {"window": 4},
       "cost": {"step_cost_us": 1.5}, "model": {"a": true, "b": "x", "c": -0.0, "d": [0.1, 2]}})"));
   const pb::Job job = *parse_job(document);

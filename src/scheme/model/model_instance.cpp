@@ -64,6 +64,7 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
       },
       .report_error = [](Config config,
                          const char* message) { get_host(config).reader.report_error(message); },
+      .slots_per_solve = problem.slots_per_solve(),
   };
 }
 
@@ -120,6 +121,19 @@ Result<void> validate_model(const PararealModel& model, const pb::Problem& probl
                       model.name, model.version, expected_version);
   }
   return {};
+}
+
+Result<void> resolve_slots_per_solve(const pb::Problem& problem, PararealModelInfo& info) {
+  if (info.slots_per_solve < 0) {
+    return make_error(ErrorCode::kModelFailure, "model {} has slots_per_solve={}; expected >= 0",
+                      problem.model().name(), info.slots_per_solve);
+  }
+  if (info.slots_per_solve == 0) info.slots_per_solve = problem.slots_per_solve();
+  if (problem.slots_per_solve() == 0 || problem.slots_per_solve() == info.slots_per_solve)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "slots_per_solve={} is invalid; expected {}, which model {} always uses",
+                    problem.slots_per_solve(), info.slots_per_solve, problem.model().name());
 }
 
 Result<double> validate_work(double work, std::string_view function_name) {
@@ -203,6 +217,7 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   RETURN_IF_ERROR(instance->reader_.finish());
   RETURN_IF_ERROR(instance->validate_info());
   RETURN_IF_ERROR(instance->validate_tiling());
+  RETURN_IF_ERROR(resolve_slots_per_solve(problem, instance->info_));
   if (const PararealArray* state = config.get_input(&config, kInitialStateInputName)) {
     RETURN_IF_ERROR(instance->set_initial_state(*state));
   }

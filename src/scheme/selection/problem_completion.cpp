@@ -35,10 +35,12 @@ Result<void> set_error_bounds(ModelInstance& model, pb::Problem& problem) {
 }
 
 void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
+  problem.set_slots_per_solve(model.get_info().slots_per_solve);
   problem.clear_max_tile_count();
   problem.clear_split_solver_indexes();
   const int max_tile_count = get_max_tile_count(model.get_info().tiling);
-  if (problem.is_splitting_disabled() || max_tile_count < 2) return;
+  if (problem.is_splitting_disabled() || problem.slots_per_solve() > 1 || max_tile_count < 2)
+    return;
   problem.set_max_tile_count(max_tile_count);
   for (int index = 0; index < model.get_info().coarse_solver_count; ++index) {
     if (model.can_split_solver(index)) problem.add_split_solver_indexes(index);
