@@ -63,9 +63,9 @@ def test_structures_have_same_members(declarations):
         members = re.findall(r"(\w+)(?:\)\(\))?(\[\d+\])?;", bodies[fortran_type])
         checks = [f"ASSERT_SAME_MEMBER({fortran_type}, {c_type}, {name})" for name, _ in members]
         # One initializer per Fortran member reveals a further member in C, even in the padding.
-        nested_names = re.findall(r"parareal_\w+ (\w+)", bodies[fortran_type])
+        zeros = dict.fromkeys(re.findall(r"parareal_\w+ (\w+)", bodies[fortran_type]), "{0}")
         initializers = ", ".join(
-            "{{0}}" if extent or name in nested_names else "0" for name, extent in members
+            "{{0}}" if extent else zeros.get(name, "0") for name, extent in members
         )
         assert_compiles(PRELUDE, *structures, *checks, f"{c_type} value = {{{initializers}}};")
 
