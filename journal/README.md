@@ -9,6 +9,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 |---|---|
 | [baseline](baseline.md) | What are the later versions measured against? |
 | [benchmarks](benchmarks.md) | Which runs are behind the published figures, and how was XBraid configured? |
+| [realistic-nights](realistic-nights.md) | Which nights does the benchmark draw, and where did they stand at the release? |
 | [certificate-and-window](certificate-and-window.md) | How does a slice iterate and accept? |
 | [coarse-solvers](coarse-solvers.md) | Which coarse solver gives the lowest work ratio? |
 | [imex-step-limit](imex-step-limit.md) | Why is the IMEX step limited on real grids? |
@@ -38,6 +39,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [netcdf](netcdf.md) | Where is NetCDF converted, and how is it written at disk speed? |
 | [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
+| [tile-layout](tile-layout.md) | How are tiles laid out, and what does a model see of its gang? |
 
 ## Verification
 
