@@ -9,6 +9,8 @@ constexpr Intervals kMinTransferTimeout{3.5};
 constexpr int kTransferTimeoutFactor = 3;
 // Each direct transfer reduces longest_transfer_time_ by this fraction of it.
 constexpr int kTransferTimeDecayDivisor = 32;
+// The timeout of a relay grows after this many have failed.
+constexpr int kRelayCountPerTimeout = 4;
 constexpr int kMaxRelayTimeoutFactor = 8;
 constexpr Intervals kSlowSourceRetryDelay{300};
 
@@ -22,11 +24,13 @@ BlobRoutes::Choice BlobRoutes::choose_route(const Digest& digest, const std::str
   if (is_direct && now - transfer.started_at < get_transfer_timeout()) return {};
 
   const Duration relay_timeout =
-      get_transfer_timeout() * std::min(transfer.relay_attempt_count, kMaxRelayTimeoutFactor);
+      get_transfer_timeout() *
+      std::min(1 + transfer.relay_attempt_count / kRelayCountPerTimeout, kMaxRelayTimeoutFactor);
   if (now - transfer.relay_chosen_at >= relay_timeout) {
-    transfer.relay_name = transfer.relay_attempt_count++ == 0 && !is_direct
-                              ? known_relay_name
-                              : pick_relay(context_.runtime, context_.membership, source_name);
+    transfer.relay_name =
+        transfer.relay_search.pick_relay(context_.runtime, context_.membership, source_name,
+                                         is_direct ? last_relay_name_ : known_relay_name);
+    ++transfer.relay_attempt_count;
     transfer.relay_chosen_at = now;
     transfer.has_relay_received = false;
   }
@@ -54,13 +58,12 @@ void BlobRoutes::end_fetch(const Digest& digest, bool has_arrived) {
   const Instant now = context_.runtime.get_time();
   for (const auto& [source_name, transfer] : transfers.mapped()) {
     const bool was_direct = find_known_relay(source_name).empty();
-    if (transfer.has_relay_received && was_direct) {
+    if (transfer.has_relay_received) last_relay_name_ = transfer.relay_name;
+    if (transfer.has_relay_received && (was_direct || transfer.relay_attempt_count > 1)) {
       slow_sources_[source_name] = {transfer.relay_name, now};
       context_.runtime.write_log(LogLevel::kWarning,
                                  "blobs from node={} are overdue; using relay={}", source_name,
                                  transfer.relay_name);
-    } else if (transfer.has_relay_received && slow_sources_.contains(source_name)) {
-      slow_sources_[source_name].relay_name = transfer.relay_name;
     } else if (was_direct && transfers.mapped().size() == 1) {
       // One transfer that spans an outage must not disable the timeout.
       longest_transfer_time_ =

@@ -32,6 +32,7 @@ class BlobRoutes {
     Instant started_at;
     std::string relay_name{};
     Instant relay_chosen_at = kDistantPast;
+    RelaySearch relay_search{};
     int relay_attempt_count = 0;
     bool has_relay_received = false;
   };
@@ -46,6 +47,7 @@ class BlobRoutes {
   NodeContext& context_;
   std::map<Digest, std::map<std::string, Transfer>> transfers_;  // By digest and source name.
   std::map<std::string, SlowSource> slow_sources_;
+  std::string last_relay_name_;
   // A decaying maximum over the direct transfers, so that a uniformly slow network relays nothing.
   Duration longest_transfer_time_{};
 };

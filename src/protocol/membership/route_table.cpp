@@ -13,6 +13,8 @@ constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(500);
 // After this many rounds, a search slows down by kSearchBackoffFactor.
 constexpr int kFastSearchRoundCount = 12;
 constexpr int kSearchBackoffFactor = 8;
+// A link that delays a steady stream of messages is never silent.
+constexpr Intervals kLatencyCheckPeriod{30};
 constexpr Intervals kDirectRetryPeriod{4};
 constexpr Intervals kUnusedDirectRetryPeriod{60};
 
@@ -22,18 +24,28 @@ Duration get_probe_timeout(const Runtime& runtime) {
 
 }  // namespace
 
-std::string pick_relay(Runtime& runtime, const Membership& membership,
-                       const std::string& peer_name) {
-  std::vector<const pb::Member*> members = membership.get_roster();
-  std::erase_if(members, [&](const pb::Member* member) {
-    return member->name() == runtime.get_name() || member->name() == peer_name ||
-           !membership.is_alive(member->name());
-  });
-  return members.empty() ? "" : members[runtime.pick_index(members.size())]->name();
+std::string RelaySearch::pick_relay(Runtime& runtime, const Membership& membership,
+                                    const std::string& peer_name,
+                                    const std::string& preferred_name) {
+  std::vector<std::string> names;
+  for (const pb::Member* member : membership.get_roster()) {
+    const std::string& name = member->name();
+    if (name != runtime.get_name() && name != peer_name && membership.is_alive(name))
+      names.push_back(name);
+  }
+  const auto is_tried = [&](const std::string& name) { return tried_names_.contains(name); };
+  if (names.empty()) return {};
+  if (std::ranges::all_of(names, is_tried)) tried_names_.clear();
+  std::erase_if(names, is_tried);
+  const bool has_preferred = std::ranges::count(names, preferred_name) > 0;
+  return *tried_names_
+              .insert(has_preferred ? preferred_name : names[runtime.pick_index(names.size())])
+              .first;
 }
 
 const RouteTable::Route& RouteTable::use_route(const std::string& address) {
   Peer& peer = peers_[address];
+  if (peer.used_at == kDistantPast) peer.latency_checked_at = runtime_.get_time();
   peer.used_at = runtime_.get_time();
   if (!peer.unanswered_since) peer.unanswered_since = peer.used_at;
   return peer.route;
@@ -69,9 +81,11 @@ void RouteTable::handle_probe(const pb::Envelope& message) {
     probe.set_is_answer(true);
     send_probe_(sender->name(), probe);
     if (probe.relay_name().empty()) return;
+    if (last_relay_name_.empty()) last_relay_name_ = probe.relay_name();
     // If only the direction towards the sender is broken, this node notices no silence.
-    set_relay(peer, probe.relay_name());
-    if (peer.search_round_count == 0) probe_route(peer, "");
+    if (peer.search_round_count == 0 && runtime_.has_elapsed(peer.probed_at, kSilenceTimeout)) {
+      search_route(message.sender_address(), peer);
+    }
     return;
   }
   const bool is_timely = probe.sent_at_us() == peer.probed_at.count() &&
@@ -97,7 +111,11 @@ bool RouteTable::maintain_peer(const std::string& address, Peer& peer) {
   if (peer.unanswered_since && runtime_.has_elapsed(*peer.unanswered_since, kSilenceTimeout)) {
     return search_route(address, peer);
   }
-  if (peer.route.relay_name.empty()) return !runtime_.has_elapsed(peer.used_at, kSilenceTimeout);
+  if (peer.route.relay_name.empty()) {
+    if (runtime_.has_elapsed(peer.used_at, kRequestLifetime)) return false;
+    return !runtime_.restart_if_elapsed(peer.latency_checked_at, kLatencyCheckPeriod) ||
+           search_route(address, peer);
+  }
   const bool is_used = peer.used_at > peer.probed_at;
   if (runtime_.has_elapsed(peer.probed_at,
                            is_used ? kDirectRetryPeriod : kUnusedDirectRetryPeriod)) {
@@ -114,7 +132,8 @@ bool RouteTable::search_route(const std::string& address, Peer& peer) {
   peer.route.peer_name = member->name();
   if (peer.search_round_count++ > 0) {
     peer.route.relay_name.clear();
-    const std::string relay_name = pick_relay(runtime_, membership_, member->name());
+    const std::string relay_name =
+        peer.relay_search.pick_relay(runtime_, membership_, member->name(), last_relay_name_);
     if (!relay_name.empty()) probe_route(peer, relay_name);
   }
   probe_route(peer, peer.route.relay_name);
@@ -130,6 +149,8 @@ void RouteTable::probe_route(Peer& peer, const std::string& relay_name) {
 }
 
 void RouteTable::set_relay(Peer& peer, const std::string& relay_name) {
+  peer.relay_search = {};
+  if (!relay_name.empty()) last_relay_name_ = relay_name;
   if (std::exchange(peer.route.relay_name, relay_name).empty() == relay_name.empty()) return;
   if (relay_name.empty()) {
     runtime_.write_log(LogLevel::kInfo, "the link to node={} works again", peer.route.peer_name);

@@ -1,5 +1,5 @@
 // Chooses the route of the messages to each peer: the direct link, or one relay while that link is
-// broken in either direction or very slow. A peer that answers is never probed.
+// broken in either direction or very slow.
 #pragma once
 
 #include <functional>
@@ -13,9 +13,16 @@
 
 namespace parareal {
 
-// A random live node other than this one and `peer_name`; empty if there is none.
-std::string pick_relay(Runtime& runtime, const Membership& membership,
-                       const std::string& peer_name);
+// Proposes relays to one peer, each live node once before any twice.
+class RelaySearch {
+ public:
+  // Returns `preferred_name` if it is live and untried, else a random node; empty if there is none.
+  std::string pick_relay(Runtime& runtime, const Membership& membership,
+                         const std::string& peer_name, const std::string& preferred_name);
+
+ private:
+  std::set<std::string> tried_names_;
+};
 
 class RouteTable {
  public:
@@ -47,8 +54,10 @@ class RouteTable {
     // Of the first message that was sent after the last one received.
     std::optional<Instant> unanswered_since;
     Instant probed_at = kDistantPast;
+    Instant latency_checked_at = kDistantPast;
     // Rounds of probes since one was last answered in time.
     int search_round_count = 0;
+    RelaySearch relay_search;
   };
 
   // Returns whether the entry is still needed.
@@ -60,6 +69,7 @@ class RouteTable {
   Runtime& runtime_;
   const Membership& membership_;
   ProbeSender send_probe_;
+  std::string last_relay_name_;
   std::unordered_map<std::string, Peer> peers_;  // By address.
 };
 
