@@ -352,6 +352,20 @@ components:
         free_disk_bytes: { type: integer }
         models: { $ref: "#/components/schemas/Strings", description: Each is NAME@VERSION. }
         load: { type: number, description: The busy fraction of its slots; up to a minute old. }
+        memory_bytes: { type: integer, description: The most that a worker can get. }
+        model_faults:
+          type: array
+          description: Present while the node gets no work of these models.
+          items:
+            type: object
+            required: [model, message, retry_at_ms]
+            properties:
+              model: { type: string }
+              message: { type: string }
+              retry_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
+        relayed_peers:
+          $ref: "#/components/schemas/Strings"
+          description: Present while the links to these nodes are broken or very slow.
     Parameter:
       type: [boolean, string, number, array]
       items: { type: number }
@@ -428,6 +442,7 @@ components:
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
           { type: integer, description: Those with fewer than two copies on live nodes. }
+        stall_cause: { type: string, description: Present while a running run is stalled. }
         node_reference_count:
           { type: integer, description: The copies and records that the node in `node` holds. }
         warnings: { $ref: "#/components/schemas/Strings" }

@@ -98,6 +98,7 @@ json format_run(const pb::RunStatus& run) {
                    {"error_bound", run.error_bound()},
                    {"work_ratio", run.work_ratio()},
                    {"degraded_slice_count", run.degraded_slice_count()}});
+  if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();
   return document;
@@ -159,7 +160,15 @@ json format_cluster(const pb::ClusterStatus& cluster) {
                      {"solve_slots", member.solve_slot_count()},
                      {"free_disk_bytes", member.free_disk_bytes()},
                      {"models", member.models()},
+                     {"memory_bytes", member.memory_bytes()},
                      {"load", member.load()}});
+    for (const pb::ModelFault& fault : member.model_faults()) {
+      nodes.back()["model_faults"].push_back({{"model", fault.model_id()},
+                                              {"message", fault.message()},
+                                              {"retry_at_ms", fault.retry_at_ms()}});
+    }
+    if (!member.unreachable_names().empty())
+      nodes.back()["relayed_peers"] = member.unreachable_names();
   }
   return {{"answering_node", cluster.answering_node_name()}, {"nodes", std::move(nodes)}};
 }

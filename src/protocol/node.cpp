@@ -66,6 +66,7 @@ struct Node::Components {
     context.membership.handle_tick(pause);
     context.messenger.handle_tick();
     context.late_nodes.handle_tick();
+    context.health.handle_tick();
     neighbours.handle_tick(pause);
     loads.record_own_load(static_cast<double>(scheduler.get_busy_slot_count()) /
                               runtime.get_config().solve_slot_count,
@@ -87,6 +88,7 @@ struct Node::Components {
   void sweep() {
     runs.maintain();
     exchange.remove_abandoned_fetches();
+    loads.record_unreachable_names(exchange.list_unreachable_names());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) context.membership.renew_boot_id();
     const bool was_full = context.membership.get_self().process().is_disk_full();

@@ -40,13 +40,19 @@ void form_cluster(SimulatedCluster& cluster) {
   cluster.wait_until_formed();
 }
 
-void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector,
+                      bool has_lasting_faults) {
   EventLoop& loop = cluster.get_loop();
   // Long periods show that no guarantee depends on a fault ending before some timeout.
   const int time_scale = loop.get_random().draw_boolean(0.05) ? 6 : 1;
   const Duration duration = loop.get_random().draw_skewed_duration(time_scale * 48s, 3);
-  workload.start(duration);
+  // Long solves outlast every timeout of the protocol.
+  const int solve_scale = has_lasting_faults && loop.get_random().draw_boolean(0.2) ? 16 : 1;
+  // Each hung task costs a stall timeout.
+  const int timeout_scale = has_lasting_faults ? 4 * solve_scale : 1;
+  workload.start(duration, solve_scale * 24s);
   injector.start(time_scale * 32s);
+  if (has_lasting_faults) injector.inject_lasting_faults();
   loop.run_for(duration);
   injector.stop();
   if (injector.needs_operator()) injector.remove_destroyed_nodes();
@@ -56,8 +62,9 @@ void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInject
                                                  : "a submit, cancel or delete is never answered";
       },
       kRequestTimeout);
-  wait_for_recovery(cluster, injector.get_excluded_names());
-  if (injector.remove_destroyed_nodes()) wait_for_recovery(cluster, injector.get_excluded_names());
+  wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
+  if (injector.remove_destroyed_nodes())
+    wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
   for (const SimulatedNode& node : cluster.get_nodes()) {
     loop.require(node.get_stop_reason().empty() || injector.may_stop(node.get_name()),
                  "liveness: {} has stopped: {}", node.get_name(), node.get_stop_reason());
@@ -73,10 +80,13 @@ SeedResult run_seed(uint64_t seed, std::FILE* log_file) {
   Workload workload(cluster, catalog);
   FaultInjector injector(cluster);
   form_cluster(cluster);
-  run_fault_period(cluster, workload, injector);
-  while (!loop.get_violation() && loop.get_random().draw_boolean(0.2)) {
+  run_fault_period(cluster, workload, injector, /*has_lasting_faults=*/false);
+  bool has_lasting_faults = false;
+  while (!loop.get_violation() && !has_lasting_faults) {
+    has_lasting_faults = !loop.get_random().draw_boolean(0.2);
+    if (has_lasting_faults && !loop.get_random().draw_boolean(0.25)) break;
     if (injector.needs_record_repair()) loop.run_for(kRecordRepairTime);
-    run_fault_period(cluster, workload, injector);
+    run_fault_period(cluster, workload, injector, has_lasting_faults);
   }
   wait_for_cleanup(cluster);
   return {loop.get_violation(), loop.get_fingerprint(), loop.get_event_count(),

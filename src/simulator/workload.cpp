@@ -7,7 +7,8 @@ namespace parareal::simulator {
 
 using namespace std::chrono_literals;
 
-void Workload::start(Duration duration) {
+void Workload::start(Duration duration, Duration max_serial_time) {
+  max_serial_time_ = max_serial_time;
   end_time_ = loop_.get_time() + duration;
   for (int64_t count = random_.draw_integer(1, 3); count > 0; --count) schedule_run(duration);
   schedule_read(random_.draw_skewed_duration(2s, 4));
@@ -18,7 +19,8 @@ pb::Job Workload::draw_job() {
                                           pb::PRIORITY_NORMAL, pb::PRIORITY_URGENT};
   constexpr double kDayS = 86400;
   const pb::Problem& problem = *random_.draw_element(catalog_.problems);
-  pb::Job job = make_job(problem, random_.draw_skewed_duration(24s, 6) / problem.slice_count());
+  pb::Job job =
+      make_job(problem, random_.draw_skewed_duration(max_serial_time_, 6) / problem.slice_count());
   job.set_priority(random_.draw_element(kPriorities));
   job.set_owner(fmt::format("analyst-{}", random_.draw_integer(0, 1)));
   if (random_.draw_boolean(0.05)) job.set_retention_days(10 * random_.draw_fraction() / kDayS);

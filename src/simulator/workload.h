@@ -15,7 +15,8 @@ class Workload {
         catalog_(catalog) {}
 
   // Schedules a few runs, and requests about them and earlier ones, over the next `duration`.
-  void start(Duration duration);
+  // No job takes longer than `max_serial_time` on one slot.
+  void start(Duration duration, Duration max_serial_time);
   // The submissions, cancels and deletes that are still being retried.
   int get_pending_count() const { return pending_count_; }
 
@@ -31,6 +32,7 @@ class Workload {
   EventLoop& loop_;
   Random& random_;
   const ProblemCatalog& catalog_;
+  Duration max_serial_time_{0};
   Instant end_time_{0};
   int submission_count_ = 0;
   int pending_count_ = 0;

@@ -51,13 +51,14 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
 }
 
 bool BlobExchange::fetch_from_slice(const Digest& digest, const std::string& run_id,
-                                    int slice_index, const std::string& owner_name,
+                                    int slice_index, const std::string& owner_name, bool is_repair,
                                     DeferredCall& call) {
   Fetch* fetch = renew_fetch(digest, call);
   if (!fetch) return true;
   pb::Envelope request = make_envelope(run_id, slice_index);
   request.mutable_blob_request()->set_digest(digest);
   request.mutable_blob_request()->set_must_regenerate(true);
+  request.mutable_blob_request()->set_is_repair(is_repair);
   request_blob(*fetch, owner_name, std::move(request));
   return false;
 }
@@ -101,10 +102,11 @@ void BlobExchange::request_blob(Fetch& fetch, const std::string& source_name,
                                 pb::Envelope request) {
   // Several slices may need one digest, and each may be the only one that can regenerate it, so
   // requests are limited for each addressee separately.
-  const auto addressee = std::tuple(source_name, request.run_id(), request.slice_index());
+  const auto addressee = std::tuple(source_name, request.run_id(), request.slice_index(),
+                                    request.blob_request().is_repair());
   if (request.blob_request().must_regenerate()) {
     // This request also does the job of a plain one to the same node.
-    fetch.request_times.try_emplace({source_name, "", 0}, context_.runtime.get_time());
+    fetch.request_times.try_emplace({source_name, "", 0, false}, context_.runtime.get_time());
   }
   Instant& requested_at = fetch.request_times.try_emplace(addressee, kDistantPast).first->second;
   if (!context_.runtime.restart_if_elapsed(requested_at, kRequestPeriod)) return;

@@ -31,7 +31,7 @@ class BlobExchange {
                    DeferredCall& call);
   // Asks the owner of a slice, which regenerates the blob if necessary. Returns whether it is here.
   bool fetch_from_slice(const Digest& digest, const std::string& run_id, int slice_index,
-                        const std::string& owner_name, DeferredCall& call);
+                        const std::string& owner_name, bool is_repair, DeferredCall& call);
 
   void send_blob(const std::string& address, const Digest& digest);
   // `handler` gets each request that this node's slice must regenerate a blob for.
@@ -46,8 +46,8 @@ class BlobExchange {
  private:
   struct Fetch {
     Instant needed_at = kDistantPast;
-    // By node name, run ID and slice index.
-    std::map<std::tuple<std::string, std::string, int>, Instant> request_times;
+    // By node name, run ID, slice index and is_repair.
+    std::map<std::tuple<std::string, std::string, int, bool>, Instant> request_times;
     size_t attempt_count = 0;
     std::map<std::string, Instant> refusal_times;
   };

@@ -37,7 +37,7 @@ bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const
 }
 
 void BlobTable::touch(const Digest& digest) {
-  touch(digest, context_.runtime.get_duration(kLingerTime));
+  touch(digest, context_.runtime.get_duration(kUnusedBlobLifetime));
 }
 
 void BlobTable::touch(const Digest& digest, Duration duration) {
@@ -141,7 +141,7 @@ void BlobTable::remove_expired_blobs() {
     return true;
   });
   std::erase_if(watchers_, [&](const auto& entry) {
-    return runtime.has_elapsed(entry.second.renewed_at, kLingerTime);
+    return runtime.has_elapsed(entry.second.renewed_at, kRequestLifetime);
   });
 }
 

@@ -11,8 +11,9 @@
 namespace parareal {
 
 inline constexpr const char* kPinKeyPrefix = "pin/";
+inline constexpr Intervals kUnusedBlobLifetime{10};
 
-// A blob is kept while it is pinned, and otherwise for kLingerTime after its last `touch`.
+// A blob is kept while it is pinned, and otherwise for kUnusedBlobLifetime after its last `touch`.
 class BlobTable {
  public:
   BlobTable(NodeContext& context, const StoredState& stored_state);

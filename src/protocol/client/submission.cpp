@@ -15,7 +15,7 @@ namespace {
 
 // Each slice stores its output and its start state.
 constexpr int64_t kStoredStateCountPerSlice = 2 * kRequiredCopyCount;
-constexpr Intervals kInputCopyTimeout{kLingerTime.count};
+constexpr Intervals kInputCopyTimeout = kRequestLifetime;
 constexpr int kMaxProposalCount = 3;
 
 Result<void> check_failure_domains(const Membership& membership) {

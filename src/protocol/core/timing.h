@@ -23,8 +23,6 @@ inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutation
 inline constexpr Intervals kRepairDelay{10};
 // A request for a blob or a slice is abandoned this long after its last repetition.
 inline constexpr Intervals kRequestLifetime{10};
-// How long a blob, a replayed slice or a transfer outlives its last use.
-inline constexpr Intervals kLingerTime{10};
 // How long a record holder tries to reach a majority for one request.
 inline constexpr Intervals kQuorumTimeout{5};
 

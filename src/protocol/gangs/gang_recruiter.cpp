@@ -56,7 +56,7 @@ bool GangRecruiter::is_usable(const std::string& node_name, int size) const {
   const NodeConfig& config = context_.runtime.get_config();
   if (node_name == config.name && config.solve_slot_count == 1 && size >= kDedicatedLeaderSize)
     return false;
-  return context_.membership.can_compute(node_name, get_model_id(run_.get_problem()));
+  return can_solve(context_.membership, node_name, run_.get_problem());
 }
 
 // The members to keep, ready ones first.

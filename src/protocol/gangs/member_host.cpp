@@ -71,8 +71,8 @@ bool MemberHost::is_starving_task(const ScheduledTask& member) const {
   const int unreserved_count = scheduler_.get_unreserved_slot_count();
   return std::ranges::any_of(scheduler_.get_tasks(), [&](const auto& entry) {
     const ScheduledTask& task = entry.second;
-    if (task.is_member() || task.is_hedge || task.get_slot_count() <= unreserved_count ||
-        task.state == ScheduledTask::State::kRunning ||
+    if (task.is_member() || task.is_hedge || task.is_repair ||
+        task.get_slot_count() <= unreserved_count || task.state == ScheduledTask::State::kRunning ||
         task.state == ScheduledTask::State::kDelegated ||
         get_priority_rank(task.job->priority()) > get_priority_rank(member.job->priority())) {
       return false;

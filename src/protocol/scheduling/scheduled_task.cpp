@@ -35,7 +35,8 @@ bool ScheduledTask::is_chain() const {
 
 TaskClass ScheduledTask::get_class() const {
   if (is_member() && has_started()) return TaskClass::kGangMember;
-  if (is_hedge || (must_yield && run->estimate_fine_solve_us() > 0)) return TaskClass::kSpare;
+  if (is_hedge || is_repair || (must_yield && run->estimate_fine_solve_us() > 0))
+    return TaskClass::kSpare;
   if (must_yield) return apply_priority(TaskClass::kUnmeasured, job->priority());
   if (is_chain() && !is_chain_solve()) return TaskClass::kArithmetic;
   return apply_priority(is_chain() ? TaskClass::kChain : TaskClass::kSolve, job->priority());

@@ -31,6 +31,8 @@ struct ScheduledTask {
   std::function<void(const TaskOutcome& outcome)> handler;
   bool is_stealable = true;
   bool is_hedge = false;
+  // Recomputes a lost copy, for which neither a client nor a run's progress waits.
+  bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
   double sequential_work = 0;
 
@@ -38,6 +40,7 @@ struct ScheduledTask {
   State state = State::kQueued;
   // The task may be hung, and has had half of the time since its start.
   bool must_yield = false;
+  bool has_yielded = false;
   std::shared_ptr<const pb::Job> job;
   Instant submitted_at{};
   Instant started_at{};
@@ -63,6 +66,10 @@ struct ScheduledTask {
   double estimate_remaining_chain_us() const;
 
   bool has_started() const { return state == State::kRunning || state == State::kSuspended; }
+  // A task that may be hung alternates between running and yielding, which is no wait.
+  bool is_waiting_for_slot() const {
+    return state == State::kQueued || (state == State::kSuspended && !has_yielded);
+  }
   Duration get_active_time(Instant now) const {
     return earlier_active_time + (state == State::kRunning ? now - resumed_at : Duration(0));
   }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -150,6 +151,13 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
   if (task == tasks_.end()) return;
   context_.runtime.write_log(LogLevel::kWarning, "task failed: run_id={} slice_index={}: {}",
                              task->second.run->get_id(), task->second.task.slice_index(), message);
+  if (failure == TaskFailure::kWorkerDied) {
+    const Run& run = *task->second.run;
+    const bool has_succeeded =
+        run.get_progress().fastest_solve_us() > 0 || run.get_progress().saved_count() > 0;
+    context_.health.record_worker_death(run.get_id(), get_model_id(run.get_problem()),
+                                        has_succeeded, message);
+  }
   task->second.state = State::kQueued;
   finish(task_id, {.result = {}, .thief_name = {}, .failure = failure, .message = message});
 }
@@ -160,6 +168,7 @@ void Scheduler::handle_tick() {
     for (const pb::Blob& input : task.task.inputs()) blobs_.touch(input.digest());
     // A stalled task may be hung or merely long, so it gets half the time while others wait.
     task.must_yield = is_stalled(task) && 2 * task.get_active_time(now) > now - task.started_at;
+    task.has_yielded |= task.must_yield;
   }
   schedule_call_.request();
 }
@@ -172,16 +181,19 @@ bool Scheduler::is_stalled(const ScheduledTask& task) const {
 }
 
 std::vector<TaskSnapshot> Scheduler::take_snapshot() const {
-  // A run whose tasks hang must not fill the node with more of them.
+  // A run whose tasks hang must not fill the node with more of them. Its frontier's tasks start,
+  // since the stall defence ignores a task that is queued.
   std::map<std::pair<const Run*, bool>, int> stalled_counts;
   for (const auto& [task_id, task] : tasks_) {
     if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.is_chain()}];
   }
   std::vector<TaskSnapshot> snapshot;
   for (const auto& [task_id, task] : tasks_) {
-    const bool may_start =
-        task.state == State::kQueued && stalled_counts[{task.run.get(), task.is_chain()}] <
-                                            context_.runtime.get_config().solve_slot_count;
+    const bool is_frontier =
+        !task.is_member() && task.task.slice_index() <= task.run->get_progress().saved_count();
+    const bool may_start = task.state == State::kQueued &&
+                           (is_frontier || stalled_counts[{task.run.get(), task.is_chain()}] <
+                                               context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;
     snapshot.push_back(
         {task_id, get_key(task), task.get_slot_count(), task.state == State::kRunning});
@@ -223,6 +235,7 @@ void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
   const Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
   if (task.task.kind() == pb::TASK_KIND_COARSE) task.run->record_work_time(work, time);
   if (task.task.kind() != pb::TASK_KIND_FINE) return;
+  context_.health.record_fine_solve(get_model_id(task.run->get_problem()));
   pb::RunProgress progress;
   progress.set_fastest_solve_us(time.count());
   task.run->merge_progress(progress);

@@ -25,6 +25,7 @@ class Scheduler {
   void finish(TaskId task_id, const TaskOutcome& outcome);
   // A queued task that is delegated to another node does not start here.
   void set_delegated(TaskId task_id, bool is_delegated);
+  void set_repair(TaskId task_id, bool is_repair) { tasks_.at(task_id).is_repair = is_repair; }
   void forbid_stealing(TaskId task_id) { tasks_.at(task_id).is_stealable = false; }
   void count_push(TaskId task_id) { ++tasks_.at(task_id).push_count; }
 

@@ -1,5 +1,6 @@
 #include "protocol/slices/blob_restorer.h"
 
+#include "protocol/slices/slice_supervisor.h"
 #include "scheme/model/task_execution.h"
 
 namespace parareal {
@@ -20,6 +21,7 @@ class BlobRestorer::Attempt {
     must_persist_ = must_persist || (must_persist_ && !has_ended());
     handlers_.push_back(std::move(handler));
     requested_at_ = runtime_.get_time();
+    if (!must_persist) awaited_at_ = requested_at_;
     advance_call_.request();
   }
 
@@ -32,6 +34,7 @@ class BlobRestorer::Attempt {
       end(false);
       return;
     }
+    supervise_solve();
     const FetchState state = fetch(request_.digest(), request_.source_names());
     if (state == FetchState::kPresent) {
       persist();
@@ -45,6 +48,17 @@ class BlobRestorer::Attempt {
                    const google::protobuf::RepeatedPtrField<std::string>& source_names) {
     return maker_.exchange_.fetch(digest, {source_names.begin(), source_names.end()},
                                   advance_call_);
+  }
+
+  bool is_repair() const { return runtime_.has_elapsed(awaited_at_, kRequestLifetime); }
+
+  void supervise_solve() {
+    const ScheduledTask* task = maker_.scheduler_.find_task(task_id_);
+    if (!task) return;
+    maker_.scheduler_.set_repair(task_id_, is_repair());
+    if (task->get_active_time(runtime_.get_time()) < get_stall_timeout(runtime_, *run_)) return;
+    maker_.scheduler_.cancel(task_id_);
+    has_solved_ = true;
   }
 
   void persist() {
@@ -77,12 +91,14 @@ class BlobRestorer::Attempt {
       task.run = run_;
       task.task = make_fine_task(slice_index, request_.start_state());
       task.is_stealable = false;
+      task.is_repair = is_repair();
       // If the solve fails or gives other bytes, the replay finds the cause and reports it.
       task.handler = [this](const TaskOutcome&) { has_solved_ = true; };
       task_id_ = maker_.scheduler_.submit(std::move(task));
     } else if (start_state == FetchState::kExhausted) {
       maker_.exchange_.fetch_from_slice(request_.digest(), run_id_, slice_index,
-                                        run_->get_owner_name(slice_index), advance_call_);
+                                        run_->get_owner_name(slice_index), is_repair(),
+                                        advance_call_);
     }
   }
 
@@ -103,6 +119,7 @@ class BlobRestorer::Attempt {
   bool must_persist_ = false;
   std::vector<Handler> handlers_;
   Instant requested_at_{};
+  Instant awaited_at_ = kDistantPast;
   TaskId task_id_ = 0;
   bool has_solved_ = false;
   DeferredCall advance_call_;

@@ -14,6 +14,8 @@ constexpr size_t kRetainedMessageCount = 6;
 // An accepted slice asks a holder how far the run is saved, in order to retire.
 constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
+// A former owner keeps the slice this long, so that the new one can fetch its blobs.
+constexpr Intervals kHandoverTime{10};
 
 size_t find_first_retained_index(size_t message_count, size_t consumed_count) {
   return std::min(consumed_count, message_count - std::min(message_count, kRetainedMessageCount));
@@ -40,12 +42,16 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
       advance_call_(context_.runtime, [this] { advance(); }),
       predecessor_link_(context_, *run_, log_),
       successor_link_(context_, *run_, log_),
+      supervisor_(context_, *run_, slice_index_),
       owned_at_(context_.runtime.get_time()) {}
 
 void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = context_.runtime.get_time();
   job_source_name_ = message.sender().name();
-  if (is_demand(message, *run_)) {
+  const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair();
+  if (is_demand(message, *run_) && is_repair) {
+    repair_demanded_at_ = now;
+  } else if (is_demand(message, *run_)) {
     const bool is_regeneration = message.has_blob_request() || message.slice_pull().is_replay();
     (is_regeneration ? regeneration_demanded_at_ : progress_demanded_at_) = now;
   }
@@ -74,6 +80,7 @@ void Slice::handle_tick() {
   advance();
   retain_blobs();
   if (!computation_) return;
+  detect_stall();
   run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
 }
 
@@ -82,7 +89,7 @@ bool Slice::has_expired() const {
   if (run_->is_slice_retired(slice_index_) && !is_demanded()) return true;
   if (!run_->has_definition()) return false;
   if (slice_index_ >= run_->get_problem().slice_count()) return true;
-  return computation_ && context_.runtime.has_elapsed(owned_at_, kLingerTime);
+  return computation_ && context_.runtime.has_elapsed(owned_at_, kHandoverTime);
 }
 
 const pb::StoredSlice* Slice::take_changed_log() {
@@ -126,6 +133,9 @@ void Slice::advance() {
   if (is_owner && !std::exchange(has_been_owner_, true) && run_->is_substitute(slice_index_)) {
     ++context_.statistics.takeover_total;
   }
+  if (const std::optional<TaskOutcome> outcome = computation_->take_repeated_failure()) {
+    supervisor_.handle_repeated_failure(*outcome);
+  }
   if (const std::optional<pb::Failure> failure = find_failure()) {
     pb::RecordReport report;
     *report.mutable_failure() = *failure;
@@ -133,11 +143,12 @@ void Slice::advance() {
     return;
   }
 
-  computation_->begin_pass(is_owner && has_job);
+  const bool is_repair = is_saved() && !is_awaited();
+  computation_->begin_pass(is_owner && has_job, is_repair);
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
     successor_link_.advance(output.messages);
-    predecessor_link_.advance(output.consumed_input_count);
+    predecessor_link_.advance(output.consumed_input_count, is_repair);
     if (output.certificate) {
       save(*output.certificate);
     } else {
@@ -157,17 +168,42 @@ void Slice::advance() {
 }
 
 bool Slice::is_demanded() const {
+  return is_awaited() || !context_.runtime.has_elapsed(repair_demanded_at_, kRequestLifetime);
+}
+
+bool Slice::is_awaited() const {
   const Runtime& runtime = context_.runtime;
-  return !runtime.has_elapsed(regeneration_demanded_at_, kLingerTime) ||
-         (!runtime.has_elapsed(progress_demanded_at_, kLingerTime) &&
+  return !runtime.has_elapsed(regeneration_demanded_at_, kRequestLifetime) ||
+         (!runtime.has_elapsed(progress_demanded_at_, kRequestLifetime) &&
           !context_.catalog.has_ended(run_->get_id()));
+}
+
+bool Slice::is_saved() const {
+  return slice_index_ < run_->get_progress().saved_count() || recorded_at_ != kDistantPast ||
+         context_.catalog.has_ended(run_->get_id());
+}
+
+void Slice::detect_stall() {
+  if (!computation_) return;
+  const pb::SliceActivity::Phase phase = computation_->get_phase();
+  // The frontier, or an earlier slice that recomputes something that was lost.
+  const bool is_blocking = is_saved() ? is_demanded() && computation_->has_tasks()
+                                      : slice_index_ == run_->get_progress().saved_count();
+  // A later slice's wait for its predecessor is no stall, but the time of its own tasks counts.
+  if (std::exchange(supervised_log_size_, log_.get_size()) != log_.get_size() ||
+      phase == pb::SliceActivity::PHASE_QUEUED || !(is_blocking || computation_->has_tasks()) ||
+      run_->get_owner_name(slice_index_) != context_.runtime.get_name()) {
+    supervisor_.record_progress();
+  } else if (is_blocking) {
+    supervisor_.check_stall(phase, computation_->get_longest_task_time());
+  }
 }
 
 void Slice::serve_blob_requests() {
   std::erase_if(blob_request_times_, [&](const auto& entry) {
     const auto& [digest, address] = entry.first;
     if (!computation_->require_blob(digest)) {
-      return context_.runtime.has_elapsed(entry.second, kLingerTime);
+      return context_.runtime.has_elapsed(entry.second, kRequestLifetime);
     }
     services_.exchange.send_blob(address, digest);
     return true;
@@ -210,9 +246,7 @@ void Slice::hand_over() {
 void Slice::save(const pb::Certificate& certificate) {
   // A prompt overrides the known progress, which is too high if the record has lost certificates.
   const bool is_prompted = !context_.runtime.has_elapsed(prompted_at_, kCallTimeout);
-  const bool is_saved = slice_index_ < run_->get_progress().saved_count() ||
-                        recorded_at_ != kDistantPast || context_.catalog.has_ended(run_->get_id());
-  if (is_saved && !(is_prompted && context_.runtime.has_elapsed(recorded_at_, kCallTimeout)))
+  if (is_saved() && !(is_prompted && context_.runtime.has_elapsed(recorded_at_, kCallTimeout)))
     return;
 
   const bool has_output = computation_->require_blob(certificate.output().digest());
@@ -236,11 +270,8 @@ void Slice::save(const pb::Certificate& certificate) {
 
 std::optional<pb::Failure> Slice::find_failure() const {
   if (run_->is_duplicate()) return make_duplicate_run_failure();
-  if (!log_.has_conflict()) {
-    return computation_->get_failure() ? computation_->get_failure()
-                                       : computation_->get_output().failure;
-  }
-  return make_nondeterminism_failure(slice_index_);
+  if (log_.has_conflict()) return make_nondeterminism_failure(slice_index_);
+  return supervisor_.get_failure() ? supervisor_.get_failure() : computation_->get_output().failure;
 }
 
 void Slice::send_report(const pb::RecordReport& report) {

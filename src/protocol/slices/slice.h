@@ -9,6 +9,7 @@
 #include "protocol/slices/slice_computation.h"
 #include "protocol/slices/slice_links.h"
 #include "protocol/slices/slice_replicator.h"
+#include "protocol/slices/slice_supervisor.h"
 
 namespace parareal {
 
@@ -36,6 +37,10 @@ class Slice {
  private:
   void advance();
   bool is_demanded() const;
+  // Whether a client or the run's progress waits for this slice.
+  bool is_awaited() const;
+  bool is_saved() const;
+  void detect_stall();
   void serve_blob_requests();
   void retain_blobs();
   // Sends the results to the slice's owner, which is another node.
@@ -56,6 +61,8 @@ class Slice {
   PredecessorLink predecessor_link_;
   SuccessorLink successor_link_;
   std::optional<SliceReplicator> replicator_;
+  SliceSupervisor supervisor_;
+  int supervised_log_size_ = 0;
 
   std::string job_source_name_;
   std::vector<std::string> backup_source_names_;
@@ -65,9 +72,11 @@ class Slice {
   bool has_been_owner_ = false;
   // When the slice last belonged here or had a task here.
   Instant owned_at_;
-  // The latest demands: for the run's progress, and to regenerate something that was lost.
+  // The latest demands: for the run's progress, for something lost that is awaited, and for a
+  // repair.
   Instant progress_demanded_at_ = kDistantPast;
   Instant regeneration_demanded_at_ = kDistantPast;
+  Instant repair_demanded_at_ = kDistantPast;
   Instant prompted_at_ = kDistantPast;
   LinkPeer next_owner_;
   int handed_over_result_count_ = 0;

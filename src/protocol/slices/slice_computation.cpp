@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "protocol/core/failure.h"
-
 namespace parareal {
 namespace {
 
 // Of one task on one node.
-constexpr int kMaxWorkerDeathCount = 4;
+constexpr int kMaxWorkerDeathCount = 2;
+constexpr int kMaxLocalFailureCount = 6;
 
 }  // namespace
 
@@ -25,8 +24,11 @@ SliceComputation::~SliceComputation() {
   for (const auto& [key, task_id] : task_ids_) services_.scheduler.cancel(task_id);
 }
 
-void SliceComputation::begin_pass(bool may_start) {
-  may_start_ = may_start && !get_failure();
+void SliceComputation::begin_pass(bool may_start, bool is_repair) {
+  may_start_ = may_start;
+  if (std::exchange(is_repair_, is_repair) != is_repair) {
+    for (const auto& [key, task_id] : task_ids_) services_.scheduler.set_repair(task_id, is_repair);
+  }
   is_fetching_ = false;
   gang_size_ = 0;
   required_task_keys_.clear();
@@ -58,7 +60,7 @@ bool SliceComputation::require_blob(const Digest& digest) {
   is_fetching_ = true;
   if (!task) {
     return services_.exchange.fetch_from_slice(digest, run_->get_id(), slice_index_ - 1,
-                                               run_->get_owner_name(slice_index_ - 1),
+                                               run_->get_owner_name(slice_index_ - 1), is_repair_,
                                                advance_call_);
   }
   if (services_.exchange.fetch(digest, source_names_, advance_call_) == FetchState::kExhausted) {
@@ -89,9 +91,13 @@ void SliceComputation::add_source(const std::string& name) {
   source_names_.insert(source_names_.begin(), name);
 }
 
-std::optional<pb::Failure> SliceComputation::get_failure() const {
-  if (services_.context.runtime.has_elapsed(task_failed_at_, kLingerTime)) return std::nullopt;
-  return failure_;
+Duration SliceComputation::get_longest_task_time() const {
+  Duration time{};
+  for (const auto& [key, task_id] : task_ids_) {
+    const ScheduledTask& task = *services_.scheduler.find_task(task_id);
+    time = std::max(time, task.get_active_time(services_.context.runtime.get_time()));
+  }
+  return time;
 }
 
 void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
@@ -106,14 +112,14 @@ void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
 }
 
 pb::SliceActivity::Phase SliceComputation::get_phase() const {
-  if (get_output().certificate) return pb::SliceActivity::PHASE_SAVING;
+  if (get_output().certificate && !has_tasks() && !is_fetching_)
+    return pb::SliceActivity::PHASE_SAVING;
   if (gang_size_ > 0) return pb::SliceActivity::PHASE_SOLVING;
   pb::SliceActivity::Phase phase = is_fetching_ ? pb::SliceActivity::PHASE_FETCHING
                                                 : pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR;
   for (const auto& [key, task_id] : task_ids_) {
     const ScheduledTask& task = *services_.scheduler.find_task(task_id);
-    if (task.state == ScheduledTask::State::kQueued ||
-        task.state == ScheduledTask::State::kSuspended) {
+    if (task.is_waiting_for_slot()) {
       phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
     } else if (task.is_chain()) {
       return pb::SliceActivity::PHASE_CORRECTING;
@@ -143,7 +149,7 @@ const pb::TaskResult* SliceComputation::request_sweep_task(const pb::Task& task,
 void SliceComputation::require_task(const pb::Task& task) {
   std::string key = get_task_key(task);
   if (!required_task_keys_.insert(key).second) return;
-  const bool is_in_gang = may_start_ && delegate_to_gang(task, key);
+  const bool is_in_gang = may_start_ && may_use_gang() && delegate_to_gang(task, key);
   if (task_ids_.contains(key)) return;
   bool is_runnable =
       may_start_ && services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod);
@@ -154,10 +160,23 @@ void SliceComputation::require_task(const pb::Task& task) {
   ScheduledTask scheduled;
   scheduled.run = run_;
   scheduled.task = task;
+  scheduled.is_repair = is_repair_;
+  scheduled.is_stealable = !is_repair_;
   scheduled.sequential_work = log_.find_chain_work();
   // The destructor cancels the task.
   scheduled.handler = std::bind_front(&SliceComputation::handle_outcome, this, task);
   task_ids_[std::move(key)] = services_.scheduler.submit(std::move(scheduled));
+}
+
+// If the slice has stalled, its gang may be the cause.
+bool SliceComputation::may_use_gang() const {
+  const Membership& membership = services_.context.membership;
+  const auto has_stalled = [&](const pb::Member* member) {
+    const pb::DeclinedSlice* decline = find_declined_slice(*member, run_->get_id(), slice_index_);
+    return decline && !decline->stall_cause().empty();
+  };
+  return !is_repair_ && !(run_->is_substitute(slice_index_) &&
+                          std::ranges::any_of(membership.get_roster(), has_stalled));
 }
 
 bool SliceComputation::delegate_to_gang(const pb::Task& task, const std::string& key) {
@@ -193,15 +212,16 @@ void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& o
     if (!outcome.thief_name.empty()) add_source(outcome.thief_name);
     return;
   }
+  // An input that was found corrupt explains the failure, and is regenerated without delay.
+  const auto is_present = [&](const pb::Blob& input) {
+    return services_.blobs.contains(input.digest());
+  };
+  if (!std::ranges::all_of(task.inputs(), is_present)) return;
   task_failed_at_ = services_.context.runtime.get_time();
-  failure_.reset();
-  if (outcome.failure == TaskFailure::kWorkerDied &&
-      ++worker_death_counts_[key] >= kMaxWorkerDeathCount) {
-    failure_ = make_failure(
-        "worker_failure",
-        fmt::format("a task of slice_index={} failed {} times on node {}: {}", slice_index_,
-                    kMaxWorkerDeathCount, services_.context.runtime.get_name(), outcome.message));
-  }
+  services_.context.messenger.start_timer(kTickPeriod, advance_call_.make_requester());
+  const int max_count =
+      outcome.failure == TaskFailure::kWorkerDied ? kMaxWorkerDeathCount : kMaxLocalFailureCount;
+  if (++failure_counts_[{key, outcome.failure}] % max_count == 0) repeated_failure_ = outcome;
 }
 
 }  // namespace parareal

@@ -33,7 +33,8 @@ class SliceComputation : private TaskSource {
   ~SliceComputation() override;
 
   // Without `may_start`, tasks in progress continue but nothing new is fetched or computed.
-  void begin_pass(bool may_start);
+  // With `is_repair`, the tasks use only slots that nothing else needs.
+  void begin_pass(bool may_start, bool is_repair);
   // Returns whether the blob is here.
   bool require_blob(const Digest& digest);
   // Requires the blobs that the slice will need later.
@@ -45,20 +46,24 @@ class SliceComputation : private TaskSource {
 
   const SliceOutput& get_output() const { return machine_->get_output(); }
   std::vector<pb::Blob> get_live_blobs() const { return machine_->get_live_blobs(); }
-  // Set for a while after repeated worker deaths. It expires because it cannot end a run that has
-  // ended already, whose replay must still succeed.
-  std::optional<pb::Failure> get_failure() const;
+  // Returns the last outcome of a task that has failed repeatedly since the last call.
+  std::optional<TaskOutcome> take_repeated_failure() {
+    return std::exchange(repeated_failure_, std::nullopt);
+  }
   bool has_tasks() const { return !task_ids_.empty(); }
+  // The longest time for which one of the present tasks has run on this node.
+  Duration get_longest_task_time() const;
+  pb::SliceActivity::Phase get_phase() const;
   // Sets the phase, and the gang or the other run for which the slice waits.
   void describe_phase(pb::SliceActivity& activity) const;
 
  private:
   const pb::TaskResult* request_task(const pb::Task& task) override;
   const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override;
-  pb::SliceActivity::Phase get_phase() const;
   void require_task(const pb::Task& task);
   // Returns whether the run's gang has solved the task or is doing so.
   bool delegate_to_gang(const pb::Task& task, const std::string& key);
+  bool may_use_gang() const;
   void handle_outcome(const pb::Task& task, const TaskOutcome& outcome);
 
   SliceServices services_;
@@ -77,11 +82,12 @@ class SliceComputation : private TaskSource {
   std::set<Digest> regenerated_digests_;
   std::map<std::string, TaskId> task_ids_;
   std::map<std::string, int> sweep_end_indexes_;  // By task key.
-  std::map<std::string, int> worker_death_counts_;
+  std::map<std::pair<std::string, TaskFailure>, int> failure_counts_;
   Instant task_failed_at_ = kDistantPast;
-  std::optional<pb::Failure> failure_;
+  std::optional<TaskOutcome> repeated_failure_;
 
   bool may_start_ = false;
+  bool is_repair_ = false;
   bool is_fetching_ = false;
   int gang_size_ = 0;
   std::vector<pb::Task> requested_tasks_;

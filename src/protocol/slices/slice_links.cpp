@@ -27,7 +27,7 @@ void PredecessorLink::handle_push(const pb::SlicePush& push) {
   pulled_at_ = kDistantPast;
 }
 
-void PredecessorLink::advance(size_t consumed_count) {
+void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
   const int slice_index = log_.get_stored().slice_index();
   if (slice_index == 0) return;
   const bool had_peer = !peer_.get_name().empty();
@@ -44,6 +44,7 @@ void PredecessorLink::advance(size_t consumed_count) {
   pull.set_received_count(log_.get_stored().inputs_size());
   pull.set_consumed_count(consumed_count);
   pull.set_is_waiting(is_waiting);
+  pull.set_is_repair(is_repair);
   pull.set_is_replay(run_.is_slice_retired(slice_index));
   context_.messenger.send(peer_.get_name(), std::move(message));
 }

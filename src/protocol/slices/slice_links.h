@@ -29,7 +29,7 @@ class PredecessorLink {
 
   void handle_push(const pb::SlicePush& push);
   // Acknowledges pushes, and asks for more until the last message is here.
-  void advance(size_t consumed_count);
+  void advance(size_t consumed_count, bool is_repair);
 
  private:
   NodeContext& context_;

@@ -1,0 +1,129 @@
+#include "protocol/slices/slice_supervisor.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+// A run fails once its workers have died on this many nodes, or on all that are left.
+constexpr size_t kMaxFailedNodeCount = 4;
+constexpr Intervals kFailureLifetime{10};
+constexpr double kStallSolveCount = 8;
+constexpr Intervals kMinStallTimeout{30};
+constexpr Intervals kUnmeasuredStallTimeout{1800};
+constexpr double kMaxStallTimeoutUs = 1e13;
+constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
+
+}  // namespace
+
+Duration get_stall_timeout(const Runtime& runtime, const Run& run) {
+  const double timeout_us = kStallSolveCount * run.estimate_fine_solve_us();
+  if (!(timeout_us > 0)) return runtime.get_duration(kUnmeasuredStallTimeout);
+  return std::max(runtime.get_duration(kMinStallTimeout),
+                  Duration(static_cast<int64_t>(std::min(timeout_us, kMaxStallTimeoutUs))));
+}
+
+void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
+  const Membership& membership = context_.membership;
+  pb::DeclinedSlice decline = get_own_decline();
+  decline.set_decline_count(decline.decline_count() + 1);
+  if (outcome.failure == TaskFailure::kLocal) {
+    context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
+                                       outcome.message);
+    return context_.health.decline_slice(std::move(decline));
+  }
+
+  std::vector<std::string> failed_names;
+  bool has_untried_node = false;
+  bool has_live_untried_node = false;
+  for (const pb::Member* member : membership.get_roster()) {
+    const pb::DeclinedSlice* other = find_declined_slice(*member, run_.get_id(), slice_index_);
+    if (member == &membership.get_self() || (other && other->has_worker_died())) {
+      failed_names.push_back(member->name());
+    } else if (is_equipped(*member, run_.get_problem())) {
+      has_untried_node = true;
+      has_live_untried_node |= membership.is_eligible(member->name());
+    }
+  }
+  // A faulty node that is cut off from the others must not fail the run alone.
+  if (failed_names.size() < kMaxFailedNodeCount &&
+      (failed_names.size() == 1 ? has_untried_node : has_live_untried_node)) {
+    decline.set_has_worker_died(true);
+    return context_.health.decline_slice(std::move(decline));
+  }
+  failed_at_ = context_.runtime.get_time();
+  failure_ =
+      make_failure("worker_failure",
+                   fmt::format("a task of slice_index={} failed repeatedly on the nodes {}: {}",
+                               slice_index_, fmt::join(failed_names, ", "), outcome.message));
+  // Nothing can fail a run that has ended, so its replay goes on to the next node.
+  if (context_.catalog.has_ended(run_.get_id())) context_.health.decline_slice(std::move(decline));
+}
+
+std::optional<pb::Failure> SliceSupervisor::get_failure() const {
+  if (context_.runtime.has_elapsed(failed_at_, kFailureLifetime)) return std::nullopt;
+  return failure_;
+}
+
+void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, Duration longest_task_time) {
+  const Runtime& runtime = context_.runtime;
+  const Duration stalled_time = runtime.get_time() - progressed_at_;
+  const Duration timeout = get_stall_timeout(runtime, run_);
+  if (stalled_time < timeout) return;
+  // Each move doubles the timeout, so that a solve that is merely long is not started everywhere.
+  uint32_t move_count = 0;
+  for (const pb::Member* member : context_.membership.get_roster()) {
+    const pb::DeclinedSlice* other = find_declined_slice(*member, run_.get_id(), slice_index_);
+    if (other && !other->stall_cause().empty()) move_count += other->decline_count();
+  }
+  if (stalled_time < timeout * (int64_t{1} << std::min(move_count, kMaxStallTimeoutDoublingCount)))
+    return;
+
+  record_progress();
+  pb::DeclinedSlice decline = get_own_decline();
+  // Another owner would need the same copies and the same record holders.
+  decline.set_decline_count(decline.decline_count() + (phase != pb::SliceActivity::PHASE_SAVING));
+  decline.set_saved_count(run_.get_progress().saved_count());
+  decline.set_stall_cause(fmt::format(
+      "slice_index={} made no progress on node {} for {} s while {}", slice_index_,
+      runtime.get_name(), std::chrono::duration_cast<std::chrono::seconds>(stalled_time).count(),
+      describe_phase(phase)));
+  runtime.write_log(LogLevel::kWarning, "run_id={} is stalled: {}", run_.get_id(),
+                    decline.stall_cause());
+  if (2 * longest_task_time >= timeout) {
+    context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
+                                       decline.stall_cause());
+  }
+  context_.health.decline_slice(std::move(decline));
+}
+
+pb::DeclinedSlice SliceSupervisor::get_own_decline() const {
+  const pb::DeclinedSlice* published =
+      find_declined_slice(context_.membership.get_self(), run_.get_id(), slice_index_);
+  pb::DeclinedSlice decline = published ? *published : pb::DeclinedSlice();
+  decline.set_run_id(run_.get_id());
+  decline.set_slice_index(slice_index_);
+  return decline;
+}
+
+std::string SliceSupervisor::describe_phase(pb::SliceActivity::Phase phase) const {
+  switch (phase) {
+    case pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR:
+      return "waiting for its predecessor on node " + run_.get_owner_name(slice_index_ - 1);
+    case pb::SliceActivity::PHASE_FETCHING:
+      return "fetching a state or an input";
+    case pb::SliceActivity::PHASE_SAVING:
+      return "waiting for a copy in a second failure domain, or for a majority of the record "
+             "holders";
+    default:
+      return fmt::format("computing; a fine solve normally takes {:.3g} s",
+                         1e-6 * run_.estimate_fine_solve_us());
+  }
+}
+
+}  // namespace parareal

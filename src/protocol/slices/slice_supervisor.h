@@ -1,0 +1,42 @@
+// Moves a slice to another node when its tasks keep failing or it makes no progress, and decides
+// when the run itself must be the cause.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/slices/slice_computation.h"
+
+namespace parareal {
+
+// How long one step of the run may take before it is attempted on another node too.
+Duration get_stall_timeout(const Runtime& runtime, const Run& run);
+
+class SliceSupervisor {
+ public:
+  SliceSupervisor(NodeContext& context, Run& run, int slice_index)
+      : context_(context), run_(run), slice_index_(slice_index) {}
+
+  void handle_repeated_failure(const TaskOutcome& outcome);
+  // Set for a while after workers have died on several nodes. It expires because it cannot end a
+  // run that has ended already, whose replay must still succeed.
+  std::optional<pb::Failure> get_failure() const;
+
+  // Call one of these once per kRetryPeriod. The second is for a slice that something waits for.
+  void record_progress() { progressed_at_ = context_.runtime.get_time(); }
+  void check_stall(pb::SliceActivity::Phase phase, Duration longest_task_time);
+
+ private:
+  // This node's entry for the slice, or a new one.
+  pb::DeclinedSlice get_own_decline() const;
+  std::string describe_phase(pb::SliceActivity::Phase phase) const;
+
+  NodeContext& context_;
+  Run& run_;
+  const int slice_index_;
+  Instant progressed_at_ = context_.runtime.get_time();
+  Instant failed_at_ = kDistantPast;
+  pb::Failure failure_;
+};
+
+}  // namespace parareal

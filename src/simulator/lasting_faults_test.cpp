@@ -1,0 +1,165 @@
+#include "simulator/lasting_faults.h"
+
+#include <gtest/gtest.h>
+
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+ScenarioOptions make_long_run_options() {
+  return {.node_count = 6, .problem = {.step_count = 4800, .slice_count = 48}, .has_input = true};
+}
+
+double measure_run_s(Scenario& scenario) {
+  scenario.submit_job();
+  const pb::RunStatus status = scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+  return 1e-3 * static_cast<double>(status.finished_at_ms() - status.submitted_at_ms());
+}
+
+double measure_healthy_run_s() {
+  Scenario scenario(make_long_run_options());
+  return measure_run_s(scenario);
+}
+
+pb::MemberStatus get_member_status(Scenario& scenario, int node_index) {
+  return scenario.get_cluster()
+      .execute_request(make_cluster_request())
+      .cluster()
+      .members(node_index);
+}
+
+using LinkDefectTest = testing::TestWithParam<LinkDefect>;
+
+// The chain enters and leaves n1 on different links, so it needs a defective one in every cycle.
+TEST_P(LinkDefectTest, RunPaysOnlyForTheDetection) {
+  Scenario scenario(make_long_run_options());
+  for (int index = 2; index < 6; ++index) {
+    break_link(scenario.get_cluster(), 1, index, GetParam());
+    if (GetParam() == LinkDefect::kNoBlobs)
+      break_link(scenario.get_cluster(), index, 1, GetParam());
+  }
+  EXPECT_LT(measure_run_s(scenario), measure_healthy_run_s() + 60);
+  EXPECT_FALSE(get_member_status(scenario, 1).unreachable_names().empty());
+  wait_for_recovery(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDefects, LinkDefectTest, testing::ValuesIn(kLinkDefects));
+
+TEST(RelayTest, RepairedLinkIsUsedAgain) {
+  Scenario scenario;
+  break_link(scenario.get_cluster(), 1, 2, LinkDefect::kOneWay);
+  scenario.get_loop().run_for(10s);
+  ASSERT_EQ(get_member_status(scenario, 1).unreachable_names_size(), 1);
+  EXPECT_EQ(get_member_status(scenario, 1).unreachable_names(0), "n2");
+  scenario.get_cluster().get_network().set_link_fault(1, 2, {});
+  scenario.get_loop().run_for(10s);
+  for (const int index : {1, 2})
+    EXPECT_EQ(get_member_status(scenario, index).unreachable_names_size(), 0);
+}
+
+TEST(RelayTest, UniformlySlowNetworkRelaysAlmostNothing) {
+  const auto count_transfers = [](double transfer_s) {
+    Scenario scenario(make_long_run_options());
+    SimulatedNetwork& network = scenario.get_cluster().get_network();
+    scenario.submit_job();
+    network.set_conditions(
+        {.blob_byte_duration_s = transfer_s / scenario.get_job().problem().state_size_bytes()});
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+    return network.get_statistics().blob_count;
+  };
+  EXPECT_LT(count_transfers(5), 1.25 * count_transfers(0.5));
+}
+
+using WorkerDefectTest = testing::TestWithParam<WorkerDefect>;
+
+TEST_P(WorkerDefectTest, RunCompletesOnTheOtherNodes) {
+  Scenario scenario(make_long_run_options());
+  scenario.get_node(1).set_worker_defect(GetParam());
+  EXPECT_LT(measure_run_s(scenario), measure_healthy_run_s() + 90);
+  wait_for_cleanup(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDefects, WorkerDefectTest, testing::ValuesIn(kWorkerDefects));
+
+TEST(FaultyNodeTest, NodeIsShownAndIsTriedAgain) {
+  ScenarioOptions options = make_long_run_options();
+  options.problem.tolerance = 0;
+  options.solve_duration = 10s;
+  Scenario scenario(options);
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_node(1).set_worker_defect(WorkerDefect::kDies);
+  scenario.submit_job();
+  const auto has_fault = [&] { return get_member_status(scenario, 1).model_faults_size() > 0; };
+  cluster.wait_until_clear([&] { return has_fault() ? "" : "n1 shows no fault"; }, 5min);
+  scenario.get_node(1).set_worker_defect(WorkerDefect::kNone);
+  const auto get_work_s = [&] {
+    return scenario.get_node(1).get_processor().get_completed_work_s();
+  };
+  const double earlier_work_s = get_work_s();
+  scenario.get_loop().run_for(50s);
+  EXPECT_EQ(get_work_s(), earlier_work_s);
+  scenario.wait_until_complete();
+  EXPECT_FALSE(has_fault());
+  EXPECT_GT(get_work_s(), earlier_work_s);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(FaultyNodeTest, IsolatedNodeDoesNotFailTheRun) {
+  Scenario scenario({.node_count = 3, .solve_duration = 10s});
+  scenario.submit_job();
+  scenario.wait_until_accepted(1);
+  scenario.get_node(1).set_worker_defect(WorkerDefect::kDies);
+  isolate_node(scenario.get_cluster(), 1);
+  scenario.get_loop().run_for(3min);
+  scenario.get_cluster().get_network().unblock_all();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(StallTest, StatusNamesTheCauseUntilTheRunAdvances) {
+  Scenario scenario(make_long_run_options());
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  EXPECT_EQ(scenario.get_status().stall_cause(), "");
+  for (SimulatedNode& node : cluster.get_nodes()) node.set_worker_defect(WorkerDefect::kHangs);
+  std::string cause;
+  cluster.wait_until_clear(
+      [&] {
+        cause = scenario.get_status().stall_cause();
+        return cause.empty() ? "no stall is reported" : "";
+      },
+      3min);
+  EXPECT_NE(cause.find("made no progress on node"), std::string::npos) << cause;
+  // The tasks that have started stay hung.
+  for (SimulatedNode& node : cluster.get_nodes()) node.set_worker_defect(WorkerDefect::kNone);
+  const int accepted_count = scenario.get_status().accepted_count();
+  scenario.wait_until_accepted(accepted_count + 1);
+  EXPECT_EQ(scenario.get_status().stall_cause().find(cause), std::string::npos);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(StallTest, RunThatWaitsBehindAnUrgentOneIsNotStalled) {
+  Scenario scenario(make_long_run_options());
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  pb::Job job = make_job(scenario.get_job().problem(), /*solve_duration=*/2min);
+  job.set_priority(pb::PRIORITY_URGENT);
+  scenario.get_cluster().execute_request(make_submit_request("urgent", job));
+  for (int count = 0; count < 30; ++count) {
+    scenario.get_loop().run_for(10s);
+    ASSERT_EQ(scenario.get_status().stall_cause(), "");
+  }
+  EXPECT_EQ(scenario.get_status().state(), pb::RUN_STATE_RUNNING);
+}
+
+}  // namespace
+}  // namespace parareal::simulator
