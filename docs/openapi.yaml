@@ -385,6 +385,7 @@ components:
         owner: { type: string, maxLength: 200 }
         splitting: { type: boolean, default: true }
         max_gang_size: { type: integer, minimum: 1, maximum: 1000000 }
+        slots_per_solve: { type: integer, minimum: 1, maximum: 1000000 }
         retention_days: { type: number, minimum: 0.000001, maximum: 36500 }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
