@@ -13,8 +13,9 @@ constexpr char kRequestId[] = "scenario";
 }  // namespace
 
 Scenario::Scenario(const ScenarioOptions& options)
-    : job_(make_job(add_test_problem(references_, options.problem, options.has_input),
-                    options.solve_duration)),
+    : job_(make_job(
+          add_test_problem(references_, options.problem, options.has_input, options.max_tile_count),
+          options.solve_duration)),
       cluster_(references_,
                {.seed = options.seed,
                 .log_file = std::getenv("PARAREAL_SIMULATOR_LOG") != nullptr ? stdout : nullptr}),

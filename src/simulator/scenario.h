@@ -13,6 +13,7 @@ struct ScenarioOptions {
   int node_count = 5;
   TestProblemOptions problem = {};
   bool has_input = false;
+  int max_tile_count = 0;
   Duration solve_duration = std::chrono::seconds(2);
   uint64_t seed = 1;
 };

@@ -87,6 +87,16 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
   return duration;
 }
 
+bool SimulatedNetwork::are_linked(int first_index, int second_index) const {
+  const auto is_open = [this](int source_index, int destination_index) {
+    const LinkFault fault = get_link_fault(source_index, destination_index);
+    return !blocked_directions_.contains({source_index, destination_index}) && !fault.drops_blobs &&
+           !fault.drops_messages && fault.blob_delay + fault.message_delay == Duration(0);
+  };
+  return first_index == second_index ||
+         (is_open(first_index, second_index) && is_open(second_index, first_index));
+}
+
 void SimulatedNetwork::block_direction(int source_index, int destination_index) {
   blocked_directions_.insert({source_index, destination_index});
 }

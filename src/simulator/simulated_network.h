@@ -65,6 +65,9 @@ class SimulatedNetwork {
   // Delivers `message` now, unless its direction is blocked.
   void deliver_message(NetworkMessage message);
 
+  // Whether bulk data passes directly in both directions.
+  bool are_linked(int first_index, int second_index) const;
+  const NetworkConditions& get_conditions() const { return conditions_; }
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Blocks are counted, so that overlapping partitions end independently.
   void block_direction(int source_index, int destination_index);

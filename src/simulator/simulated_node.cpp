@@ -52,6 +52,7 @@ void SimulatedNode::crash(CrashKind kind) {
     deferred_actions_.clear();
     queued_batch_ids_.clear();
     active_transfers_.clear();
+    gangs_.handle_crash();
     processor_.cancel_all_tasks();
     processor_.set_frozen(false);
     disk_.interrupt_writes(loop_.get_random());

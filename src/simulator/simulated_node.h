@@ -8,6 +8,7 @@
 #include "protocol/node.h"
 #include "simulator/history_checker.h"
 #include "simulator/simulated_disk.h"
+#include "simulator/simulated_gangs.h"
 #include "simulator/simulated_network.h"
 #include "simulator/simulated_processor.h"
 
@@ -32,6 +33,8 @@ struct NodeContext {
   std::function<void(const TaskStart&)> task_observer;
   // If set, is called for each hint to prepare a model.
   std::function<void(int node_index)> preparation_observer{};
+  // By address, the nodes that have ever had a gang member.
+  std::map<std::string, SimulatedGangs*> gang_hosts{};
 };
 
 struct MachineProperties {
@@ -122,10 +125,13 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void suspend_task(TaskId task_id) override;
   void resume_task(TaskId task_id) override;
   void cancel_task(TaskId task_id) override;
+  GangEnvironment* get_gang_environment() override { return &gangs_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
 
  private:
+  friend class SimulatedGangs;
+
   struct PendingRequest {
     Instant arrival_time;
     Digest fetched_digest;
@@ -159,6 +165,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   SimulatedDisk disk_;
   std::vector<std::string> member_addresses_;
   SimulatedProcessor processor_;
+  SimulatedGangs gangs_{*this};
 
   // The monotonic clock read `clock_value_` at the simulated time `clock_set_time_`.
   Instant clock_value_{0};

@@ -67,7 +67,7 @@ InProcessRun run_and_compare_with_serial(const pb::Problem& problem) {
 }  // namespace
 
 const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemOptions& options,
-                                    bool has_input) {
+                                    bool has_input, int max_tile_count) {
   // This default, when it is explicit, keeps a small problem from falling back to a simpler method.
   TestProblemOptions explicit_options = options;
   if (options.scheme_options.empty()) {
@@ -75,6 +75,10 @@ const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemO
   }
   pb::Problem problem = make_test_problem(explicit_options);
   InProcessRun run = run_and_compare_with_serial(problem);
+  problem.set_max_tile_count(max_tile_count);
+  if (max_tile_count > 0) {
+    problem.add_split_solver_indexes(problem.scheme().coarse_solver_index());
+  }
   if (has_input) {
     const std::array values{options.tolerance, 1.0 * options.slice_count};
     pb::ModelInput& input = *problem.mutable_model()->add_inputs();
@@ -102,8 +106,9 @@ const ProblemCatalog& get_problem_catalog() {
     Random random(1);
     while (catalog.problems.size() < kCatalogSize) {
       const TestProblemOptions options = draw_problem_options(random);
+      const int max_tile_count = catalog.problems.size() % 2 == 0 ? 0 : 8;
       catalog.problems.push_back(
-          &add_test_problem(catalog.references, options, random.draw_boolean(0.3)));
+          &add_test_problem(catalog.references, options, random.draw_boolean(0.3), max_tile_count));
     }
     return catalog;
   }();

@@ -9,9 +9,10 @@
 namespace parareal::simulator {
 
 // Solves the problem in this process and adds it to `references`. With `has_input`, the problem
-// also names an input blob, which the cluster has to replicate like any other.
+// also names an input blob, which the cluster has to replicate like any other. Simulated gangs
+// may split its fine and chain solvers into `max_tile_count` tiles.
 const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemOptions& options,
-                                    bool has_input = false);
+                                    bool has_input = false, int max_tile_count = 0);
 
 // A job whose fine solve of one slice takes `solve_duration` at speed 1.
 pb::Job make_job(const pb::Problem& problem, Duration solve_duration);

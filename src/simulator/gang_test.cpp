@@ -1,0 +1,101 @@
+// Timing and fault properties of gangs, in simulated time.
+#include <gtest/gtest.h>
+
+#include "common/run_id.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kNodeCount = 8;
+constexpr int kSliceCount = 32;
+constexpr auto kSolveDuration = 80s;
+// With all slots and no overhead.
+constexpr auto kIdealDuration = kSliceCount * kSolveDuration / kNodeCount;
+
+ScenarioOptions make_sequential_options() {
+  return {.node_count = kNodeCount,
+          .problem = {.step_count = 3200, .slice_count = kSliceCount, .tolerance = 0},
+          .max_tile_count = 64,
+          .solve_duration = kSolveDuration};
+}
+
+Duration get_duration(const pb::RunStatus& status) {
+  EXPECT_EQ(status.state(), pb::RUN_STATE_COMPLETE);
+  return std::chrono::milliseconds(status.finished_at_ms() - status.submitted_at_ms());
+}
+
+Duration time_second_job(Scenario& scenario, const pb::Job& job) {
+  scenario.get_cluster().execute_request(make_submit_request("second", job));
+  return get_duration(scenario.get_cluster().wait_for_outcome(compute_run_id("second"), 1h).run());
+}
+
+TEST(GangTest, SequentialRunUsesEveryIdleSlot) {
+  Scenario scenario(make_sequential_options());
+  scenario.submit_job();
+  EXPECT_LT(get_duration(scenario.wait_until_complete()), 1.05 * kIdealDuration);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(GangTest, JobLimitsTheSizeOfItsGang) {
+  Scenario scenario(make_sequential_options());
+  pb::Job job = scenario.get_job();
+  job.set_max_gang_size(kNodeCount / 4);
+  EXPECT_NEAR(time_second_job(scenario, job) / (1.0 * kIdealDuration), 4, 0.1);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(GangTest, LateRunEndsTogetherWithTheFirst) {
+  Scenario scenario(make_sequential_options());
+  scenario.submit_job();
+  scenario.get_loop().run_for(kIdealDuration / 2);
+  EXPECT_LT(time_second_job(scenario, scenario.get_job()), 1.65 * kIdealDuration);
+  EXPECT_GT(get_duration(scenario.wait_until_complete()), 1.7 * kIdealDuration);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(GangTest, UrgentRunTakesTheSlotsOfAnotherGangAtOnce) {
+  Scenario scenario(make_sequential_options());
+  scenario.submit_job();
+  scenario.get_loop().run_for(32s);
+  pb::Job job = scenario.get_job();
+  job.set_priority(pb::PRIORITY_URGENT);
+  EXPECT_LT(time_second_job(scenario, job), 1.05 * kIdealDuration);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(GangTest, CancelledRunFreesItsMembers) {
+  Scenario scenario(make_sequential_options());
+  scenario.submit_job();
+  scenario.get_loop().run_for(15s);
+  ASSERT_EQ(scenario.sum_statistic(&NodeStatistics::running_task_count), kNodeCount);
+  scenario.get_cluster().execute_request(make_cancel_request(scenario.get_run_id()));
+  scenario.get_loop().run_for(2s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::running_task_count), 0);
+}
+
+// One of the nodes is the leader.
+TEST(GangTest, LossOfAnyNodeCostsTheDetectionAndAFewSlices) {
+  const std::vector<std::function<void(Scenario&, int)>> faults{
+      [](Scenario& scenario, int index) { scenario.get_node(index).crash(CrashKind::kPowerLoss); },
+      [](Scenario& scenario, int index) { scenario.get_node(index).pause(); },
+      [](Scenario& scenario, int index) { isolate_node(scenario.get_cluster(), index); }};
+  for (size_t fault_index = 0; fault_index < faults.size(); ++fault_index) {
+    for (int node_index = 0; node_index < kNodeCount; ++node_index) {
+      Scenario scenario(make_sequential_options());
+      scenario.submit_job();
+      scenario.get_loop().run_for(19s);
+      faults[fault_index](scenario, node_index);
+      EXPECT_LT(get_duration(scenario.wait_until_complete()),
+                10s + (kSliceCount + 3) * kSolveDuration / (kNodeCount - 1))
+          << "fault_index=" << fault_index << " node_index=" << node_index;
+      EXPECT_EQ(scenario.get_violation(), "");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace parareal::simulator
