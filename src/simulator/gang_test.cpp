@@ -12,8 +12,10 @@ using namespace std::chrono_literals;
 constexpr int kNodeCount = 8;
 constexpr int kSliceCount = 32;
 constexpr auto kSolveDuration = 80s;
+// The test model is a plug-in, so three slices are solved on two layouts.
+constexpr int kSolveCount = kSliceCount + 3;
 // With all slots and no overhead.
-constexpr auto kIdealDuration = kSliceCount * kSolveDuration / kNodeCount;
+constexpr auto kIdealDuration = kSolveCount * kSolveDuration / kNodeCount;
 
 ScenarioOptions make_sequential_options() {
   return {.node_count = kNodeCount,
@@ -90,7 +92,7 @@ TEST(GangTest, LossOfAnyNodeCostsTheDetectionAndAFewSlices) {
       scenario.get_loop().run_for(19s);
       faults[fault_index](scenario, node_index);
       EXPECT_LT(get_duration(scenario.wait_until_complete()),
-                10s + (kSliceCount + 3) * kSolveDuration / (kNodeCount - 1))
+                10s + (kSolveCount + 3) * kSolveDuration / (kNodeCount - 1))
           << "fault_index=" << fault_index << " node_index=" << node_index;
       EXPECT_EQ(scenario.get_violation(), "");
     }

@@ -91,7 +91,10 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
   cluster.set_task_observer([&](const TaskStart& start) {
     const double time_s = to_seconds(cluster.get_loop().get_time());
     if (start.run_id != urgent_id) {
-      preemption_count += time_s < urgent_end_times_s[start.node_index];
+      // Vector arithmetic takes milliseconds, and preempts everything.
+      const bool is_solve =
+          start.task.kind() == pb::TASK_KIND_COARSE || start.task.kind() == pb::TASK_KIND_FINE;
+      preemption_count += is_solve && time_s < urgent_end_times_s[start.node_index];
     } else if (start.task.kind() == pb::TASK_KIND_FINE) {
       urgent_end_times_s[start.node_index] = time_s + start.work_s;
     }

@@ -14,6 +14,7 @@ constexpr size_t kMaxSubmittedCount = 3;
 constexpr double kRoundingThreshold = 0.25;
 // A change of size by this factor is worth the loss of a task of unknown length.
 constexpr double kLargeChangeFactor = 1.25;
+constexpr int kFreeRestartCount = 4;
 constexpr double kHangFactor = 8;
 constexpr Intervals kHangGracePeriod{30};
 constexpr int kSplitCheckCount = 3;
@@ -41,6 +42,7 @@ void Gang::advance(double slot_share, const SweepQueue::Limits& limits) {
   recruiter_.resize(size, members_);
   std::vector<GangMemberAddress> ready_members = recruiter_.choose_ready_members(size);
   if (attempt_id_ && should_restart(ready_members)) {
+    ++restart_count_;
     end_attempt();
     recruiter_.resize(size, members_);
   }
@@ -75,6 +77,12 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members) c
   const double size = std::ssize(members_);
   const double new_size = std::ssize(ready_members);
   const Duration elapsed_time = context_.runtime.get_time() - task_started_at_;
+  // A size that keeps changing must not keep every task from finishing.
+  if (restart_count_ >= kFreeRestartCount &&
+      !context_.runtime.has_elapsed(
+          task_started_at_, {std::ldexp(1.0, std::min(restart_count_ - kFreeRestartCount, 16))})) {
+    return false;
+  }
   const auto remaining_time = task_slot_time_ / size - elapsed_time;
   const bool is_large_change =
       std::max(size, new_size) >= kLargeChangeFactor * std::min(size, new_size);
@@ -100,6 +108,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   const bool was_checked = split_checks_.front();
   split_checks_.pop_front();
   task_started_at_ = context_.runtime.get_time();
+  restart_count_ = 0;
   task_time_ = timing.solve_time;
   task_slot_time_ = timing.solve_time * std::ssize(members_);
   if (was_checked) {
@@ -119,14 +128,18 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
 }
 
 bool Gang::is_task_hung() const {
-  if (!queue_.get_current_task() || task_time_ == Duration(0)) return false;
+  if (!queue_.get_current_task() || run_.estimate_fine_solve_us() == 0) return false;
   const double expected_us =
-      std::max({run_.estimate_fine_solve_us() / std::ssize(members_),
+      std::max({run_.estimate_fine_solve_us() / (task_time_ > Duration(0) ? members_.size() : 1),
                 static_cast<double>(task_slot_time_.count()) / std::ssize(members_),
                 static_cast<double>(task_time_.count())});
   const Duration excess = context_.runtime.get_time() - task_started_at_ -
                           context_.runtime.get_duration(kHangGracePeriod);
   return excess.count() > kHangFactor * expected_us;
+}
+
+void Gang::reject_members() {
+  for (const GangMemberAddress& member : members_) recruiter_.reject_member(member.member_id);
 }
 
 void Gang::end_attempt(int failed_member_index) {

@@ -35,6 +35,8 @@ class Gang {
   void record_task(const pb::TaskResult& result, const GangTiming& timing);
   // Whether the current task has taken far longer than its run's others.
   bool is_task_hung() const;
+  // For a failure that no single member can be blamed for.
+  void reject_members();
   // `failed_member_index` is -1 unless that member is to be avoided.
   void end_attempt(int failed_member_index = -1);
 
@@ -58,6 +60,7 @@ class Gang {
   std::deque<bool> split_checks_;  // For each submitted task.
   // By kind and solver: the slice from which the next split task is solved twice.
   std::map<std::pair<pb::TaskKind, int>, int> next_check_indexes_;
+  int restart_count_ = 0;  // For changes of size, since the last result.
   Instant task_started_at_{};
   Duration task_time_{};
   Duration task_slot_time_{};

@@ -133,7 +133,10 @@ void RunLeader::advance() {
     return run_->report(report, [](bool) {});
   }
   run_->poll_progress(kRetryPeriod);
-  if (gang_.is_task_hung()) handle_failure({.message = "a task took far longer than the others"});
+  if (gang_.is_task_hung()) {
+    gang_.reject_members();
+    handle_failure({.message = "a task took far longer than the others"});
+  }
   maintain_sweeps();
   const SweepQueue::Limits limits = get_limits();
   if (queue_.get_current_task() || queue_.has_unfinished_request() ||
@@ -211,6 +214,7 @@ void RunLeader::publish_demand() {
   estimate_remaining_work(run_->get_problem(), progress_, demand);
   if (is_busy && demand.gang_work() == 0) demand.set_gang_work(1);
   demand.set_fine_solve_us(run_->estimate_fine_solve_us());
+  if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();
   demand.set_max_gang_size(is_busy ? gang_.get_max_size(latest_task_) : 0);
   const std::vector<uint32_t> hashes = recruiter_.get_node_hashes();
   const bool has_changed = demand.max_gang_size() != demand_.max_gang_size() ||

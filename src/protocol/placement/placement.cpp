@@ -70,6 +70,7 @@ bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
 
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
   return membership.can_compute(name, get_model_id(problem)) &&
+         membership.find(name)->process().solve_slot_count() >= problem.slots_per_solve() &&
          is_equipped(*membership.find(name), problem);
 }
 

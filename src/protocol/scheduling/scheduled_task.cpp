@@ -42,7 +42,10 @@ TaskClass ScheduledTask::get_class() const {
   return apply_priority(is_chain() ? TaskClass::kChain : TaskClass::kSolve, job->priority());
 }
 
-int ScheduledTask::get_slot_count() const { return 1; }
+int ScheduledTask::get_slot_count() const {
+  if (is_member() || (is_chain() && !is_chain_solve())) return 1;
+  return std::max<int>(job->problem().slots_per_solve(), 1);
+}
 
 double ScheduledTask::get_chain_cost_ratio() const {
   return sequential_work > 0 ? sequential_work / run->get_steps_per_slice() : 1;

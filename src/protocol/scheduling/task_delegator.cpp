@@ -22,20 +22,21 @@ constexpr size_t kMinPeerCount = 8;
 // A chain solve is pushed to at most this many peers, one after another.
 constexpr int kMaxPushCount = 3;
 
-Duration estimate_delegation_cost(const ScheduledTask& task) {
-  const std::chrono::duration<double> transfer_time(task.job->problem().state_size_bytes() /
-                                                    kDelegationBytesPerS);
-  return kDelegationLatency + std::chrono::duration_cast<Duration>(transfer_time);
-}
-
 // Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
 bool delays_solves(const ScheduledTask& task, Instant now) {
   return !task.is_chain() ||
-         (task.is_chain_solve() && std::max(task.estimate_time(), task.get_active_time(now)) >
-                                       kLongChainSolveFactor * estimate_delegation_cost(task));
+         (task.is_chain_solve() &&
+          std::max(task.estimate_time(), task.get_active_time(now)) >
+              kLongChainSolveFactor * estimate_delegation_cost(task.job->problem()));
 }
 
 }  // namespace
+
+Duration estimate_delegation_cost(const pb::Problem& problem) {
+  const std::chrono::duration<double> transfer_time(problem.state_size_bytes() /
+                                                    kDelegationBytesPerS);
+  return kDelegationLatency + std::chrono::duration_cast<Duration>(transfer_time);
+}
 
 TaskDelegator::TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
                              const DemandTable& demands, Scheduler& scheduler)
@@ -115,9 +116,10 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
   std::vector<std::string> names = choose_peers();
   std::erase_if(names, [&](const std::string& name) {
     const auto remote_time = get_neighbour_solve_time_ratio(name) * solve_time;
-    return local_time <=
-               std::max(kHedgeMargin * remote_time, remote_time + estimate_delegation_cost(task)) ||
+    return local_time <= std::max(kHedgeMargin * remote_time,
+                                  remote_time + estimate_delegation_cost(task.job->problem())) ||
            !context_.membership.can_compute(name, offer.model_id()) ||
+           demands_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
   });
   if (names.empty()) return;

@@ -17,6 +17,9 @@ inline constexpr double kHedgeMargin = 1.25;
 // smaller margin costs more transfers and gains nothing (journal/scheduling.md).
 inline constexpr double kStealMargin = 1.1;
 
+// What a solve loses by running on another node than its input's.
+Duration estimate_delegation_cost(const pb::Problem& problem);
+
 class TaskDelegator {
  public:
   TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
