@@ -3,7 +3,7 @@ if(NOT PARAREAL_BUILD_TESTS)
 endif()
 
 add_executable(work_ratio work_ratio_main.cpp)
-target_link_libraries(work_ratio PRIVATE parareal_standard_cases nlohmann_json::nlohmann_json)
+target_link_libraries(work_ratio PRIVATE parareal_standard_cases parareal_cli_jobs)
 
 add_executable(io_benchmark io_benchmark_main.cpp)
 target_link_libraries(io_benchmark PRIVATE parareal_daemon)

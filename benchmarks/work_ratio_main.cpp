@@ -1,5 +1,6 @@
-// Runs ocean-heat cases in this process, and prints one JSON line for each: the work ratio W, the
-// certified bound, the true error, and the simulated latency on an idle cluster.
+// Runs ocean-heat cases or job files in this process, and prints one JSON line for each: the
+// scheme, the work ratio W, the certified bound, the true error, and the simulated latency on an
+// idle cluster without gangs.
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -9,13 +10,13 @@
 #include <thread>
 #include <vector>
 
-#include "ocean_heat/ocean_heat.h"
+#include "cli/jobs/job_file.h"
 #include "scheme/oracles/idle_cluster_replay.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/serial.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
-#include "scheme/selection/problem_completion.h"
+#include "scheme/selection/method.h"
 #include "standard_cases/standard_cases.h"
 
 namespace parareal {
@@ -24,6 +25,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 struct Options {
+  std::vector<std::string> job_paths;
   std::vector<std::string> case_names = {"DN", "AN", "ANW"};
   std::vector<int64_t> grid = {64, 64, 16};
   std::vector<int64_t> seeds = {0};
@@ -33,42 +35,70 @@ struct Options {
   std::string schedule = "throughput";
   std::vector<std::string> scheme_options;
   int thread_count = static_cast<int>(std::thread::hardware_concurrency());
+  bool is_splitting_disabled = false;
   bool skips_serial = false;
   std::string task_file;
   ClusterTiming timing;
 };
 
-pb::Problem make_problem(const Options& options, const std::string& case_name, int64_t seed) {
-  pb::Problem problem;
+cli::LoadedJob make_standard_job(const Options& options, const std::string& case_name,
+                                 int64_t seed) {
+  cli::LoadedJob job;
+  job.source = fmt::format("{} seed={}", case_name, seed);
+  pb::Problem& problem = *job.job.mutable_problem();
   problem.set_step_count(options.step_count);
   problem.set_slice_count(options.slice_count);
   problem.set_tolerance(options.tolerance);
+  *problem.mutable_model() = make_standard_model(case_name, options.grid, seed);
+  return job;
+}
+
+Result<std::vector<cli::LoadedJob>> load_jobs(const Options& options) {
+  std::vector<cli::LoadedJob> jobs;
+  cli::Connection connection;
+  for (const std::string& path : options.job_paths) {
+    Result<cli::LoadedJob> job = cli::read_job_file(path, connection);
+    RETURN_IF_ERROR(job);
+    jobs.push_back(*std::move(job));
+  }
+  if (!jobs.empty()) return jobs;
+  for (const std::string& case_name : options.case_names) {
+    for (const int64_t seed : options.seeds)
+      jobs.push_back(make_standard_job(options, case_name, seed));
+  }
+  return jobs;
+}
+
+void apply_scheme_options(const Options& options, pb::Problem& problem) {
   if (options.schedule == "latency") problem.set_schedule(pb::SCHEDULE_LATENCY);
+  if (options.is_splitting_disabled) problem.set_is_splitting_disabled(true);
   for (const std::string& option : options.scheme_options) {
     *problem.add_scheme_options() = parse_scheme_option(option);
   }
-  *problem.mutable_model() = make_standard_model(case_name, options.grid, seed);
-  return problem;
 }
 
-// Runs `problem`. Unless the serial solve is skipped, stores the largest error at a slice's end in
-// `true_error`, and fails if an error exceeds its bound.
+// Runs `job`. Unless the serial solve is skipped, stores the largest error at a slice's start or
+// end in `true_error`, and fails if an error exceeds its bound.
 Result<InProcessRun> run_and_compare(const Options& options, ModelInstance& model,
-                                     const pb::Problem& problem, double& true_error) {
-  Result<std::vector<double>> serial_state = solve_to_step(model, problem, 0);
+                                     const cli::LoadedJob& job, double& true_error) {
+  const pb::Problem& problem = job.get_problem();
+  Result<std::vector<double>> serial_state =
+      solve_to_step(model, problem, problem.first_step_index());
   RETURN_IF_ERROR(serial_state);
-  const auto compare = [&](const pb::Certificate& certificate, std::span<const double> /*start*/,
+  const auto compare = [&](const pb::Certificate& certificate, std::span<const double> start_state,
                            std::span<const double> output) -> Result<void> {
     if (options.skips_serial) return {};
+    const double start_error = compute_distance(start_state, *serial_state);
     const StepRange steps = get_step_range(problem, certificate.slice_index());
     RETURN_IF_ERROR(model.advance_fine(*serial_state, steps.first_step_index, steps.step_count));
-    const double error = compute_distance(output, *serial_state);
+    const double error = std::max(start_error, compute_distance(output, *serial_state));
     true_error = std::max(true_error, error);
     if (error <= certificate.error_bound()) return {};
     return make_error(ErrorCode::kModelFailure, "slice_index={} has error={} above error_bound={}",
                       certificate.slice_index(), error, certificate.error_bound());
   };
-  return run_in_process(ocean_heat::get_model(), problem, {}, {options.thread_count, compare});
+  return run_in_process(model.get_model(), problem, job.get_inputs(),
+                        {options.thread_count, compare});
 }
 
 void write_tasks(const std::string& path, const InProcessRun& run, const Replay& replay) {
@@ -83,13 +113,17 @@ void write_tasks(const std::string& path, const InProcessRun& run, const Replay&
   }
 }
 
-Result<Json> measure_case(const Options& options, const std::string& case_name, int64_t seed) {
-  pb::Problem problem = make_problem(options, case_name, seed);
-  const auto model = ModelInstance::create(ocean_heat::get_model(), problem, {});
+Result<Json> measure_job(const Options& options, cli::LoadedJob& job) {
+  if (!cli::is_model_reentrant(job)) {
+    return make_error(ErrorCode::kInvalidArgument, "model.name={}; expected ocean-heat",
+                      job.get_problem().model().name());
+  }
+  apply_scheme_options(options, *job.job.mutable_problem());
+  const auto model = cli::create_model(job);
   RETURN_IF_ERROR(model);
-  RETURN_IF_ERROR(complete_problem(**model, problem));
+  const pb::Problem& problem = job.get_problem();
   double true_error = 0;
-  const Result<InProcessRun> run = run_and_compare(options, **model, problem, true_error);
+  const Result<InProcessRun> run = run_and_compare(options, **model, job, true_error);
   RETURN_IF_ERROR(run);
   if (run->failure) return Error{ErrorCode::kModelFailure, run->failure->message()};
 
@@ -99,11 +133,19 @@ Result<Json> measure_case(const Options& options, const std::string& case_name, 
   for (const auto& certificate : run->certificates) {
     fine_solve_count += certificate.fine_solve_count();
   }
+  const auto parallel_slice_count = std::ranges::count_if(
+      run->certificates, [](const pb::Certificate& certificate) { return certificate.jump() > 0; });
+  const double serial_time_s = static_cast<double>(problem.step_count()) * options.timing.step_s;
   return Json{
-      {"case", case_name},
-      {"seed", seed},
+      {"job", job.source},
+      {"method", get_method_name(get_method(problem))},
+      {"predicted_work_ratio", problem.scheme().predicted_work_ratio()},
+      {"predicted_parallel_work_ratio", problem.scheme().predicted_parallel_work_ratio()},
+      {"predicted_chain_ratio", problem.scheme().predicted_chain_ratio()},
+      {"parallel_slice_share", static_cast<double>(parallel_slice_count) / problem.slice_count()},
+      {"critical_path_ratio", replay.acceptance_times_s.back() / serial_time_s},
       {"work_ratio", compute_work_ratio(problem, run->certificates)},
-      {"fine_solves_per_slice", fine_solve_count / options.slice_count},
+      {"fine_solves_per_slice", fine_solve_count / problem.slice_count()},
       {"error_bound", run->certificates.back().error_bound()},
       {"true_error", options.skips_serial ? Json() : Json(true_error)},
       {"simulated_latency_minutes", replay.acceptance_times_s.back() / 60},
@@ -114,6 +156,7 @@ Result<Json> measure_case(const Options& options, const std::string& case_name, 
 
 void add_options(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
+  app.add_option("--jobs", options.job_paths, "Job files, which replace the cases");
   app.add_option("--cases", options.case_names)
       ->check(CLI::IsMember({"AL", "AN", "ALW", "ANW", "DL", "DN", "DLW", "DNW"}));
   app.add_option("--grid", options.grid, "nx ny nz")->expected(3);
@@ -124,6 +167,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--schedule", options.schedule)->check(CLI::IsMember({"throughput", "latency"}));
   app.add_option("--scheme", options.scheme_options, "KEY=VALUE entries of the [scheme] table");
   app.add_option("--threads", options.thread_count);
+  app.add_flag("--no-splitting", options.is_splitting_disabled, "As the job key splitting = false");
   app.add_flag("--skip-serial", options.skips_serial, "Do not measure the true error");
   app.add_option("--tasks", options.task_file, "Write the last case's simulated tasks as CSV");
   app.add_option("--step-s", options.timing.step_s, "Simulated time of a fine step");
@@ -139,16 +183,19 @@ int main(int argc, char** argv) {
   CLI::App app("Measures the work ratio of ocean-heat cases");
   parareal::add_options(app, options);
   CLI11_PARSE(app, argc, argv);
-  for (const std::string& case_name : options.case_names) {
-    for (const int64_t seed : options.seeds) {
-      const auto row = parareal::measure_case(options, case_name, seed);
-      if (!row) {
-        fmt::print(stderr, "{} with seed={}: {}\n", case_name, seed, row.error().message);
-        return 1;
-      }
-      fmt::print("{}\n", row->dump());
-      std::fflush(stdout);
+  auto jobs = parareal::load_jobs(options);
+  if (!jobs) {
+    fmt::print(stderr, "{}\n", jobs.error().message);
+    return 1;
+  }
+  for (parareal::cli::LoadedJob& job : *jobs) {
+    const auto row = parareal::measure_job(options, job);
+    if (!row) {
+      fmt::print(stderr, "{}: {}\n", job.source, row.error().message);
+      return 1;
     }
+    fmt::print("{}\n", row->dump());
+    std::fflush(stdout);
   }
   return 0;
 }

@@ -7,7 +7,7 @@
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
-#include "scheme/selection/problem_completion.h"
+#include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
 namespace {

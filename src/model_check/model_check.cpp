@@ -10,7 +10,9 @@
 #include "model_check/determinism_checks.h"
 #include "model_check/prediction.h"
 #include "model_check/tile_checks.h"
+#include "scheme/selection/method.h"
 #include "scheme/selection/problem_completion.h"
+#include "scheme/selection/scheme_description.h"
 
 namespace parareal::model_check {
 namespace {
@@ -112,12 +114,13 @@ class Checker {
     return {};
   }
 
-  // The trial run has fewer slices, which must not cause a fallback that the job does not have.
+  // The trial run has fewer slices, which must not change its method.
   pb::Problem make_trial_problem() const {
     pb::Problem problem = submitted_problem_;
-    if (problem.scheme_options().empty() && problem_.scheme().fallback() == pb::FALLBACK_NONE) {
-      *problem.add_scheme_options() = make_text_parameter(
-          "method", problem_.scheme().reuses_within_budget() ? "multilevel" : "windowed");
+    if (problem.scheme_options().empty()) {
+      problem.set_schedule(pb::SCHEDULE_THROUGHPUT);
+      *problem.add_scheme_options() =
+          make_text_parameter("method", get_method_name(get_method(problem_)));
     }
     return problem;
   }

@@ -8,7 +8,7 @@
 #include "job/certificate_json.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/problem/problem.h"
-#include "scheme/selection/problem_completion.h"
+#include "scheme/selection/scheme_description.h"
 
 namespace parareal::cli {
 namespace {

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "scheme/certificate/certificate.h"
+#include "scheme/machines/bound_probes.h"
 #include "scheme/problem/task.h"
 
 namespace parareal {
@@ -28,6 +29,7 @@ void CertifiedSlice::advance(TaskSource& tasks) {
   if (has_ended()) return;
   poll_background_tasks(context);
   if (iterate_) iterate_->poll(context);
+  for (PendingTask& probe : probes_) probe.poll(context);
 }
 
 std::vector<pb::Blob> CertifiedSlice::get_live_blobs() const {
@@ -65,15 +67,26 @@ bool CertifiedSlice::handle_input(const pb::SliceMessage& message, TaskContext& 
 }
 
 bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContext& context) {
-  if (phase_ == AcceptancePhase::kTesting) {
-    history_ = message.window_history();
+  if (probes_.empty()) {
+    for (pb::Task& task : make_probe_tasks(problem_, slice_index_, message.blobs(0)))
+      probes_.emplace_back(std::move(task));
+  }
+  if (phase_ == AcceptancePhase::kMeasuring) {
     const std::optional<double> jump = measure_jump(message.blobs(0), context);
     if (!jump) return false;
-    if (iterate_ && compute_bound(message, *jump) <= get_budget(problem_, slice_index_)) {
+    accepted_jump_ = *jump;
+    history_ = message.window_history();
+    may_keep_iterate_ = handle_jump(message, *jump, history_) && iterate_ &&
+                        compute_bound(message, *jump) <= get_budget(problem_, slice_index_);
+    phase_ = AcceptancePhase::kTesting;
+  }
+  if (phase_ == AcceptancePhase::kTesting) {
+    if (may_keep_iterate_) {
       if (!wait_for_iterate(*iterate_, context)) return false;
-      if (iterate_->get_output() != nullptr) return accept_iterate(message, *jump, context);
+      if (iterate_->get_output() != nullptr)
+        return accept_iterate(message, accepted_jump_, context);
     }
-    start_iterate(message.blobs(0), *jump, context, find_sequential_end(message));
+    start_iterate(message.blobs(0), accepted_jump_, context, find_sequential_end(history_));
     phase_ = AcceptancePhase::kStartingSweep;
   }
   if (phase_ == AcceptancePhase::kStartingSweep) {
@@ -90,13 +103,26 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
   return false;
 }
 
+bool CertifiedSlice::wait_for_probes(TaskContext& context) {
+  for (PendingTask& probe : probes_) {
+    if (!probe.poll(context)) return false;
+    // A model error in a probe proves nothing about the states that the run solves.
+    if (probe.get_contradiction().empty()) continue;
+    fail_slice("error_bound_contradicted",
+               fmt::format("a probe contradicts the growth bound of model {}: {}",
+                           problem_.model().name(), probe.get_contradiction()));
+    return false;
+  }
+  return true;
+}
+
 double CertifiedSlice::compute_bound(const pb::SliceMessage& message, double jump) const {
   return compute_error_bound(get_growth_bound(problem_, slice_index_), message.error_bound(), jump);
 }
 
 bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump,
                                     TaskContext& context) {
-  if (!poll_background_tasks(context)) return false;
+  if (!poll_background_tasks(context) || !wait_for_probes(context)) return false;
   const double error_bound = compute_bound(message, jump);
   if (!(error_bound <= get_budget(problem_, slice_index_))) {
     // compute_budgets rules this out, so the problem's budgets came from elsewhere.

@@ -34,9 +34,15 @@ class CertifiedSlice : public SliceMachine {
   // accepted `message`. The slice accepts that iterate afterwards and passes `history` on.
   virtual bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                                TaskContext& context) = 0;
-  // The first later slice that will not be solved in sequence, if this slice becomes the frontier
-  // on the accepted `message`.
-  virtual int find_sequential_end(const pb::SliceMessage& message) const = 0;
+  // Called once, when the accepted `message` is known to lie `jump` from the latest iterate's start
+  // state. Returns whether the slice may accept that iterate, if the certificate allows it.
+  virtual bool handle_jump(const pb::SliceMessage& /*message*/, double /*jump*/,
+                           pb::WindowHistory& /*history*/) {
+    return true;
+  }
+  // Called before the slice becomes the frontier. Returns the first later slice that will not be
+  // solved in sequence, or nothing if the run does not wait for the frontier's solve.
+  virtual std::optional<int> find_sequential_end(const pb::WindowHistory& history) const = 0;
   // Requests tasks that outlive a handler. Returns whether none is pending.
   virtual bool poll_background_tasks(TaskContext& /*context*/) { return true; }
   virtual void append_schedule_blobs(std::vector<pb::Blob>& blobs) const = 0;
@@ -59,12 +65,15 @@ class CertifiedSlice : public SliceMachine {
   bool has_successor() const { return slice_index_ + 1 < problem_.slice_count(); }
 
  private:
-  enum class AcceptancePhase { kTesting, kStartingSweep, kSolving };
+  enum class AcceptancePhase { kMeasuring, kTesting, kStartingSweep, kSolving };
 
   bool has_ended() const { return output_.certificate || output_.failure; }
   void receive_initial_state(TaskContext& context);
   bool handle_input(const pb::SliceMessage& message, TaskContext& context);
   bool handle_accepted(const pb::SliceMessage& message, TaskContext& context);
+  // Returns whether all probes have finished. Fails the slice, and never returns true, if one of
+  // them contradicts the model's growth bound.
+  bool wait_for_probes(TaskContext& context);
   double compute_bound(const pb::SliceMessage& message, double jump) const;
   bool accept_iterate(const pb::SliceMessage& message, double jump, TaskContext& context);
   void fail_slice(std::string code, std::string message);
@@ -74,7 +83,10 @@ class CertifiedSlice : public SliceMachine {
   std::optional<PendingTask> initial_state_;  // On slice 0, until it has become the input.
   std::deque<pb::SliceMessage> inputs_;
   std::shared_ptr<FineIterate> iterate_;
-  AcceptancePhase phase_ = AcceptancePhase::kTesting;
+  AcceptancePhase phase_ = AcceptancePhase::kMeasuring;
+  double accepted_jump_ = 0;
+  bool may_keep_iterate_ = false;
+  std::vector<PendingTask> probes_;
   pb::WindowHistory history_;
   WorkLog work_log_;
   SliceOutput output_;

@@ -44,6 +44,9 @@ class PendingTask {
   double get_scalar() const;
   // Empty unless the result is a failed value.
   std::string get_failure() const;
+  // Empty unless the task is a probe that has contradicted the growth bound.
+  std::string get_contradiction() const { return result_ ? result_->contradiction() : ""; }
+  double get_work() const { return result_ ? result_->work() : 0; }
 
   // Appends the inputs while the task is pending, and its outputs afterwards.
   void append_live_blobs(std::vector<pb::Blob>& blobs) const;

@@ -60,8 +60,8 @@ bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowH
   return finish_visit(make_outgoing_message(window.end, message.error_bound()), context);
 }
 
-int WindowedSlice::find_sequential_end(const pb::SliceMessage& message) const {
-  return find_serial_stretch_end(get_problem(), get_slice_index(), message.window_history());
+std::optional<int> WindowedSlice::find_sequential_end(const pb::WindowHistory& history) const {
+  return find_serial_stretch_end(get_problem(), get_slice_index(), history);
 }
 
 bool WindowedSlice::poll_background_tasks(TaskContext& context) {

@@ -21,7 +21,7 @@ class WindowedSlice : public CertifiedSlice {
   bool handle_iterate(const pb::SliceMessage& message, TaskContext& context) override;
   bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                        TaskContext& context) override;
-  int find_sequential_end(const pb::SliceMessage& message) const override;
+  std::optional<int> find_sequential_end(const pb::WindowHistory& history) const override;
   void append_schedule_blobs(std::vector<pb::Blob>& blobs) const override;
 
  private:

@@ -9,6 +9,7 @@
 #include "scheme/model/model_instance.h"
 #include "scheme/oracles/test_model.h"
 #include "scheme/selection/problem_completion.h"
+#include "scheme/selection/scheme_description.h"
 
 namespace parareal {
 namespace {

@@ -1,9 +1,6 @@
 // Derives the fields of a Problem that depend on its model.
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "common/result.h"
 #include "scheme/scheme.pb.h"
 
@@ -14,8 +11,5 @@ class ModelInstance;
 // Validates `problem` and makes it canonical: sets the model's version, replaces its parameters by
 // the values in effect, and derives the scheme's parameters. `model` was created from `problem`.
 Result<void> complete_problem(ModelInstance& model, pb::Problem& problem);
-
-// What the client is told at submission, such as that the run will take serial time, and why.
-std::vector<std::string> get_problem_warnings(const pb::Problem& problem);
 
 }  // namespace parareal

@@ -1,20 +1,18 @@
 #include "scheme/selection/scheme_parameters.h"
 
 #include <algorithm>
-#include <array>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "common/limits.h"
 #include "scheme/problem/parameter_reader.h"
-#include "scheme/selection/fallback.h"
 #include "scheme/selection/latency_parameters.h"
+#include "scheme/selection/method.h"
+#include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
 namespace {
-
-enum class Method { kWindowed, kTextbook, kMultilevel };
 
 struct Defaults {
   int coarse_solver_index;
@@ -79,36 +77,51 @@ Defaults get_textbook_defaults(const PararealModelInfo& info) {
 }
 
 Defaults get_method_defaults(const PararealModelInfo& info, Method method, int slice_count) {
+  if (method == Method::kReducedChain) return get_latency_defaults(info, slice_count);
   if (method == Method::kMultilevel) return get_multilevel_defaults(info, slice_count);
   return method == Method::kTextbook ? get_textbook_defaults(info) : get_windowed_defaults(info);
 }
 
-Method read_method(const PararealModelInfo& info, ParameterReader& reader) {
-  const std::array<std::string, 3> names = {"windowed", "textbook", "multilevel"};
+Method read_method(const PararealModelInfo& info, pb::Schedule schedule, ParameterReader& reader) {
+  std::vector<std::string> names(kMethodCount);
+  for (int index = 0; index < kMethodCount; ++index)
+    names[index] = get_method_name(static_cast<Method>(index));
   const Method default_method =
       info.middle_solver_index > 0 ? Method::kMultilevel : Method::kWindowed;
-  return static_cast<Method>(reader.get_choice("method", static_cast<int>(default_method), names));
+  const auto method =
+      static_cast<Method>(reader.get_choice("method", static_cast<int>(default_method), names));
+  const bool follows_schedule = method == Method::kMultilevel || method == Method::kWindowed;
+  return follows_schedule && schedule == pb::SCHEDULE_LATENCY ? Method::kReducedChain : method;
+}
+
+std::vector<std::string> list_solver_names(const PararealModelInfo& info) {
+  std::vector<std::string> names;
+  names.reserve(info.coarse_solver_count + info.accuracy_level_count);
+  for (const PararealCoarseSolver& solver : get_solvers(info)) names.emplace_back(solver.name);
+  for (int level_index = 0; level_index < info.accuracy_level_count; ++level_index) {
+    names.push_back(fmt::format("accuracy-level-{}", level_index));
+  }
+  return names;
 }
 
 int read_window(ParameterReader& reader, const std::string& key, int default_value) {
   return static_cast<int>(reader.get_integer(key, default_value, 1, kMaxSliceCount));
 }
 
-Result<pb::SchemeParameters> read_scheme_parameters(const PararealModelInfo& info,
-                                                    const pb::Problem& problem) {
-  ParameterReader reader("scheme", problem.scheme_options());
-  const Method method = read_method(info, reader);
-  const bool is_latency = problem.schedule() == pb::SCHEDULE_LATENCY && method != Method::kTextbook;
-  const Defaults defaults = is_latency ? get_latency_defaults(info, problem.slice_count())
-                                       : get_method_defaults(info, method, problem.slice_count());
-  std::vector<std::string> solver_names;
-  for (const PararealCoarseSolver& solver : get_solvers(info))
-    solver_names.emplace_back(solver.name);
+// The first window is the pilot, whose work is lost if the prediction is wrong.
+void read_single_sweep_window(int slice_count, ParameterReader& reader,
+                              pb::SchemeParameters& scheme) {
+  scheme.set_initial_window(read_window(reader, "initial_window", std::max(16, slice_count / 16)));
+  scheme.set_max_window(read_window(reader, "window", std::max(32, slice_count * 2 / 5)));
+  scheme.set_upfront_budget(1);
+}
 
-  pb::SchemeParameters scheme;
-  scheme.set_version(kSchemeVersion);
+void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem& problem,
+                               Method method, ParameterReader& reader,
+                               pb::SchemeParameters& scheme) {
+  const Defaults defaults = get_method_defaults(info, method, problem.slice_count());
   scheme.set_coarse_solver_index(
-      reader.get_choice("coarse_solver", defaults.coarse_solver_index, solver_names));
+      reader.get_choice("coarse_solver", defaults.coarse_solver_index, list_solver_names(info)));
   scheme.set_initial_window(read_window(reader, "initial_window", defaults.initial_window));
   scheme.set_max_window(read_window(reader, "window", defaults.max_window));
   scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", defaults.is_window_adaptive));
@@ -119,27 +132,34 @@ Result<pb::SchemeParameters> read_scheme_parameters(const PararealModelInfo& inf
   if (defaults.is_multilevel && info.middle_solver_index > 0) {
     scheme.set_first_visit_solver_index(info.middle_solver_index);
   }
-  if (is_latency) read_latency_parameters(info, reader, scheme);
-  RETURN_IF_ERROR(reader.finish());
-  return scheme;
+  if (method == Method::kReducedChain) read_latency_parameters(info, reader, scheme);
 }
 
 }  // namespace
 
-Result<pb::SchemeParameters> choose_scheme_parameters(const PararealModelInfo& info,
-                                                      const pb::Problem& problem) {
-  Result<pb::SchemeParameters> scheme = read_scheme_parameters(info, problem);
-  if (!scheme || !problem.scheme_options().empty()) return scheme;
-  const pb::Fallback fallback = choose_fallback(info, problem, *scheme);
-  if (fallback == pb::FALLBACK_NONE) return scheme;
-
-  pb::Problem windowed_problem = problem;
-  windowed_problem.set_schedule(pb::SCHEDULE_THROUGHPUT);
-  *windowed_problem.add_scheme_options() = make_text_parameter("method", "windowed");
-  scheme = read_scheme_parameters(info, windowed_problem);
-  RETURN_IF_ERROR(scheme);
-  scheme->set_fallback(fallback);
-  if (fallback == pb::FALLBACK_SERIAL) scheme->set_coarse_solver_index(-1);
+Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
+                                                    const pb::Problem& problem,
+                                                    std::span<const SolverEstimate> estimates,
+                                                    pb::Schedule schedule,
+                                                    const ParameterList& options) {
+  const PararealModelInfo& info = model.get_info();
+  ParameterReader reader("scheme", options);
+  const Method method = read_method(info, schedule, reader);
+  pb::SchemeParameters scheme;
+  scheme.set_version(kSchemeVersion);
+  scheme.set_coarse_solver_index(-1);
+  if (method == Method::kSingleSweep) {
+    read_single_sweep_window(problem.slice_count(), reader, scheme);
+    const double max_work_ratio = reader.get_number("max_work_ratio", kMaxWorkRatio, 1, 100);
+    if (!estimates.empty())
+      RETURN_IF_ERROR(
+          set_single_sweep_parameters(model, problem, estimates, max_work_ratio, scheme));
+  } else if (method != Method::kSequential) {
+    read_iteration_parameters(info, problem, method, reader, scheme);
+  }
+  RETURN_IF_ERROR(reader.finish());
+  if (scheme.coarse_solver_index() < 0) return scheme;
+  for (const std::string& name : list_solver_names(info)) scheme.add_solver_names(name);
   return scheme;
 }
 

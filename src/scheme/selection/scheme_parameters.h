@@ -2,10 +2,11 @@
 // the bits of a result, never its validity.
 #pragma once
 
-#include <parareal/model.h>
+#include <span>
 
 #include "common/result.h"
 #include "scheme/scheme.pb.h"
+#include "scheme/selection/solver_estimates.h"
 
 namespace parareal {
 
@@ -13,8 +14,15 @@ namespace parareal {
 // iterates only for problems of its own version.
 inline constexpr int kSchemeVersion = 5;
 
-Result<pb::SchemeParameters> choose_scheme_parameters(const PararealModelInfo& info,
-                                                      const pb::Problem& problem);
+// A model that can be split uses Parareal while its predicted work ratio is at most this.
+inline constexpr double kMaxWorkRatio = 1.5;
+
+// Applies `options`, a [scheme] table, to the defaults of its method and of `schedule`.
+Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
+                                                    const pb::Problem& problem,
+                                                    std::span<const SolverEstimate> estimates,
+                                                    pb::Schedule schedule,
+                                                    const ParameterList& options);
 
 // The share of the tolerance that slices 0 to `slice_index` may use together.
 double compute_cumulative_tolerance(const pb::Problem& problem, int slice_index);

@@ -4,7 +4,7 @@
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/test_model.h"
 #include "scheme/problem/problem.h"
-#include "scheme/selection/problem_completion.h"
+#include "scheme/selection/scheme_description.h"
 
 namespace parareal {
 namespace {

@@ -1,0 +1,37 @@
+#include "scheme/machines/bound_probes.h"
+
+#include <utility>
+
+#include "scheme/problem/task.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kShortProbeCount = 4;
+
+}  // namespace
+
+std::vector<pb::Task> make_probe_tasks(const pb::Problem& problem, int slice_index,
+                                       const pb::Blob& state) {
+  const int slice_count = problem.slice_count();
+  const int interval = (slice_count + kShortProbeCount - 1) / kShortProbeCount;
+  if (!problem.scheme().probes_growth_bound() || slice_index % interval != 0) return {};
+  pb::Task task = make_chain_task(pb::TASK_KIND_PROBE, slice_index, {state});
+  task.mutable_probe()->set_slice_index(slice_index);
+  if (slice_index > 0) return {task};
+
+  // No slice is reported before slice 0, so it probes later slices too. Their bounds hold for every
+  // state in the model's range, which includes the initial one.
+  task.set_is_chain(false);
+  std::vector<pb::Task> tasks;
+  for (const auto& [probed_index, perturbation] :
+       {std::pair(0, pb::PERTURBATION_RANDOM), std::pair(slice_count / 2, pb::PERTURBATION_UNIFORM),
+        std::pair(slice_count - 1, pb::PERTURBATION_EVOLVED)}) {
+    task.mutable_probe()->set_slice_index(probed_index);
+    task.mutable_probe()->set_long_perturbation(perturbation);
+    tasks.push_back(task);
+  }
+  return tasks;
+}
+
+}  // namespace parareal

@@ -1,0 +1,134 @@
+#include "scheme/machines/sweep_control.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "scheme/certificate/certificate.h"
+#include "scheme/selection/single_sweep_parameters.h"
+
+namespace parareal {
+namespace {
+
+// A measurement's weight decays over this fraction of the run, and the model's prediction weighs
+// as much as the measurements of this fraction.
+constexpr double kMemoryFraction = 1.0 / 2;
+constexpr double kPredictionWeightFraction = 1.0 / 32;
+// The budget that is reserved for unmeasured jumps, relative to their estimate.
+constexpr double kPendingJumpFactor = 1.5;
+// Each accepted slice widens the window by this many slices.
+constexpr int kWindowGrowthFactor = 2;
+// An extension crosses every link of the window, so the window moves in few steps.
+constexpr int kExtensionsPerWindow = 8;
+
+// The predicted levels, corrected by the measurements. Nearer levels have a larger weight.
+std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
+                                        const pb::SweepControl& control) {
+  const auto& predictions = problem.scheme().single_sweep().levels();
+  std::vector<SweepLevel> levels(predictions.begin(), predictions.end());
+  double total_weight = 0;
+  for (const auto& measured : control.levels()) total_weight += measured.weight();
+  if (total_weight == 0) return levels;
+  const double confidence =
+      total_weight / (total_weight + kPredictionWeightFraction * problem.slice_count());
+  for (int level_index = 0; level_index < predictions.size(); ++level_index) {
+    double weight = 0;
+    double defect_ratio_sum = 0;
+    double cost_ratio_sum = 0;
+    for (int index = 0; index < predictions.size(); ++index) {
+      const pb::SweepControl::Level& measured = control.levels(index);
+      const double factor = std::ldexp(1.0, -3 * std::abs(index - level_index));
+      weight += factor * measured.weight();
+      defect_ratio_sum += factor * measured.jump_sum() / predictions[index].defect();
+      cost_ratio_sum += factor * measured.relative_cost_sum() / predictions[index].relative_cost();
+    }
+    SweepLevel& level = levels[level_index];
+    level.set_defect(level.defect() * (1 + confidence * (defect_ratio_sum / weight - 1)));
+    level.set_relative_cost(level.relative_cost() *
+                            (1 + confidence * (cost_ratio_sum / weight - 1)));
+  }
+  return levels;
+}
+
+// The level for the slices from `first_index` on, if the window's pending jumps and theirs must
+// fit in `remaining_budget`.
+std::optional<int> choose_level_within(const pb::Problem& problem, const pb::SweepControl& control,
+                                       std::span<const SweepLevel> levels, int first_index,
+                                       double remaining_budget) {
+  for (int index = 0; index < std::ssize(levels); ++index) {
+    remaining_budget -=
+        kPendingJumpFactor * control.levels(index).pending_count() * levels[index].defect();
+  }
+  return choose_level(levels, remaining_budget / (problem.slice_count() - first_index),
+                      problem.scheme().single_sweep().max_relative_cost());
+}
+
+void add_missing_levels(const pb::Problem& problem, pb::SweepControl& control) {
+  while (control.levels_size() < problem.scheme().single_sweep().levels_size())
+    control.add_levels();
+}
+
+}  // namespace
+
+void record_measurement(const pb::Problem& problem, int level_index, double jump,
+                        double relative_cost, pb::SweepControl& control) {
+  add_missing_levels(problem, control);
+  const double decay = 1 - 1 / (1 + kMemoryFraction * problem.slice_count());
+  for (pb::SweepControl::Level& level : *control.mutable_levels()) {
+    level.set_weight(decay * level.weight());
+    level.set_jump_sum(decay * level.jump_sum());
+    level.set_relative_cost_sum(decay * level.relative_cost_sum());
+  }
+  pb::SweepControl::Level& level = *control.mutable_levels(level_index);
+  level.set_weight(level.weight() + 1);
+  level.set_jump_sum(level.jump_sum() + jump);
+  level.set_relative_cost_sum(level.relative_cost_sum() + relative_cost);
+  level.set_pending_count(level.pending_count() - 1);
+}
+
+std::optional<int> extend_window(const pb::Problem& problem, int frontier_index, double error_bound,
+                                 pb::SweepControl& control) {
+  const pb::SchemeParameters& scheme = problem.scheme();
+  const int width = std::min(
+      scheme.max_window(),
+      scheme.initial_window() + kWindowGrowthFactor * (frontier_index - control.opening_index()));
+  const int added_count = frontier_index + width - control.window_end();
+  if (control.window_end() >= problem.slice_count() || added_count * kExtensionsPerWindow < width) {
+    return std::nullopt;
+  }
+  const std::optional<int> level_index =
+      choose_level_within(problem, control, estimate_levels(problem, control), control.window_end(),
+                          get_budget(problem, frontier_index) - error_bound);
+  if (!level_index) return std::nullopt;
+  const int end = std::min(problem.slice_count(), frontier_index + width);
+  pb::SweepControl::Level& level = *control.mutable_levels(*level_index);
+  level.set_pending_count(level.pending_count() + end - control.window_end());
+  control.set_window_end(end);
+  return level_index;
+}
+
+std::optional<int> open_window(const pb::Problem& problem, int frontier_index, double error_bound,
+                               pb::SweepControl& control) {
+  // Only a failed coarse solve ends a sweep inside its window.
+  if (frontier_index < control.window_end()) control.set_opening_index(problem.slice_count());
+  if (frontier_index < control.opening_index()) return std::nullopt;
+  add_missing_levels(problem, control);
+  for (pb::SweepControl::Level& level : *control.mutable_levels()) level.clear_pending_count();
+  const std::vector<SweepLevel> levels = estimate_levels(problem, control);
+  // A shorter sweep does not repay the wait for its last fine solve.
+  const int min_slice_count =
+      std::max(2, std::min(problem.scheme().initial_window(), problem.slice_count() / 2));
+  int index = std::max(frontier_index, problem.scheme().single_sweep().opening_index());
+  while (index < problem.slice_count() &&
+         (index + min_slice_count > problem.slice_count() ||
+          !choose_level_within(problem, control, levels, index,
+                               get_budget(problem, index) - error_bound))) {
+    ++index;
+  }
+  control.set_opening_index(index);
+  control.set_window_end(frontier_index);
+  if (index > frontier_index) return std::nullopt;
+  return extend_window(problem, frontier_index, error_bound, control);
+}
+
+}  // namespace parareal

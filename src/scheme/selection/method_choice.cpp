@@ -1,0 +1,162 @@
+#include "scheme/selection/method_choice.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "scheme/selection/method.h"
+#include "scheme/selection/method_prediction.h"
+#include "scheme/selection/scheme_parameters.h"
+
+namespace parareal {
+namespace {
+
+// A time-parallel method must promise at most this fraction of the sequential method's time,
+// because only the latter is certain.
+constexpr double kMaxTimeRatio = 0.8;
+// A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
+// coarse solver, which computes less between its exchanges.
+constexpr double kFineHalfEfficiencySlotCount = 220;
+constexpr double kCoarseHalfEfficiencySlotCount = 35;
+// The built-in model's growth bound is proved in docs/ocean-heat.md.
+constexpr const char* kProvedModelName = "ocean-heat";
+
+std::optional<pb::SchemeReason> find_sequential_reason(const ModelInstance& model,
+                                                       const pb::Problem& problem) {
+  if (problem.slice_count() == 1) return pb::SCHEME_REASON_ONE_SLICE;
+  if (problem.tolerance() == 0) return pb::SCHEME_REASON_ZERO_TOLERANCE;
+  if (!problem.has_error_bounds()) return pb::SCHEME_REASON_NO_GROWTH_BOUND;
+  if (model.get_coarse_solver_count() == 0) return pb::SCHEME_REASON_NO_COARSE_SOLVER;
+  if (get_budget(problem, problem.slice_count() - 2) == 0) return pb::SCHEME_REASON_NO_BUDGET;
+  return std::nullopt;
+}
+
+double estimate_gang_speedup(const pb::Problem& problem, double half_efficiency_slot_count) {
+  const double slot_count = std::clamp<double>(problem.max_tile_count(), 1, problem.slice_count());
+  return slot_count / (1 + (slot_count - 1) / half_efficiency_slot_count);
+}
+
+class MethodChooser {
+ public:
+  MethodChooser(ModelInstance& model, const pb::Problem& problem,
+                std::vector<SolverEstimate> estimates)
+      : model_(model), problem_(problem), estimates_(std::move(estimates)) {}
+
+  Result<pb::SchemeParameters> choose_scheme() {
+    // This also validates the [scheme] table of a job that must be sequential.
+    Result<pb::SchemeParameters> scheme =
+        read_scheme(problem_.schedule(), problem_.scheme_options());
+    RETURN_IF_ERROR(scheme);
+    pb::SchemeReason reason = pb::SCHEME_REASON_REQUESTED;
+    if (const std::optional<pb::SchemeReason> cause = find_sequential_reason(model_, problem_)) {
+      reason = *cause;
+      scheme = make_scheme(Method::kSequential);
+    } else if (problem_.scheme_options().empty()) {
+      reason = get_rule();
+      scheme = reason == pb::SCHEME_REASON_WORK_LIMIT ? choose_by_work() : choose_by_time();
+    }
+    if (scheme) scheme->set_reason(reason);
+    return scheme;
+  }
+
+ private:
+  bool is_latency() const { return problem_.schedule() == pb::SCHEDULE_LATENCY; }
+
+  pb::SchemeReason get_rule() const {
+    if (is_latency()) return pb::SCHEME_REASON_FASTEST_ON_IDLE_CLUSTER;
+    return problem_.max_tile_count() > 1 ? pb::SCHEME_REASON_WORK_LIMIT
+                                         : pb::SCHEME_REASON_FASTEST_ON_SHARE;
+  }
+
+  Result<pb::SchemeParameters> choose_by_work() {
+    const PararealModelInfo& info = model_.get_info();
+    // Without an accurate solver, each slice needs a second fine solve.
+    Result<pb::SchemeParameters> parallel = make_scheme(
+        info.accuracy_level_count > 0 || info.middle_solver_index > 0 ? Method::kSingleSweep
+                                                                      : Method::kWindowed);
+    RETURN_IF_ERROR(parallel);
+    if (parallel->predicted_work_ratio() <= kMaxWorkRatio &&
+        model_.can_split_solver(parallel->coarse_solver_index()))
+      return parallel;
+    return replace_by_sequential(*parallel);
+  }
+
+  Result<pb::SchemeParameters> choose_by_time() {
+    std::optional<pb::SchemeParameters> best;
+    for (Result<pb::SchemeParameters>& candidate : list_candidates()) {
+      RETURN_IF_ERROR(candidate);
+      if (!best || predict_time_ratio(*candidate) < predict_time_ratio(*best))
+        best = *std::move(candidate);
+    }
+    const double sequential_time_ratio =
+        1 / estimate_gang_speedup(problem_, kFineHalfEfficiencySlotCount);
+    if (predict_time_ratio(*best) < kMaxTimeRatio * sequential_time_ratio) return *best;
+    return replace_by_sequential(*best);
+  }
+
+  std::vector<Result<pb::SchemeParameters>> list_candidates() {
+    const PararealModelInfo& info = model_.get_info();
+    std::vector<Result<pb::SchemeParameters>> candidates;
+    if (info.accuracy_level_count > 0) {
+      candidates.push_back(make_scheme(
+          Method::kSingleSweep, {make_number_parameter("max_work_ratio", 1 + kMaxTimeRatio)}));
+    }
+    if (info.coarse_solver_count == 0) return candidates;
+    if (is_latency()) candidates.push_back(make_scheme(Method::kReducedChain));
+    if (info.middle_solver_index > 0) candidates.push_back(make_scheme(Method::kMultilevel));
+    candidates.push_back(make_scheme(Method::kWindowed));
+    return candidates;
+  }
+
+  double predict_time_ratio(const pb::SchemeParameters& scheme) const {
+    const MethodPrediction prediction = predict_method(problem_, scheme, estimates_);
+    if (!is_latency())
+      return std::max(prediction.critical_path_ratio, prediction.work_ratio / kNodeCountPerRun);
+    if (!scheme.has_single_sweep()) return prediction.critical_path_ratio;
+    const double speedup = estimate_gang_speedup(problem_, kCoarseHalfEfficiencySlotCount);
+    return prediction.critical_path_ratio - prediction.chain_ratio * (1 - 1 / speedup);
+  }
+
+  Result<pb::SchemeParameters> replace_by_sequential(const pb::SchemeParameters& parallel) {
+    Result<pb::SchemeParameters> scheme = make_scheme(Method::kSequential);
+    if (scheme) scheme->set_predicted_parallel_work_ratio(parallel.predicted_work_ratio());
+    return scheme;
+  }
+
+  Result<pb::SchemeParameters> make_scheme(
+      Method method, const std::vector<pb::ModelParameter>& further_options = {}) {
+    ParameterList options(further_options.begin(), further_options.end());
+    *options.Add() = make_text_parameter("method", get_method_name(method));
+    return read_scheme(pb::SCHEDULE_THROUGHPUT, options);
+  }
+
+  Result<pb::SchemeParameters> read_scheme(pb::Schedule schedule, const ParameterList& options) {
+    Result<pb::SchemeParameters> scheme =
+        read_scheme_parameters(model_, problem_, estimates_, schedule, options);
+    RETURN_IF_ERROR(scheme);
+    const MethodPrediction prediction = predict_method(problem_, *scheme, estimates_);
+    scheme->set_predicted_work_ratio(prediction.work_ratio);
+    scheme->set_predicted_chain_ratio(prediction.chain_ratio);
+    if (scheme->coarse_solver_index() < 0) return scheme;
+    scheme->set_predicted_parallel_work_ratio(prediction.work_ratio);
+    scheme->set_probes_growth_bound(problem_.model().name() != kProvedModelName);
+    return scheme;
+  }
+
+  ModelInstance& model_;
+  const pb::Problem& problem_;
+  std::vector<SolverEstimate> estimates_;
+};
+
+}  // namespace
+
+Result<pb::SchemeParameters> choose_scheme_parameters(ModelInstance& model,
+                                                      const pb::Problem& problem) {
+  Result<std::vector<SolverEstimate>> estimates = estimate_solvers(model, problem);
+  RETURN_IF_ERROR(estimates);
+  return MethodChooser(model, problem, *std::move(estimates)).choose_scheme();
+}
+
+}  // namespace parareal

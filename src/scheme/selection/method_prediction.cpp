@@ -1,0 +1,79 @@
+#include "scheme/selection/method_prediction.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace parareal {
+namespace {
+
+// journal/scheme-choice.md has the measurements behind these constants.
+// A correction divides the jumps by about 2 to this power.
+constexpr double kBitsPerCorrection = 6;
+constexpr double kDefaultCorrectionCount = 1;
+constexpr double kRelaxationsPerCycle = 8;
+
+// Within 0.09 of log2(ratio), and at least 0. The bits of std::log2 depend on the CPU.
+double count_bits(double ratio) {
+  int exponent = 0;
+  const double mantissa = std::frexp(std::clamp(ratio, 1.0, 0x1p60), &exponent);
+  return exponent + 2 * mantissa - 2;
+}
+
+// The corrections that follow a sweep with this solver until its jumps fit the budget.
+double count_corrections(const pb::Problem& problem, const SolverEstimate& solver,
+                         double default_count) {
+  if (!solver.defect) return default_count;
+  return count_bits(*solver.defect * problem.slice_count() / problem.tolerance()) /
+         kBitsPerCorrection;
+}
+
+MethodPrediction predict_single_sweep(const pb::Problem& problem,
+                                      const pb::SchemeParameters& scheme,
+                                      const SolverEstimate& solver) {
+  const double slice_count = problem.slice_count();
+  // If no level is accurate enough, slices are solved again, in sequence.
+  const double cost = solver.relative_cost + (count_corrections(problem, solver, 0) > 0 ? 1 : 0);
+  const double sequential_share = scheme.single_sweep().opening_index() / slice_count;
+  const double chain_ratio = sequential_share + (1 - sequential_share) * cost;
+  return {1 + (1 - sequential_share) * cost, chain_ratio, chain_ratio + 1 / slice_count};
+}
+
+MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemeParameters& scheme,
+                                  std::span<const SolverEstimate> estimates) {
+  const SolverEstimate& chain = estimates[scheme.coarse_solver_index()];
+  double sweep_count = 1 + count_corrections(problem, chain, kDefaultCorrectionCount);
+  double parallel_cost = sweep_count;
+  if (scheme.has_first_visit_solver_index()) {
+    const SolverEstimate& middle = estimates[scheme.first_visit_solver_index()];
+    sweep_count = std::max(sweep_count, 2 + count_corrections(problem, middle, 0));
+    parallel_cost = middle.relative_cost + sweep_count - 1;
+  }
+  const double width = std::min(scheme.max_window(), problem.slice_count());
+  return {parallel_cost + sweep_count * chain.relative_cost, chain.relative_cost,
+          chain.relative_cost + parallel_cost / width};
+}
+
+MethodPrediction predict_reduced_chain(const pb::Problem& problem,
+                                       const pb::LatencyParameters& latency,
+                                       std::span<const SolverEstimate> estimates) {
+  const double chain_ratio = estimates[latency.reduced_solver_index()].relative_cost;
+  double parallel_cost =
+      1 + kRelaxationsPerCycle * estimates[latency.relaxation_solver_index()].relative_cost;
+  if (latency.has_middle_solver_index())
+    parallel_cost += estimates[latency.middle_solver_index()].relative_cost;
+  return {parallel_cost + 2 * kRelaxationsPerCycle * chain_ratio, chain_ratio,
+          chain_ratio + parallel_cost / problem.slice_count()};
+}
+
+}  // namespace
+
+MethodPrediction predict_method(const pb::Problem& problem, const pb::SchemeParameters& scheme,
+                                std::span<const SolverEstimate> estimates) {
+  if (scheme.coarse_solver_index() < 0) return {};
+  if (scheme.has_single_sweep())
+    return predict_single_sweep(problem, scheme, estimates[scheme.coarse_solver_index()]);
+  if (scheme.has_latency()) return predict_reduced_chain(problem, scheme.latency(), estimates);
+  return predict_windowed(problem, scheme, estimates);
+}
+
+}  // namespace parareal

@@ -1,0 +1,23 @@
+// Policy: the settings of the single-sweep method.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "scheme/selection/solver_estimates.h"
+
+namespace parareal {
+
+using SweepLevel = pb::SingleSweepParameters::Level;
+
+// The cheapest of the `levels` within both limits. A more accurate one wins a near tie.
+std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
+                                double max_relative_cost);
+
+// Sets scheme.single_sweep and scheme.coarse_solver_index. The levels are those of the model or, if
+// it has none, its middle solver or else its first.
+Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
+                                         std::span<const SolverEstimate> estimates,
+                                         double max_work_ratio, pb::SchemeParameters& scheme);
+
+}  // namespace parareal

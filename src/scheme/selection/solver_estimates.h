@@ -1,0 +1,24 @@
+// What a model predicts for its coarse solvers, averaged over a run.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "common/result.h"
+#include "scheme/model/model_instance.h"
+
+namespace parareal {
+
+struct SolverEstimate {
+  double relative_cost = 0;
+  std::optional<double> defect;  // Of one slice.
+};
+
+Result<SolverEstimate> estimate_slice(ModelInstance& model, const pb::Problem& problem,
+                                      int solver_index, int slice_index);
+
+// By solver index.
+Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
+                                                     const pb::Problem& problem);
+
+}  // namespace parareal
