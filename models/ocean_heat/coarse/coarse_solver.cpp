@@ -41,7 +41,7 @@ CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
   const int relaxation_index = add_multirate_solver(get_relaxation_settings(basin));
   const int middle_index = add_multirate_solver(get_middle_settings(basin, tolerance_k));
   for (int level_index = 0; level_index < kAccuracyLevelCount; ++level_index) {
-    add_multirate_solver(get_level_settings(basin, level_index));
+    add_multirate_solver(get_level_settings(basin, tolerance_k, level_index));
   }
   if (tolerance_k >= kMinMultirateToleranceK)
     return {std::move(solvers), relaxation_index, middle_index, kAccuracyLevelCount};

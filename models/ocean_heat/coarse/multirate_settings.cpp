@@ -81,12 +81,12 @@ MultirateSettings get_middle_settings(const Basin& basin, double tolerance_k) {
   return settings;
 }
 
-MultirateSettings get_level_settings(const Basin& basin, int level_index) {
+MultirateSettings get_level_settings(const Basin& basin, double tolerance_k, int level_index) {
   MultirateSettings settings = basin.forcing.has_weather ? kWeatherMiddle : kSeasonalMiddle;
   const double factor = std::sqrt(std::ldexp(1.0, level_index - 3));
   for (StepLimits* limits : {&settings.mixed_layer, &settings.deep_levels}) {
     limits->max_duration_s *= factor;
-    limits->start_grading /= factor;
+    limits->start_grading /= compute_tolerance_factor(tolerance_k);
   }
   settings.mixed_layer.max_courant_number *= std::max(1.0, factor / 2);
   settings.deep_levels.max_courant_number *= factor;

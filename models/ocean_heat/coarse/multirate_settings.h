@@ -49,9 +49,9 @@ MultirateSettings get_relaxation_settings(const Basin& basin);
 // The middle solver, whose defect in a slice of about three days is under tolerance_k / 512.
 MultirateSettings get_middle_settings(const Basin& basin, double tolerance_k);
 
-// The middle solver's step limits, scaled by 2^((level_index - 3) / 2) whatever the tolerance, so
-// that each level has about twice the defect of the one before.
-MultirateSettings get_level_settings(const Basin& basin, int level_index);
+// The middle solver's reference steps times 2^((level_index - 3) / 2), so that each level has about
+// twice the defect of the one before. Only the steps after the initial state follow `tolerance_k`.
+MultirateSettings get_level_settings(const Basin& basin, double tolerance_k, int level_index);
 
 // The thickness of the level at a depth of 100 m, or of the last level.
 double get_thermocline_thickness_m(const Axis& depth);

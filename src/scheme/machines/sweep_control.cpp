@@ -15,7 +15,7 @@ namespace {
 constexpr double kMemoryFraction = 1.0 / 2;
 constexpr double kPredictionWeightFraction = 1.0 / 32;
 // The budget that is reserved for unmeasured jumps, relative to their estimate.
-constexpr double kPendingJumpFactor = 1.5;
+constexpr double kSafetyFactor = 1.25;
 // Each accepted slice widens the window by this many slices.
 constexpr int kWindowGrowthFactor = 2;
 // An extension crosses every link of the window, so the window moves in few steps.
@@ -50,17 +50,25 @@ std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
   return levels;
 }
 
-// The level for the slices from `first_index` on, if the window's pending jumps and theirs must
-// fit in `remaining_budget`.
-std::optional<int> choose_level_within(const pb::Problem& problem, const pb::SweepControl& control,
-                                       std::span<const SweepLevel> levels, int first_index,
-                                       double remaining_budget) {
+// The level for the slices from control.window_end to `end`.
+std::optional<int> choose_extension_level(const pb::Problem& problem,
+                                          const pb::SweepControl& control, int end,
+                                          double remaining_budget) {
+  const std::vector<SweepLevel> levels = estimate_levels(problem, control);
   for (int index = 0; index < std::ssize(levels); ++index) {
     remaining_budget -=
-        kPendingJumpFactor * control.levels(index).pending_count() * levels[index].defect();
+        kSafetyFactor * control.levels(index).pending_count() * levels[index].defect();
   }
-  return choose_level(levels, remaining_budget / (problem.slice_count() - first_index),
-                      problem.scheme().single_sweep().max_relative_cost());
+  const std::optional<int> level_index =
+      choose_level(levels, remaining_budget / (problem.slice_count() - control.window_end()),
+                   problem.scheme().single_sweep().max_relative_cost());
+  if (!level_index) return std::nullopt;
+  // The budget that this level would leave unused pays for some slices at the next one.
+  const std::optional<int> cheaper_index = find_cheaper_level(levels, *level_index);
+  if (!cheaper_index || control.window_end() == control.opening_index()) return level_index;
+  const double jump_sum = (end - control.window_end()) * levels[*cheaper_index].defect() +
+                          (problem.slice_count() - end) * levels[*level_index].defect();
+  return kSafetyFactor * jump_sum <= remaining_budget ? cheaper_index : level_index;
 }
 
 void add_missing_levels(const pb::Problem& problem, pb::SweepControl& control) {
@@ -96,11 +104,10 @@ std::optional<int> extend_window(const pb::Problem& problem, int frontier_index,
   if (control.window_end() >= problem.slice_count() || added_count * kExtensionsPerWindow < width) {
     return std::nullopt;
   }
-  const std::optional<int> level_index =
-      choose_level_within(problem, control, estimate_levels(problem, control), control.window_end(),
-                          get_budget(problem, frontier_index) - error_bound);
-  if (!level_index) return std::nullopt;
   const int end = std::min(problem.slice_count(), frontier_index + width);
+  const std::optional<int> level_index = choose_extension_level(
+      problem, control, end, get_budget(problem, frontier_index) - error_bound);
+  if (!level_index) return std::nullopt;
   pb::SweepControl::Level& level = *control.mutable_levels(*level_index);
   level.set_pending_count(level.pending_count() + end - control.window_end());
   control.set_window_end(end);
@@ -118,13 +125,14 @@ std::optional<int> open_window(const pb::Problem& problem, int frontier_index, d
   // A shorter sweep does not repay the wait for its last fine solve.
   const int min_slice_count =
       std::max(2, std::min(problem.scheme().initial_window(), problem.slice_count() / 2));
+  const auto can_open = [&](int index) {
+    const int remaining_count = problem.slice_count() - index;
+    return remaining_count >= min_slice_count &&
+           choose_level(levels, (get_budget(problem, index) - error_bound) / remaining_count,
+                        problem.scheme().single_sweep().max_relative_cost());
+  };
   int index = std::max(frontier_index, problem.scheme().single_sweep().opening_index());
-  while (index < problem.slice_count() &&
-         (index + min_slice_count > problem.slice_count() ||
-          !choose_level_within(problem, control, levels, index,
-                               get_budget(problem, index) - error_bound))) {
-    ++index;
-  }
+  while (index < problem.slice_count() && !can_open(index)) ++index;
   control.set_opening_index(index);
   control.set_window_end(frontier_index);
   if (index > frontier_index) return std::nullopt;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <vector>
+
+#include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
 namespace {
@@ -10,6 +13,7 @@ namespace {
 // A correction divides the jumps by about 2 to this power.
 constexpr double kBitsPerCorrection = 6;
 constexpr double kDefaultCorrectionCount = 1;
+constexpr double kUsedBudgetShare = 0.85;
 constexpr double kRelaxationsPerCycle = 8;
 
 // Within 0.09 of log2(ratio), and at least 0. The bits of std::log2 depend on the CPU.
@@ -27,12 +31,27 @@ double count_corrections(const pb::Problem& problem, const SolverEstimate& solve
          kBitsPerCorrection;
 }
 
+// The run alternates between the two levels around a slice's part of the tolerance.
+double predict_sweep_cost(const pb::Problem& problem, const pb::SingleSweepParameters& parameters) {
+  const std::vector<SweepLevel> levels(parameters.levels().begin(), parameters.levels().end());
+  const double slice_tolerance = problem.tolerance() / problem.slice_count();
+  const std::optional<int> index = choose_level(levels, slice_tolerance);
+  // If no level is accurate enough, every slice is solved again, in sequence.
+  if (!index) return 1 + levels.front().relative_cost();
+  const SweepLevel& level = levels[*index];
+  const std::optional<int> cheaper_index = find_cheaper_level(levels, *index);
+  if (!cheaper_index || level.relative_cost() > parameters.max_relative_cost())
+    return level.relative_cost();
+  const SweepLevel& cheaper = levels[*cheaper_index];
+  const double cheaper_share = std::max(0.0, kUsedBudgetShare * slice_tolerance - level.defect()) /
+                               (cheaper.defect() - level.defect());
+  return level.relative_cost() - cheaper_share * (level.relative_cost() - cheaper.relative_cost());
+}
+
 MethodPrediction predict_single_sweep(const pb::Problem& problem,
-                                      const pb::SchemeParameters& scheme,
-                                      const SolverEstimate& solver) {
+                                      const pb::SchemeParameters& scheme) {
   const double slice_count = problem.slice_count();
-  // If no level is accurate enough, slices are solved again, in sequence.
-  const double cost = solver.relative_cost + (count_corrections(problem, solver, 0) > 0 ? 1 : 0);
+  const double cost = predict_sweep_cost(problem, scheme.single_sweep());
   const double sequential_share = scheme.single_sweep().opening_index() / slice_count;
   const double chain_ratio = sequential_share + (1 - sequential_share) * cost;
   return {1 + (1 - sequential_share) * cost, chain_ratio, chain_ratio + 1 / slice_count};
@@ -70,8 +89,7 @@ MethodPrediction predict_reduced_chain(const pb::Problem& problem,
 MethodPrediction predict_method(const pb::Problem& problem, const pb::SchemeParameters& scheme,
                                 std::span<const SolverEstimate> estimates) {
   if (scheme.coarse_solver_index() < 0) return {};
-  if (scheme.has_single_sweep())
-    return predict_single_sweep(problem, scheme, estimates[scheme.coarse_solver_index()]);
+  if (scheme.has_single_sweep()) return predict_single_sweep(problem, scheme);
   if (scheme.has_latency()) return predict_reduced_chain(problem, scheme.latency(), estimates);
   return predict_windowed(problem, scheme, estimates);
 }

@@ -1,7 +1,6 @@
 #include "scheme/selection/single_sweep_parameters.h"
 
 #include <algorithm>
-#include <limits>
 #include <vector>
 
 namespace parareal {
@@ -9,6 +8,9 @@ namespace {
 
 // A less accurate level must save this much, relative to the fine solver.
 constexpr double kMinSaving = 0.005;
+// One level may exceed the limit on the mean cost by this factor, because a run alternates it with
+// a cheaper one.
+constexpr double kCostLimitFactor = 1.15;
 // Measured jumps are divided by the predicted defect, so that is at least this share of a slice's
 // part of the tolerance.
 constexpr double kMinDefectShare = 1e-6;
@@ -45,17 +47,24 @@ std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_d
   return level_index;
 }
 
+std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index) {
+  for (int index = level_index + 1; index < std::ssize(levels); ++index) {
+    if (levels[index].relative_cost() <= levels[level_index].relative_cost() - kMinSaving)
+      return index;
+  }
+  return std::nullopt;
+}
+
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
                                          std::span<const SolverEstimate> estimates,
                                          double max_work_ratio, pb::SchemeParameters& scheme) {
   const double slice_tolerance = problem.tolerance() / problem.slice_count();
   const std::vector<SweepLevel> levels = list_levels(model.get_info(), estimates, slice_tolerance);
-  const int level_index =
-      choose_level(levels, slice_tolerance, std::numeric_limits<double>::infinity()).value_or(0);
+  const int level_index = choose_level(levels, slice_tolerance).value_or(0);
   scheme.set_coarse_solver_index(levels[level_index].solver_index());
   pb::SingleSweepParameters& parameters = *scheme.mutable_single_sweep();
   parameters.mutable_levels()->Assign(levels.begin(), levels.end());
-  parameters.set_max_relative_cost(max_work_ratio - 1);
+  parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1));
   if (levels[level_index].relative_cost() > parameters.max_relative_cost()) return {};
 
   // A solver may need short steps while the initial state is out of balance.

@@ -1,6 +1,7 @@
 // Policy: the settings of the single-sweep method.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <span>
 
@@ -12,7 +13,10 @@ using SweepLevel = pb::SingleSweepParameters::Level;
 
 // The cheapest of the `levels` within both limits. A more accurate one wins a near tie.
 std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
-                                double max_relative_cost);
+                                double max_relative_cost = std::numeric_limits<double>::infinity());
+
+// The most accurate of the later levels that is cheaper than `level_index`.
+std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index);
 
 // Sets scheme.single_sweep and scheme.coarse_solver_index. The levels are those of the model or, if
 // it has none, its middle solver or else its first.
