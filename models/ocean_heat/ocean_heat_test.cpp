@@ -13,6 +13,7 @@
 #include "scheme/oracles/serial.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/selection/method.h"
 #include "scheme/selection/problem_completion.h"
 
 namespace parareal::ocean_heat {
@@ -71,6 +72,7 @@ TEST_F(OceanHeatTest, ResultHasTheDigestOfThisVersion) {
 }
 
 TEST_F(OceanHeatTest, TrueErrorIsWithinTheCertifiedBound) {
+  *problem_.add_scheme_options() = make_text_parameter("method", "multilevel");
   add_parameter(make_boolean_parameter("weather", true));
   const auto instance = *create_instance();
   ASSERT_TRUE(complete_problem(*instance, problem_));
@@ -90,6 +92,7 @@ TEST_F(OceanHeatTest, LatencyScheduleNeedsOneFineSolveAndNoFullGridChain) {
   problem_.set_step_count(256 * 391);
   problem_.set_slice_count(256);
   problem_.set_schedule(pb::SCHEDULE_LATENCY);
+  problem_.set_is_splitting_disabled(true);
   ASSERT_TRUE(complete_problem(**create_instance(), problem_));
   const InProcessRun run = *run_in_process(get_model(), problem_);
   ASSERT_EQ(run.certificates.size(), 256);
@@ -104,7 +107,20 @@ TEST_F(OceanHeatTest, ShortRunFromTheInitialStateIsSolvedSerially) {
   problem_.set_step_count(300);
   problem_.set_slice_count(5);
   ASSERT_TRUE(complete_problem(**create_instance(), problem_));
-  EXPECT_EQ(problem_.scheme().fallback(), pb::FALLBACK_SERIAL);
+  EXPECT_EQ(get_method(problem_), Method::kSequential);
+}
+
+TEST_F(OceanHeatTest, LongRunTakesOneSweepAndItsPredictedWork) {
+  problem_.set_step_count(256 * 391);
+  problem_.set_slice_count(256);
+  ASSERT_TRUE(complete_problem(**create_instance(), problem_));
+  ASSERT_EQ(get_method(problem_), Method::kSingleSweep);
+  const InProcessRun run = *run_in_process(get_model(), problem_);
+  ASSERT_EQ(run.certificates.size(), 256);
+  EXPECT_LT(std::ranges::count(run.certificates, 0.0, &pb::Certificate::jump), 16);
+  const double work_ratio = compute_work_ratio(problem_, run.certificates);
+  EXPECT_LT(work_ratio, 1.2);
+  EXPECT_NEAR(work_ratio, problem_.scheme().predicted_work_ratio(), 0.05);
 }
 
 TEST_F(OceanHeatTest, CoarsenedSolverPreservesConstantsAndCostsLess) {

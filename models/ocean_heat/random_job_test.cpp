@@ -139,6 +139,13 @@ class RandomJob {
   void draw_scheme() {
     if (draw_boolean(0.4)) problem_.set_schedule(pb::SCHEDULE_LATENCY);
     if (draw_boolean(0.15)) return;
+    if (draw_boolean(0.3)) {
+      *problem_.add_scheme_options() = make_text_parameter("method", "single-sweep");
+      *problem_.add_scheme_options() = make_number_parameter("max_work_ratio", 100);
+      *problem_.add_scheme_options() =
+          make_number_parameter("window", static_cast<double>(draw_count(16)));
+      return;
+    }
     // Without a [scheme] table, most of these jobs are solved serially. This key has its default.
     *problem_.add_scheme_options() = make_text_parameter("method", "multilevel");
     if (draw_boolean(0.4)) return;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "scheme/certificate/certificate.h"
 #include "scheme/problem/task.h"
 
 namespace parareal {
@@ -22,14 +23,18 @@ std::vector<pb::Task> make_probe_tasks(const pb::Problem& problem, int slice_ind
 
   // No slice is reported before slice 0, so it probes later slices too. Their bounds hold for every
   // state in the model's range, which includes the initial one.
-  task.set_is_chain(false);
   std::vector<pb::Task> tasks;
   for (const auto& [probed_index, perturbation] :
-       {std::pair(0, pb::PERTURBATION_RANDOM), std::pair(slice_count / 2, pb::PERTURBATION_UNIFORM),
-        std::pair(slice_count - 1, pb::PERTURBATION_EVOLVED)}) {
-    task.mutable_probe()->set_slice_index(probed_index);
-    task.mutable_probe()->set_long_perturbation(perturbation);
-    tasks.push_back(task);
+       {std::pair(0, pb::PERTURBATION_EVOLVED),
+        std::pair(slice_count / 2, pb::PERTURBATION_UNIFORM),
+        std::pair(slice_count - 1, pb::PERTURBATION_RANDOM)}) {
+    if (!tasks.empty() && tasks.back().probe().slice_index() == probed_index) continue;
+    pb::Task& probe_task = tasks.emplace_back(task);
+    probe_task.mutable_probe()->set_slice_index(probed_index);
+    // Growth in any step contradicts L = 1, whereas a larger L needs the whole slice.
+    if (probed_index > 0 && get_growth_bound(problem, probed_index).lipschitz_bound == 1) continue;
+    probe_task.mutable_probe()->set_long_perturbation(perturbation);
+    probe_task.set_is_chain(false);
   }
   return tasks;
 }

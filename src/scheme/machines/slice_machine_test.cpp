@@ -131,6 +131,16 @@ Value generate_element(std::vector<Value> values) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::elementOf(std::move(values)));
 }
 
+std::vector<pb::ModelParameter> generate_scheme_options() {
+  const auto method = generate_element<std::string>({"windowed", "multilevel", "single-sweep"});
+  return {make_text_parameter("method", method),
+          make_number_parameter("window", generate_element<int>({1, 2, 5, 64})),
+          method == "single-sweep"
+              ? make_number_parameter("max_work_ratio", 100)
+              : make_text_parameter("coarse_solver",
+                                    generate_element<std::string>({"large-step", "paired"}))};
+}
+
 class SliceMachineTest : public testing::TestWithParam<pb::Schedule> {
  protected:
   static pb::Problem make_problem(TestProblemOptions options) {
@@ -149,11 +159,7 @@ class SliceMachineTest : public testing::TestWithParam<pb::Schedule> {
                              make_boolean_parameter("middle_solver", *rc::gen::arbitrary<bool>()),
                              make_coarse_behavior(generate_element<std::string>(
                                  {"accurate", "accurate", "wrong", "noise", "nan", "error"}))},
-        .scheme_options = {make_text_parameter("coarse_solver", generate_element<std::string>(
-                                                                    {"large-step", "paired"})),
-                           make_text_parameter(
-                               "method", generate_element<std::string>({"windowed", "multilevel"})),
-                           make_number_parameter("window", generate_element<int>({2, 5, 64}))},
+        .scheme_options = generate_scheme_options(),
     });
   }
 };
@@ -266,12 +272,33 @@ TEST_P(SliceMachineTest, ModelErrorFailsRunAtItsSlice) {
 }
 
 TEST_P(SliceMachineTest, IteratesThatContradictDeclaredBoundFailRun) {
-  const pb::Problem problem =
-      make_problem({.model_parameters = {make_number_parameter("growth", 1.003)}});
+  pb::Problem problem =
+      make_problem({.model_parameters = {make_number_parameter("growth", 1.003)},
+                    .scheme_options = {make_text_parameter("method", "windowed")}});
+  problem.mutable_scheme()->clear_probes_growth_bound();
   const InProcessRun run = *run_in_process(get_test_model(), problem);
   ASSERT_TRUE(run.failure);
   EXPECT_EQ(run.failure->code(), "error_bound_contradicted");
   EXPECT_THAT(run.failure->message(), HasSubstr("lipschitz_bound=1"));
+}
+
+// At this tolerance every slice has one fine solve, so no two iterates are ever compared.
+TEST_P(SliceMachineTest, FalseBoundFailsRunBeforeAnySliceIsAccepted) {
+  for (const char* method : {"single-sweep", "multilevel", "windowed", "textbook"}) {
+    // The true growth is 1.001 in a step and 1.1 in a slice.
+    for (const double lipschitz_bound : {1.0, 1.09}) {
+      pb::Problem problem =
+          make_problem({.tolerance = 10,
+                        .model_parameters = {make_number_parameter("growth", 1.003)},
+                        .scheme_options = {make_text_parameter("method", method)}});
+      std::ranges::fill(*problem.mutable_error_bounds()->mutable_lipschitz_bounds(),
+                        lipschitz_bound);
+      const InProcessRun run = *run_in_process(get_test_model(), problem);
+      EXPECT_TRUE(run.certificates.empty()) << method;
+      ASSERT_TRUE(run.failure);
+      EXPECT_EQ(run.failure->code(), "error_bound_contradicted");
+    }
+  }
 }
 
 TEST_P(SliceMachineTest, AcceptedMessageAboveBudgetFailsSlice) {
@@ -298,7 +325,8 @@ TEST(LatencyScheduleTest, UselessReducedSolverFallsBackOnFullGridChain) {
                          .slice_count = 256,
                          .schedule = pb::SCHEDULE_LATENCY,
                          .model_parameters = {make_number_parameter("mixing", 0),
-                                              make_number_parameter("rate", 1e-5)}});
+                                              make_number_parameter("rate", 1e-5)},
+                         .scheme_options = {make_text_parameter("method", "reduced-chain")}});
   const InProcessRun run = *run_against_serial(problem);
   const Replay replay = replay_on_idle_cluster(problem, run, kComputeOnlyTiming);
   EXPECT_LT(replay.acceptance_times_s.back(), 256 * 100 / 4);
@@ -310,12 +338,13 @@ TEST(PipelineTest, SweepsOverlapEachOtherAndFineSolves) {
   constexpr int kSliceCount = 200;
   constexpr double kFineTimeS = 100;
   constexpr double kChainTimeS = kSliceCount * kFineTimeS / 10;
-  const pb::Problem problem =
+  pb::Problem problem =
       make_test_problem({.step_count = kSliceCount * 100,
                          .slice_count = kSliceCount,
                          .tolerance = 1e-6,
                          .scheme_options = {make_text_parameter("method", "textbook"),
                                             make_text_parameter("coarse_solver", "large-step")}});
+  problem.mutable_scheme()->clear_probes_growth_bound();
   const InProcessRun run = *run_against_serial(problem);
   const Replay replay = replay_on_idle_cluster(problem, run, kComputeOnlyTiming);
   const int sweep_count = run.certificates.back().fine_solve_count();

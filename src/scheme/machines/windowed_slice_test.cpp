@@ -37,7 +37,8 @@ double compute_latency_s(const pb::Problem& problem, const InProcessRun& run) {
 }
 
 TEST(MultilevelTest, AccurateMiddleSolverLeavesOneFineSolvePerSliceAndNeverStallsChain) {
-  const pb::Problem problem = make_multilevel_problem(1);
+  pb::Problem problem = make_multilevel_problem(1);
+  problem.mutable_scheme()->clear_probes_growth_bound();
   const InProcessRun run = *run_in_process(get_test_model(), problem);
   EXPECT_EQ(compute_mean_fine_solve_count(run), 1);
   // One fine solve, one middle solve at half the cost, and two coarse solves at a tenth.

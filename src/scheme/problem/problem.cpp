@@ -84,6 +84,7 @@ Result<void> validate_problem(const pb::Problem& problem) {
 std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
   canonical.clear_scheme_options();  // `scheme` holds their effect.
+  if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
   auto& inputs = *canonical.mutable_model()->mutable_inputs();
   std::sort(inputs.begin(), inputs.end(),
             [](const auto& left, const auto& right) { return left.name() < right.name(); });

@@ -78,7 +78,7 @@ class MethodChooser {
                                                                       : Method::kWindowed);
     RETURN_IF_ERROR(parallel);
     if (parallel->predicted_work_ratio() <= kMaxWorkRatio &&
-        model_.can_split_solver(parallel->coarse_solver_index()))
+        std::ranges::count(problem_.split_solver_indexes(), parallel->coarse_solver_index()) > 0)
       return parallel;
     return replace_by_sequential(*parallel);
   }

@@ -1,9 +1,12 @@
+#include "scheme/selection/method_choice.h"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/test_model.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/method.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal {
@@ -14,7 +17,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-TEST(FallbackTest, OneStepPerSliceIsSolvedSeriallyWithWarning) {
+TEST(MethodChoiceTest, OneStepPerSliceIsSolvedSeriallyWithWarning) {
   for (const pb::Schedule schedule : {pb::SCHEDULE_THROUGHPUT, pb::SCHEDULE_LATENCY}) {
     const pb::Problem problem =
         make_test_problem({.step_count = 256, .slice_count = 256, .schedule = schedule});
@@ -26,25 +29,79 @@ TEST(FallbackTest, OneStepPerSliceIsSolvedSeriallyWithWarning) {
   }
 }
 
-TEST(FallbackTest, LatencyScheduleOnTwoSlicesIsReplacedWithWarning) {
-  const pb::Problem problem =
-      make_test_problem({.slice_count = 2, .schedule = pb::SCHEDULE_LATENCY});
-  EXPECT_FALSE(problem.scheme().has_latency());
-  EXPECT_EQ(problem.scheme().coarse_solver_index(), 0);
-  EXPECT_THAT(get_problem_warnings(problem), ElementsAre(HasSubstr("slices=2")));
+// Chooses as if the test model could split its fine solver and `split_solver_indexes`.
+pb::Problem make_split_problem(const TestProblemOptions& options, int max_tile_count = 1024,
+                               const std::vector<int>& split_solver_indexes = {0, 2}) {
+  pb::Problem problem = make_test_problem(options);
+  problem.set_max_tile_count(max_tile_count);
+  problem.mutable_split_solver_indexes()->Assign(split_solver_indexes.begin(),
+                                                 split_solver_indexes.end());
+  PararealModel model = get_test_model();
+  model.estimate_coarse = [](void*, int32_t solver_index, int64_t, int64_t step_count, double* work,
+                             double* defect) {
+    *work = 20 + (solver_index == 2 ? 0.2 : 0.05) * static_cast<double>(step_count);
+    *defect = solver_index == 2 ? 1e-6 : 1e-2;
+    return 0;
+  };
+  *problem.mutable_scheme() =
+      *choose_scheme_parameters(**ModelInstance::create(model, problem, {}), problem);
+  return problem;
 }
 
-TEST(FallbackTest, MiddleSolverRunsOnlyOnEnoughSlices) {
-  for (const int slice_count : {4, 8}) {
-    const pb::Problem problem =
-        make_test_problem({.slice_count = slice_count,
-                           .model_parameters = {make_boolean_parameter("middle_solver", true)}});
-    EXPECT_EQ(problem.scheme().has_first_visit_solver_index(), slice_count == 8);
+TestProblemOptions make_options(int slice_step_count, double tolerance) {
+  return {.step_count = int64_t{256} * slice_step_count,
+          .slice_count = 256,
+          .tolerance = tolerance,
+          .model_parameters = {make_boolean_parameter("middle_solver", true)}};
+}
+
+TEST(MethodChoiceTest, SplitModelUsesPararealWithinWorkLimit) {
+  const pb::Problem problem = make_split_problem(make_options(100, 1e-3));
+  EXPECT_EQ(get_method(problem), Method::kSingleSweep);
+  EXPECT_NEAR(problem.scheme().predicted_work_ratio(), 1.4, 1e-3);
+  EXPECT_NEAR(problem.scheme().predicted_chain_ratio(), 0.4, 1e-3);
+  EXPECT_THAT(describe_reason(problem), HasSubstr("1.40 times the serial work, within"));
+  EXPECT_EQ(describe_solvers(problem).front().name, "small-step");
+}
+
+TEST(MethodChoiceTest, SplitModelIsOtherwiseSequentialWithoutWarning) {
+  for (const auto& [problem, expected_reason] :
+       {std::pair(make_split_problem(make_options(50, 1e-3)), "1.60 times the serial work, above"),
+        std::pair(make_split_problem(make_options(100, 1e-5)), "above the limit"),
+        std::pair(make_split_problem(make_options(100, 0)), "tolerance=0"),
+        std::pair(make_split_problem(make_options(100, 1e-3), 1024, {}),
+                  "not its coarse solver")}) {
+    EXPECT_EQ(get_method(problem), Method::kSequential);
+    EXPECT_EQ(problem.scheme().predicted_work_ratio(), 1);
+    EXPECT_THAT(describe_reason(problem), HasSubstr(expected_reason));
     EXPECT_THAT(get_problem_warnings(problem), IsEmpty());
   }
 }
 
-TEST(FallbackTest, SchemeTableDisablesFallback) {
+TEST(MethodChoiceTest, LatencyScheduleIsSequentialOnlyOnLargeGang) {
+  TestProblemOptions options = make_options(1000, 1e-3);
+  options.schedule = pb::SCHEDULE_LATENCY;
+  EXPECT_EQ(get_method(make_split_problem(options, 1024)), Method::kSequential);
+  EXPECT_NE(get_method(make_split_problem(options, 4)), Method::kSequential);
+}
+
+TEST(MethodChoiceTest, TwoSlicesAreTooFewForTwoFineSolvesEach) {
+  EXPECT_THAT(get_problem_warnings(make_test_problem({.slice_count = 2})),
+              ElementsAre(HasSubstr("slices=2")));
+  EXPECT_EQ(get_method(make_test_problem({.slice_count = 4})), Method::kWindowed);
+}
+
+TEST(MethodChoiceTest, SchemeTableSelectsEachMethod) {
+  for (int index = 0; index < kMethodCount; ++index) {
+    const auto method = static_cast<Method>(index);
+    const pb::Problem problem = make_test_problem(
+        {.scheme_options = {make_text_parameter("method", get_method_name(method))}});
+    EXPECT_EQ(get_method(problem), method);
+    EXPECT_THAT(get_problem_warnings(problem), IsEmpty());
+  }
+}
+
+TEST(MethodChoiceTest, SchemeTableOverridesPrediction) {
   const pb::Problem problem =
       make_test_problem({.step_count = 8,
                          .schedule = pb::SCHEDULE_LATENCY,

@@ -14,7 +14,7 @@ namespace {
 constexpr double kBitsPerCorrection = 6;
 constexpr double kDefaultCorrectionCount = 1;
 constexpr double kUsedBudgetShare = 0.85;
-constexpr double kRelaxationsPerCycle = 8;
+constexpr double kRelaxationsPerCycle = 12;
 
 // Within 0.09 of log2(ratio), and at least 0. The bits of std::log2 depend on the CPU.
 double count_bits(double ratio) {

@@ -1,0 +1,179 @@
+// The single sweep's controller, on a model whose levels have a chosen defect and cost.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "scheme/machines/slice_machine.h"
+#include "scheme/model/model_instance.h"
+#include "scheme/oracles/idle_cluster_replay.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "scheme/oracles/test_model.h"
+#include "scheme/selection/problem_completion.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kSliceCount = 512;
+constexpr int kSliceStepCount = 100;
+constexpr double kTolerance = 1e-3;
+constexpr int kFirstLevelSolverIndex = 2;
+constexpr int kTransientSliceCount = 4;
+// Of the probes and the vector algebra.
+constexpr double kOverheadWorkRatio = 0.01;
+
+// Levels 0 to 4 cost 0.4 to 0.025. Level 2 is predicted to use 60% of the budget.
+double get_relative_cost(int solver_index) {
+  return std::ldexp(0.4, kFirstLevelSolverIndex - solver_index);
+}
+
+double predict_defect(int solver_index) {
+  return std::ldexp(0.6 * kTolerance / kSliceCount,
+                    2 * (solver_index - kFirstLevelSolverIndex - 2));
+}
+
+class SingleSweepTest : public testing::Test, private TaskSource {
+ protected:
+  // A slice's defect is the predicted one times DefectFactor()(slice_index).
+  template <typename DefectFactor>
+  void run_job(DefectFactor /*get_defect_factor*/) {
+    PararealModel model = get_test_model();
+    model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
+      info->accuracy_level_count = 5;
+      return get_test_model().create(config, info, instance);
+    };
+    model.estimate_coarse = [](void*, int32_t solver_index, int64_t first_step_index,
+                               int64_t step_count, double* work, double* defect) {
+      const bool is_transient = first_step_index / kSliceStepCount < kTransientSliceCount;
+      *work =
+          static_cast<double>(step_count) * (is_transient ? 1 : get_relative_cost(solver_index));
+      *defect = predict_defect(solver_index);
+      return 0;
+    };
+    model.advance_coarse = [](void* instance, int32_t solver_index, double* state,
+                              int64_t first_step_index, int64_t step_count, double* work) {
+      const int32_t status =
+          get_test_model().advance_fine(instance, state, first_step_index, step_count);
+      state[0] += predict_defect(solver_index) * DefectFactor()(first_step_index / kSliceStepCount);
+      *work = static_cast<double>(step_count) * get_relative_cost(solver_index);
+      return status;
+    };
+    problem_ = make_incomplete_test_problem(
+        {.step_count = int64_t{kSliceCount} * kSliceStepCount,
+         .slice_count = kSliceCount,
+         .tolerance = kTolerance,
+         .model_parameters = {make_number_parameter("rate", 0.01)},
+         .scheme_options = {make_text_parameter("method", "single-sweep")}});
+    ASSERT_TRUE(complete_problem(**ModelInstance::create(model, problem_, {}), problem_));
+    run_ = *run_in_process(model, problem_);
+    ASSERT_EQ(run_.certificates.size(), kSliceCount);
+  }
+
+  double get_work_ratio() const { return compute_work_ratio(problem_, run_.certificates); }
+  int64_t count_slices_without_jump() const {
+    return std::ranges::count(run_.certificates, 0.0, &pb::Certificate::jump);
+  }
+  int64_t count_repeated_slices() const {
+    return std::ranges::count(run_.certificates, 2, &pb::Certificate::fine_solve_count);
+  }
+
+  // Replays the run one slice after another, which fills sweep_requests_.
+  void record_sweep_requests() {
+    std::vector<pb::SliceMessage> messages;
+    for (int slice_index = 0; slice_index < kSliceCount; ++slice_index) {
+      const auto machine = create_slice_machine(problem_, slice_index);
+      for (const pb::SliceMessage& message : messages) machine->add_input(message);
+      machine->advance(*this);
+      ASSERT_EQ(machine->get_output().certificate->SerializeAsString(),
+                run_.certificates[slice_index].SerializeAsString());
+      messages = machine->get_output().messages;
+    }
+  }
+
+  pb::Problem problem_;
+  InProcessRun run_;
+  std::map<int, std::pair<pb::Task, int>> sweep_requests_;  // With sweep_end_index, by slice.
+
+ private:
+  const pb::TaskResult* request_task(const pb::Task& task) override {
+    return &run_.task_results.at(task.SerializeAsString());
+  }
+
+  const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override {
+    sweep_requests_[task.slice_index()] = {task, sweep_end_index};
+    return request_task(task);
+  }
+};
+
+TEST_F(SingleSweepTest, CorrectPredictionTakesOneFineSolvePerSliceAndNeverStallsChain) {
+  run_job([](int64_t) { return 1.0; });
+  EXPECT_EQ(count_repeated_slices(), 0);
+  EXPECT_EQ(count_slices_without_jump(), kTransientSliceCount + 1);
+  EXPECT_NEAR(get_work_ratio(), problem_.scheme().predicted_work_ratio(), kOverheadWorkRatio);
+  const Replay replay = replay_on_idle_cluster(problem_, run_, {1, 0, 0, 0, 0, 0});
+  // The probes take about three fine solves, and the last slice one.
+  EXPECT_LT(replay.acceptance_times_s.back(),
+            (0.1 * kSliceCount + kTransientSliceCount + 4) * kSliceStepCount);
+  EXPECT_LE(replay.max_link_message_count, 16);
+}
+
+TEST_F(SingleSweepTest, EachSweepContinuesAsAnnounced) {
+  run_job([](int64_t slice_index) { return slice_index < 200 ? 1.0 : 2.0; });
+  record_sweep_requests();
+  ASSERT_EQ(sweep_requests_.size(), kSliceCount - 1);
+  int sweep_count = 0;
+  for (const auto& [slice_index, request] : sweep_requests_) {
+    auto [expected_task, sweep_end_index] = request;
+    if (sweep_end_index == slice_index + 1) {
+      ++sweep_count;
+      continue;
+    }
+    *expected_task.mutable_inputs(0) =
+        run_.task_results.at(request.first.SerializeAsString()).outputs(0);
+    expected_task.set_slice_index(slice_index + 1);
+    EXPECT_EQ(sweep_requests_.at(slice_index + 1).first.SerializeAsString(),
+              expected_task.SerializeAsString());
+  }
+  EXPECT_LT(sweep_count, kSliceCount / 12);
+}
+
+TEST_F(SingleSweepTest, LargerDefectsSelectMoreAccurateLevel) {
+  run_job([](int64_t) { return 6.0; });
+  EXPECT_EQ(count_repeated_slices(), 0);
+  EXPECT_EQ(count_slices_without_jump(), kTransientSliceCount + 1);
+  EXPECT_GT(get_work_ratio(), 1.2);
+}
+
+TEST_F(SingleSweepTest, SmallerDefectsSelectCheaperLevel) {
+  run_job([](int64_t) { return 0.01; });
+  EXPECT_LT(get_work_ratio(), 1.05 + kOverheadWorkRatio);
+}
+
+TEST_F(SingleSweepTest, WrongPredictionWastesOnlyFirstWindow) {
+  run_job([](int64_t) { return 1e4; });
+  EXPECT_EQ(run_.certificates.back().error_bound(), 0);
+  EXPECT_LT(get_work_ratio(),
+            1 + 1.1 * problem_.scheme().initial_window() / kSliceCount + kOverheadWorkRatio);
+}
+
+TEST_F(SingleSweepTest, LaterLossOfAccuracyWastesAtMostOneWindow) {
+  run_job([](int64_t slice_index) { return slice_index < 150 ? 1.0 : 1e4; });
+  EXPECT_GT(count_repeated_slices(), 0);
+  EXPECT_LE(count_repeated_slices(), problem_.scheme().max_window());
+}
+
+TEST_F(SingleSweepTest, OneLargeDefectKeepsLaterSolves) {
+  run_job([](int64_t slice_index) { return slice_index == 150 ? 200.0 : 1.0; });
+  EXPECT_EQ(count_repeated_slices(), 1);
+}
+
+TEST_F(SingleSweepTest, FailedCoarseSolveContinuesInSequence) {
+  run_job([](int64_t slice_index) { return slice_index == 100 ? std::nan("") : 1.0; });
+  EXPECT_EQ(count_repeated_slices(), 0);
+  EXPECT_EQ(count_slices_without_jump(), kTransientSliceCount + kSliceCount - 100);
+}
+
+}  // namespace
+}  // namespace parareal
