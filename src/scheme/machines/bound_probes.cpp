@@ -9,6 +9,8 @@ namespace parareal {
 namespace {
 
 constexpr int kShortProbeCount = 4;
+// From here on, the two fine solves of a long probe add at most 1/16 to the work ratio.
+constexpr int kMinLongProbeSliceCount = 32;
 
 }  // namespace
 
@@ -32,7 +34,9 @@ std::vector<pb::Task> make_probe_tasks(const pb::Problem& problem, int slice_ind
     pb::Task& probe_task = tasks.emplace_back(task);
     probe_task.mutable_probe()->set_slice_index(probed_index);
     // Growth in any step contradicts L = 1, whereas a larger L needs the whole slice.
-    if (probed_index > 0 && get_growth_bound(problem, probed_index).lipschitz_bound == 1) continue;
+    const bool is_long = get_growth_bound(problem, probed_index).lipschitz_bound > 1 ||
+                         (probed_index == 0 && slice_count >= kMinLongProbeSliceCount);
+    if (!is_long) continue;
     probe_task.mutable_probe()->set_long_perturbation(perturbation);
     probe_task.set_is_chain(false);
   }

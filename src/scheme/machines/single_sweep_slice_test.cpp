@@ -120,7 +120,7 @@ TEST_F(SingleSweepTest, CorrectPredictionTakesOneFineSolvePerSliceAndNeverStalls
 }
 
 TEST_F(SingleSweepTest, EachSweepContinuesAsAnnounced) {
-  run_job([](int64_t slice_index) { return slice_index < 200 ? 1.0 : 2.0; });
+  run_job([](int64_t) { return 6.0; });
   record_sweep_requests();
   ASSERT_EQ(sweep_requests_.size(), kSliceCount - 1);
   int sweep_count = 0;
