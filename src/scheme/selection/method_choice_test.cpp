@@ -64,7 +64,7 @@ TEST(MethodChoiceTest, SplitModelUsesPararealWithinWorkLimit) {
   EXPECT_EQ(describe_solvers(problem).front().name, "small-step");
 }
 
-TEST(MethodChoiceTest, SplitModelIsOtherwiseSequentialWithoutWarning) {
+TEST(MethodChoiceTest, SplitModelIsOtherwiseSequential) {
   for (const auto& [problem, expected_reason] :
        {std::pair(make_split_problem(make_options(50, 1e-3)), "1.60 times the serial work, above"),
         std::pair(make_split_problem(make_options(100, 1e-5)), "above the limit"),
@@ -74,7 +74,7 @@ TEST(MethodChoiceTest, SplitModelIsOtherwiseSequentialWithoutWarning) {
     EXPECT_EQ(get_method(problem), Method::kSequential);
     EXPECT_EQ(problem.scheme().predicted_work_ratio(), 1);
     EXPECT_THAT(describe_reason(problem), HasSubstr(expected_reason));
-    EXPECT_THAT(get_problem_warnings(problem), IsEmpty());
+    EXPECT_EQ(get_problem_warnings(problem).size(), problem.tolerance() == 0 ? 1 : 0);
   }
 }
 

@@ -97,16 +97,22 @@ std::string describe_reason(const pb::Problem& problem) {
 }
 
 std::vector<std::string> get_problem_warnings(const pb::Problem& problem) {
-  // A gang solves slices in sequence in less than the serial time.
-  if (problem.slice_count() == 1 || problem.max_tile_count() > 1) return {};
+  const bool is_split = problem.max_tile_count() > 1;
+  const std::string duration =
+      is_split ? "only splitting in space shortens their serial time" : "they take serial time";
   if (get_method(problem) != Method::kSequential) {
     if (get_budget(problem, 0) > 0) return {};
-    return {describe_missing_budget(problem) + ", so these take serial time"};
+    return {fmt::format("{}, so {}", describe_missing_budget(problem), duration)};
   }
-  if (problem.scheme().reason() == pb::SCHEME_REASON_REQUESTED) return {};
-  return {describe_reason(problem) +
-          ", so the slices are solved one after another: the result is bitwise equal to the serial "
-          "solve and, without splitting in space, takes serial time"};
+  const pb::SchemeReason reason = problem.scheme().reason();
+  const bool is_preferred = is_split && problem.scheme().predicted_parallel_work_ratio() > 0;
+  if (is_preferred || reason == pb::SCHEME_REASON_REQUESTED ||
+      reason == pb::SCHEME_REASON_ONE_SLICE)
+    return {};
+  return {
+      fmt::format("{}, so the slices are solved one after another: the result is bitwise equal to "
+                  "the serial solve, and {}",
+                  describe_reason(problem), duration)};
 }
 
 }  // namespace parareal
