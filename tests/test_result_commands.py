@@ -12,7 +12,7 @@ from harness import SLOW_JOB, compute_digests, compute_distance, read_state, wri
 
 @pytest.fixture(scope="module")
 def job(tmp_path_factory):
-    return write_job(tmp_path_factory.mktemp("job") / "job.toml")
+    return write_job(tmp_path_factory.mktemp("job") / "job.toml", scheme={"method": "multilevel"})
 
 
 @pytest.fixture(scope="module")

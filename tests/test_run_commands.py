@@ -68,7 +68,8 @@ def test_submissions_without_request_id_are_distinct_runs(cluster, make_job):
 
 
 def test_status_and_list_describe_run(cluster, make_job):
-    run_id = cluster.complete_run(make_job(name="described", owner="analyst-2"))
+    job = make_job(name="described", owner="analyst-2", scheme={"method": "multilevel"})
+    run_id = cluster.complete_run(job)
     status = cluster.read_json("status", run_id.upper())
     assert (status["state"], status["accepted_count"]) == ("complete", 16)
     assert 0 < status["error_bound"] <= 1e-3
