@@ -47,11 +47,9 @@ int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state,
 }
 
 // Each coarse solve follows a fine one, so that a change of the host's speed affects both.
-void benchmark_coarse_solvers(Integrator& integrator, std::vector<double> start) {
-  constexpr int64_t kSpinUpStepCount = 4 * kSliceStepCount;
+void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>& start) {
   const Grid& grid = integrator.get_basin().grid;
   Gang gang(grid);
-  integrator.advance_fine(gang, start, kBenchmarkStepIndex - kSpinUpStepCount, kSpinUpStepCount);
   for (const auto& solver : make_benchmark_solvers(integrator).solvers) {
     const PararealCoarseSolver description = solver->get_description();
     std::vector<double> reduced_state(description.reduced_value_count);
@@ -91,7 +89,7 @@ void run_benchmark(const Problem& problem, const Parameters& parameters) {
   Integrator integrator(problem.basin);
   print_timing("layout conversion", "ms per call", 1e3,
                [&] { integrator.advance_fine(gang, state, 0, 0); });
-  benchmark_coarse_solvers(integrator, state);
+  benchmark_coarse_solvers(integrator, make_benchmark_state(problem));
 }
 
 bool parse_grid(std::span<char*> arguments, Parameters& parameters) {

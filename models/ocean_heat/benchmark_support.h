@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <ctime>
+#include <vector>
 
 #include "ocean_heat/coarse/coarse_solver.h"
+#include "ocean_heat/problem/problem.h"
 
 namespace parareal::ocean_heat {
 
@@ -14,6 +16,17 @@ inline constexpr int64_t kBenchmarkStepIndex =
 
 inline CoarseSolverSet make_benchmark_solvers(Integrator& integrator) {
   return make_coarse_solvers(integrator, /*tolerance_k=*/1e-3, /*run_step_count=*/200000);
+}
+
+// A state at kBenchmarkStepIndex whose mixed layer has adjusted to that season.
+inline std::vector<double> make_benchmark_state(const Problem& problem) {
+  constexpr int64_t kSpinUpStepCount = 4 * kSliceStepCount;
+  std::vector<double> state(problem.basin.grid.get_cell_count());
+  problem.write_initial_state(state);
+  Gang gang(problem.basin.grid);
+  Integrator(problem.basin)
+      .advance_fine(gang, state, kBenchmarkStepIndex - kSpinUpStepCount, kSpinUpStepCount);
+  return state;
 }
 
 // The CPU time that the calling thread spends in function().

@@ -87,8 +87,7 @@ Result<void> benchmark_gang(const Options& options, const Basin& basin,
 Result<void> run_benchmark(const Options& options) {
   const Result<Problem> problem = make_problem(options.parameters);
   RETURN_IF_ERROR(problem);
-  std::vector<double> state(problem->basin.grid.get_cell_count());
-  problem->write_initial_state(state);
+  const std::vector<double> state = make_benchmark_state(*problem);
   for (const int member_count : options.member_counts) {
     RETURN_IF_ERROR(benchmark_gang(options, problem->basin, state, member_count));
   }

@@ -10,6 +10,9 @@ namespace {
 constexpr double kMessageLatencyFraction = 0.06;
 // The kernel's own time for a cell. A masked lane takes it too, but has no artificial cost.
 constexpr double kLaneTimeS = 1e-9;
+// A tile that exceeds the core's cache is read from memory once per cycle, not once per step.
+constexpr double kCachedCellCount = 30000;
+constexpr double kMemoryTimePerCellS = 0.7e-9;
 constexpr int kMaxSampledTileCount = 32;
 
 }  // namespace
@@ -42,7 +45,8 @@ void CyclePlanner::add_step_times(const PararealGang& gang, const Region& tile,
   const Region neighbourhood = expand_region(tile, 1, bounds_);
   const int x_side_count = neighbourhood.get_width() - tile.get_width();
   const int y_side_count = neighbourhood.get_height() - tile.get_height();
-  double compute_time_s = 0;
+  double compute_time_s =
+      kMemoryTimePerCellS * std::max(0.0, count_wet_cells(tile) - kCachedCellCount);
   double interior_time_s = 0;
   double masked_time_s = 0;  // Of the vectors that both the interior and the rim compute.
   for (int depth = 1; depth <= kMaxHaloDepth; ++depth) {
