@@ -50,7 +50,10 @@ int64_t run_coarse_solve(CoarseSolver& solver, std::span<double> state,
 void benchmark_coarse_solvers(Integrator& integrator, const std::vector<double>& start) {
   const Grid& grid = integrator.get_basin().grid;
   Gang gang(grid);
-  for (const auto& solver : make_benchmark_solvers(integrator).solvers) {
+  const CoarseSolverSet coarse = make_benchmark_solvers(integrator);
+  // The accuracy levels, which come last, are `multirate` with other step limits.
+  for (const auto& solver :
+       std::span(coarse.solvers).first(coarse.solvers.size() - coarse.accuracy_level_count)) {
     const PararealCoarseSolver description = solver->get_description();
     std::vector<double> reduced_state(description.reduced_value_count);
     int64_t cost = 0;
