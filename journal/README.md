@@ -12,6 +12,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [realistic-nights](realistic-nights.md) | Which nights does the benchmark draw, and where did they stand at the release? |
 | [certificate-and-window](certificate-and-window.md) | How does a slice iterate and accept? |
 | [coarse-solvers](coarse-solvers.md) | Which coarse solver gives the lowest work ratio? |
+| [ocean-heat-tiles](ocean-heat-tiles.md) | How are the solvers of `ocean-heat` split, and what does the multirate solver cost in CPU time? |
 | [imex-step-limit](imex-step-limit.md) | Why is the IMEX step limited on real grids? |
 | [throughput-schedule](throughput-schedule.md) | How does the default schedule use its solvers? |
 | [middle-level-skipping](middle-level-skipping.md) | Can less work make the night twice as soon as XBraid's? |
