@@ -74,6 +74,9 @@ const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemO
     explicit_options.scheme_options = {make_boolean_parameter("adaptive_window", true)};
   }
   pb::Problem problem = make_test_problem(explicit_options);
+  // Without a [scheme] table, the problem stands for one of the built-in model, which has no
+  // probes.
+  if (options.scheme_options.empty()) problem.mutable_scheme()->clear_probes_growth_bound();
   InProcessRun run = run_and_compare_with_serial(problem);
   problem.set_max_tile_count(max_tile_count);
   if (max_tile_count > 0) {

@@ -29,6 +29,8 @@ void CertifiedSlice::advance(TaskSource& tasks) {
   if (has_ended()) return;
   poll_background_tasks(context);
   if (iterate_) iterate_->poll(context);
+  // A probe must not delay the start of a sweep.
+  if (phase_ == AcceptancePhase::kStartingSweep) return;
   for (PendingTask& probe : probes_) probe.poll(context);
 }
 

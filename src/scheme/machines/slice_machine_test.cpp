@@ -239,10 +239,10 @@ TEST_P(SliceMachineTest, UselessCoarseSolverTakesAtMostTenPercentAboveSerialTime
   for (const std::string behavior : {"noise", "nan", "error"}) {
     // The latency schedule's cycles cost about 10 fine solves before it abandons them.
     for (const int slice_count : {GetParam() == pb::SCHEDULE_LATENCY ? 256 : 32, 512}) {
-      const pb::Problem problem =
-          make_problem({.step_count = 20 * slice_count,
-                        .slice_count = slice_count,
-                        .model_parameters = {make_coarse_behavior(behavior)}});
+      pb::Problem problem = make_problem({.step_count = 20 * slice_count,
+                                          .slice_count = slice_count,
+                                          .model_parameters = {make_coarse_behavior(behavior)}});
+      problem.mutable_scheme()->clear_probes_growth_bound();
       const InProcessRun run = *run_against_serial(problem);
       const Replay replay = replay_on_idle_cluster(problem, run, kComputeOnlyTiming);
       EXPECT_LE(replay.acceptance_times_s.back(), 1.1 * 20 * slice_count) << behavior;
