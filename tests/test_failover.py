@@ -183,3 +183,27 @@ def test_wiped_seeds_found_a_cluster_only_if_every_member_is_empty(start_cluster
     shutil.rmtree(directories[5] / "data")
     cluster.start_nodes()
     cluster.run("submit", other_job, "--request-id", "a")
+
+
+def test_error_gives_the_command_that_completes_a_run_without_a_majority(start_cluster, make_job):
+    cluster = start_cluster(6)
+    run_id = cluster.submit(make_job(**STEADY_JOB))
+    for index in range(3, 6):
+        cluster.kill_node(index)
+    command = "cluster remove node-3 node-4 node-5"
+    client = cluster.make_client(0)
+    wait_until(
+        lambda: (
+            f"`parareal {command}`"
+            in client.run("status", run_id, "--retry-timeout", 1, exit_code=3).stderr
+        )
+    )
+    client.run(*command.split())
+    client.run("wait", run_id)
+
+
+def test_record_grows_onto_nodes_that_join(start_cluster, make_job):
+    cluster = start_cluster(3)
+    run_id = cluster.complete_run(make_job())
+    cluster.start_nodes("--nodes", 8)
+    wait_until(lambda: len(cluster.read_json("status", run_id)["record_holders"]) == 8)

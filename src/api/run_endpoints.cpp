@@ -209,6 +209,7 @@ Result<void> list_slices(Service& service, const Request& request, const Respond
   SlicePoll poll{{}, now, now + std::chrono::ceil<milliseconds>(timeout), respond};
   poll.request.mutable_get_run()->set_run_id(*run_id);
   poll.request.mutable_get_run()->set_include_slices(true);
+  poll.request.mutable_get_run()->set_is_long_poll(timeout.count() > 0);
   poll.request.mutable_get_run()->set_first_slice_index(first_slice_index);
   poll_slices(service, poll);
   return {};

@@ -10,6 +10,6 @@ inline constexpr int kMaxSliceCount = 4096;
 inline constexpr int64_t kMaxBlobSizeBytes = int64_t{128} << 20;
 inline constexpr int kMaxActiveRunCount = 256;
 inline constexpr int kMaxNodeCount = 2048;
-inline constexpr int kMaxRecordHolderCount = 5;
+inline constexpr int kMaxRecordHolderCount = 16;
 
 }  // namespace parareal

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr char kRequestId[] = "scenario";
 
-// The holders depend only on the request ID and the names of the live nodes.
+// The holders depend only on the request ID and the roster.
 std::vector<int> find_holder_indexes(int node_count) {
   Scenario scenario({.node_count = node_count});
   scenario.submit_job();
@@ -59,8 +59,9 @@ TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate)
   Scenario scenario({.node_count = node_count, .solve_duration = should_cancel ? 1min : 2s});
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_loop().run_for(10s);
+  const size_t majority_size = holders.size() / 2 + 1;
   const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
-  std::set<int> side(holders.begin(), holders.begin() + 3);
+  std::set<int> side(holders.begin(), holders.begin() + majority_size);
   partition_after_decision(cluster, side);
   const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
   SimulatedNode& first_holder = scenario.get_node(holders[0]);
@@ -83,7 +84,7 @@ TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate)
   restore_old_disk(scenario.get_node(holders[2]), image);
   scenario.get_loop().run_for(5min);
   const pb::ClientResponse response =
-      cluster.execute_request(scenario.get_node(holders[3]), request);
+      cluster.execute_request(scenario.get_node(holders[majority_size]), request);
   EXPECT_TRUE(is_retryable(response)) << pb::RunState_Name(response.run().state());
   cluster.get_network().set_filter(nullptr);
   wait_for_recovery(cluster);
@@ -170,18 +171,12 @@ void check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_inde
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-int find_non_holder_index(const std::vector<int>& holders) {
-  int index = 0;
-  while (std::ranges::count(holders, index) > 0) ++index;
-  return index;
-}
-
 TEST(CreationFaultTest, VoterWithAnOldDiskDoesNotRecreateADecidedRun) {
   const std::vector<int> holders = find_holder_indexes(7);
   for (const bool should_add_node : {false, true}) {
     Scenario scenario({.node_count = 7, .solve_duration = 1min});
-    check_old_voter_disk(scenario, {holders[0], holders[1], holders[2]},
-                         find_non_holder_index(holders), should_add_node);
+    check_old_voter_disk(scenario, {holders[0], holders[1], holders[2]}, holders.back(),
+                         should_add_node);
   }
 }
 
@@ -203,7 +198,7 @@ TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRu
   Scenario scenario({.node_count = 7, .solve_duration = 1min});
   SimulatedCluster& cluster = scenario.get_cluster();
   scenario.get_loop().run_for(10s);
-  const int voter_index = find_non_holder_index(holders);
+  const int voter_index = holders.back();
   const DiskImage image = scenario.get_node(voter_index).get_disk().get_image();
   const std::set<int> side(holders.begin(), holders.begin() + 3);
   // Only the proposer and the voter accept at once, and the proposer then omits its handover.
@@ -320,31 +315,23 @@ TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedO
   for (const int index : {1, 2}) scenario.get_node(index).pause();
   scenario.get_loop().run_for(30s);
 
-  // The second submission is acknowledged, and only three of its holders learn the decision.
-  std::set<int> side;
+  // The second submission is decided, and its proposer is cut off before another node learns that.
+  int64_t decided_time_ms = 0;
   bool is_decided = false;
   cluster.get_network().set_filter([&](const NetworkMessage& message) {
     const pb::Envelope envelope = parse_envelope(message);
-    for (const auto& holder : envelope.vote_request().value().summary().holders()) {
-      const int index = cluster.get_node(holder.name()).get_index();
-      if (index >= 3 && side.size() < 3) side.insert(index);
+    if (!is_decided && envelope.vote_request().has_value()) {
+      decided_time_ms = envelope.vote_request().value().definition().submitted_at_ms();
     }
-    if (envelope.has_forwarded_request() && message.source_index == 3) {
-      return side.contains(message.destination_index);
-    }
-    is_decided |= envelope.has_record_sync();
-    return !is_decided ||
-           side.contains(message.source_index) == side.contains(message.destination_index);
+    is_decided |= envelope.has_record_sync() || envelope.has_forwarded_request();
+    return !is_decided || (message.source_index != 3 && message.destination_index != 3);
   });
   cluster.execute_request(scenario.get_node(3), request);
-  const pb::ClientResponse first =
-      cluster.execute_request(scenario.get_node(*side.begin()), request);
-  ASSERT_EQ(first.error_message(), "");
+  ASSERT_TRUE(is_decided);
   for (const int index : {0, 1, 2}) scenario.get_node(index).resume();
   scenario.get_loop().run_for(30s);
-  const pb::ClientResponse second = cluster.execute_request(scenario.get_node(1), request);
-  EXPECT_TRUE(is_retryable(second))
-      << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
+  EXPECT_EQ(cluster.execute_request(scenario.get_node(0), request).run().submitted_at_ms(),
+            decided_time_ms);
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

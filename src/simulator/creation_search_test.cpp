@@ -1,10 +1,10 @@
-// Seeded faults that begin at a phase of a run's creation and split its holders or voters.
+// Seeded faults that begin at a phase of a run's creation and split its group.
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 
 #include "common/run_id.h"
-#include "protocol/core/hashing.h"
+#include "protocol/placement/record_group.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
 
@@ -52,7 +52,8 @@ class CreationSearch {
 
   // Returns an empty string if there is none.
   std::string find_violation() {
-    while (random_.draw_boolean(0.4)) add_node(/*has_own_domain=*/false);
+    const double growth_probability = random_.draw_boolean(0.2) ? 0.9 : 0.4;
+    while (random_.draw_boolean(growth_probability)) add_node(/*has_own_domain=*/false);
     cluster_.wait_until_formed();
     if (random_.draw_boolean(0.2)) {
       cluster_.execute_request(make_mode_request(draw_node().get_name(), pb::NODE_MODE_DRAINING));
@@ -89,24 +90,23 @@ class CreationSearch {
          .seed_address = draw_node().get_config().address});
   }
 
-  // About a bare majority of the run's holders or voters.
+  // About a bare majority of the run's group.
   std::set<int> draw_majority() {
-    std::vector<NodeConfig> configs;
-    for (const SimulatedNode& node : cluster_.get_nodes()) configs.push_back(node.get_config());
-    sort_by_rendezvous_hash(configs, compute_run_id(request_id_),
-                            [](const NodeConfig& config) -> const auto& { return config.name; });
-    std::set<std::string> domains;
-    std::erase_if(
-        configs, [&](const auto& config) { return !domains.insert(config.failure_domain).second; });
+    std::deque<pb::Member> entries;
+    Members roster;
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      pb::Member& member = entries.emplace_back();
+      member.set_name(node.get_name());
+      member.mutable_process()->set_failure_domain(node.get_config().failure_domain);
+      roster.push_back(&member);
+    }
+    sort_by_rendezvous_hash(roster, compute_run_id(request_id_),
+                            [](const pb::Member* member) -> const auto& { return member->name(); });
+    const Members group = choose_group(roster);
     std::set<int> side;
-    const auto add_majority = [&](int64_t max_size) {
-      const int64_t size = std::min(std::ssize(configs), max_size);
-      while (std::ssize(side) <= size / 2 - random_.draw_boolean(0.1)) {
-        side.insert(cluster_.get_node(configs[random_.draw_integer(0, size - 1)].name).get_index());
-      }
-    };
-    if (random_.draw_boolean(0.9)) add_majority(5);
-    if (random_.draw_boolean(0.5)) add_majority(16);
+    while (std::ssize(side) <= std::ssize(group) / 2 - random_.draw_boolean(0.1)) {
+      side.insert(cluster_.get_node(random_.draw_element(group)->name()).get_index());
+    }
     if (random_.draw_boolean(0.1) || side.empty()) side.insert(draw_node().get_index());
     return side;
   }

@@ -182,7 +182,6 @@ TEST(CreationTest, SubmissionBeforeFailuresAreDetectedDoesNotBlockItsRequestId) 
   for (const bool should_restart : {false, true}) {
     Scenario scenario({.node_count = 10, .solve_duration = 10ms});
     SimulatedCluster& cluster = scenario.get_cluster();
-    // Most runs have two or three of the last four nodes among their five preferred holders.
     for (int index = should_restart ? 0 : 6; index < 10; ++index) {
       scenario.get_node(index).crash(CrashKind::kPowerLoss);
       if (index < 6) scenario.get_node(index).start();
@@ -199,7 +198,7 @@ TEST(CreationTest, SubmissionBeforeFailuresAreDetectedDoesNotBlockItsRequestId) 
   }
 }
 
-TEST(CreationTest, PausedVoterThatIsNoHolderDelaysNoSubmission) {
+TEST(CreationTest, PausedHolderDelaysOnlyTheSubmissionsThatItWouldAnswer) {
   Scenario scenario({.node_count = 16});
   SimulatedNode& paused_node = scenario.get_node(15);
   paused_node.pause();
@@ -210,7 +209,7 @@ TEST(CreationTest, PausedVoterThatIsNoHolderDelaysNoSubmission) {
         scenario.get_node(0), make_submit_request(std::to_string(index), scenario.get_job()),
         [&](const pb::ClientResponse& response) {
           const auto& names = response.run().record_holder_names();
-          if (std::ranges::count(names, paused_node.get_name()) > 0) return;
+          if (!names.empty() && names[0] == paused_node.get_name()) return;
           EXPECT_EQ(response.error_message(), "");
           EXPECT_LT(to_seconds(scenario.get_loop().get_time() - start_time), 1);
           ++prompt_count;
@@ -235,15 +234,34 @@ TEST(CreationTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(CreationTest, VotersThatMissedTheDecisionNeitherDenyNorRecreateTheRun) {
-  Scenario scenario({.node_count = 20, .solve_duration = 1min});
+// Leaves a value with three holders accepted by n0 alone, and grows the cluster to 20 nodes. Most
+// voters on the next submission are then no holders. The handover does not include the value.
+void grow_cluster_after_interrupted_creation(Scenario& scenario, const pb::ClientRequest& request) {
   SimulatedCluster& cluster = scenario.get_cluster();
-  // Only the holders learn of the run.
   drop_messages(cluster, [](const pb::Envelope& envelope, const std::string& /*name*/) {
-    return envelope.has_rumors() || envelope.has_resume_slice_request();
+    return envelope.vote_request().has_value();
   });
+  EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_node(0).pause();
+  while (cluster.get_nodes().size() < 20) cluster.add_node();
+  scenario.get_loop().run_for(30s);
+  scenario.get_node(0).resume();
+  scenario.get_loop().run_for(30s);
+}
+
+TEST(CreationTest, VotersThatMissedTheDecisionNeitherDenyNorRecreateTheRun) {
+  Scenario scenario({.node_count = 3, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
   const pb::ClientRequest request = make_submit_request("hidden", scenario.get_job());
-  const pb::RunStatus status = cluster.execute_request(request).run();
+  grow_cluster_after_interrupted_creation(scenario, request);
+  // Only the first holders learn of the run.
+  drop_messages(cluster, [](const pb::Envelope& envelope, const std::string& /*name*/) {
+    return envelope.has_rumors() || envelope.has_resume_slice_request() ||
+           envelope.has_slice_push() || envelope.vote_request().base().summary().version() > 0;
+  });
+  const pb::RunStatus status = cluster.execute_request(scenario.get_node(0), request).run();
+  ASSERT_EQ(status.record_holder_names_size(), 3);
   for (const std::string& name : status.record_holder_names()) cluster.get_node(name).pause();
   scenario.get_loop().run_for(2s);
   cluster.get_network().set_filter(nullptr);
@@ -257,9 +275,10 @@ TEST(CreationTest, VotersThatMissedTheDecisionNeitherDenyNorRecreateTheRun) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// Leaves the run accepted by its voters but by none of its holders, whose names it returns.
+// Leaves the run accepted by its voters but by only one of its holders, whose names it returns.
 std::set<std::string> interrupt_creation(Scenario& scenario, const pb::ClientRequest& request) {
   SimulatedCluster& cluster = scenario.get_cluster();
+  grow_cluster_after_interrupted_creation(scenario, request);
   std::set<std::string> holder_names;
   drop_messages(cluster, [&](const pb::Envelope& envelope, const std::string& recipient_name) {
     for (const auto& holder : envelope.vote_request().value().summary().holders()) {
@@ -270,11 +289,12 @@ std::set<std::string> interrupt_creation(Scenario& scenario, const pb::ClientReq
   EXPECT_TRUE(is_retryable(cluster.execute_request(scenario.get_node(0), request)));
   scenario.get_loop().run_for(10s);
   cluster.get_network().set_filter(nullptr);
+  EXPECT_EQ(holder_names.size(), 3);
   return holder_names;
 }
 
-TEST(CreationTest, RunThatNoHolderAcceptedIsUnknownUntilItIsSubmittedAgain) {
-  Scenario scenario({.node_count = 20});
+TEST(CreationTest, RunThatMostHoldersMissedIsUnknownUntilItIsSubmittedAgain) {
+  Scenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.get_cluster();
   const pb::ClientRequest request = make_submit_request("interrupted", scenario.get_job());
   interrupt_creation(scenario, request);
@@ -286,7 +306,7 @@ TEST(CreationTest, RunThatNoHolderAcceptedIsUnknownUntilItIsSubmittedAgain) {
 }
 
 TEST(CreationTest, InterruptedCreationFailsExplicitlyOnceAllItsHoldersAreRemoved) {
-  Scenario scenario({.node_count = 20});
+  Scenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.get_cluster();
   cluster.get_checker().allow_record_loss();
   const pb::ClientRequest request = make_submit_request("interrupted", scenario.get_job());

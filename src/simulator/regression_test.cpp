@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
 #include "common/run_id.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
@@ -158,7 +159,7 @@ TEST(RegressionTest, InputsFollowTheRecordToNewHolders) {
 class LostRecordTest : public testing::TestWithParam<bool> {};
 
 TEST_P(LostRecordTest, RunFailsExplicitlyIfItsLatestRegisterIsOnNoDisk) {
-  const ScenarioOptions options{.node_count = 6, .solve_duration = 10ms};
+  const ScenarioOptions options{.node_count = kMaxRecordHolderCount + 1, .solve_duration = 10ms};
   Scenario rehearsal(options);
   rehearsal.submit_job();
   const auto holder_names = rehearsal.get_status().record_holder_names();

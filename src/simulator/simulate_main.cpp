@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "simulator/loss_night.h"
 #include "simulator/night.h"
 #include "simulator/seed_pool.h"
 #include "simulator/seed_run.h"
@@ -15,9 +16,9 @@ namespace {
 
 constexpr double kHourS = 3600;
 
-int run_seeds_command(const SeedRange& range) {
+int run_seeds_command(const SeedRange& range, const SeedRunner& runner) {
   const auto start_time = std::chrono::steady_clock::now();
-  const SeedTotals totals = run_seed_range(range);
+  const SeedTotals totals = run_seed_range(range, runner);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   fmt::print("{} seeds from {}: {} failed; {} events and {:.1f} simulated hours in {:.1f} s\n",
              totals.seed_count, range.first_seed, totals.failure_count, totals.event_count,
@@ -67,6 +68,15 @@ void add_seed_options(CLI::App& command, SeedRange& range) {
   command.add_option("--jobs", range.process_count, "Processes")->check(CLI::PositiveNumber);
   command.add_option("--max-failures", range.max_failure_count,
                      "Stop after this many failed seeds");
+}
+
+void add_loss_options(CLI::App& command, LossNightOptions& options) {
+  command.add_option("--nodes", options.node_count)->check(CLI::Range(3, 2048));
+  command.add_option("--domains", options.domain_count)->check(CLI::Range(2, 2048));
+  command.add_option("--runs", options.run_count)->check(CLI::PositiveNumber);
+  command.add_option("--lost-share", options.lost_share, "Of the machines, drawn at random")
+      ->check(CLI::Range(0.0, 0.5));
+  command.add_option("--lost-domains", options.lost_domain_count)->check(CLI::NonNegativeNumber);
 }
 
 void add_night_job_options(CLI::App& command, NightOptions& options) {
@@ -126,6 +136,15 @@ int run_command(int argument_count, char** arguments) {
   SeedRange range{.process_count = core_count};
   CLI::App& seeds = *app.add_subcommand("seeds", "Check the guarantees under random faults");
   add_seed_options(seeds, range);
+  LossNightOptions loss_options;
+  SeedRange nights{.seed_count = 100,
+                   .process_count = core_count,
+                   .seed_timeout_s = 1800,
+                   .forks_per_seed = true};
+  CLI::App& losses =
+      *app.add_subcommand("losses", "Run short nights that lose many machines at once");
+  add_seed_options(losses, nights);
+  add_loss_options(losses, loss_options);
   uint64_t seed = 0;
   CLI::App& replay = *app.add_subcommand("replay", "Print the event log of one seed");
   replay.add_option("seed", seed)->required();
@@ -136,7 +155,13 @@ int run_command(int argument_count, char** arguments) {
   add_night_cluster_options(night, night_options);
 
   CLI11_PARSE(app, argument_count, arguments);
-  if (seeds.parsed()) return run_seeds_command(range);
+  if (seeds.parsed()) {
+    return run_seeds_command(range, [](uint64_t value) { return run_seed(value); });
+  }
+  if (losses.parsed()) {
+    LossNight loss_night(loss_options);
+    return run_seeds_command(nights, std::bind_front(&LossNight::finish, &loss_night));
+  }
   return replay.parsed() ? run_replay_command(seed) : run_night_command(night_options);
 }
 

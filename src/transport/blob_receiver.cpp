@@ -40,7 +40,7 @@ asio::awaitable<void> read_encoded_chunk(TlsStream& stream, std::span<char> enco
 asio::awaitable<Result<void>> read_content(TlsStream& stream, const BlobOffer& offer,
                                            BlobWriter* writer) {
   size_t size_bytes = offer.size_bytes;
-  const bool is_encoded = !offer.is_inline() && stream.has_chunk_encoding();
+  const bool is_encoded = !offer.is_inline();
   std::vector<char> encoding_buffer(is_encoded ? get_encoding_buffer_size(kBlobChunkSizeBytes) : 0);
   const auto buffer =
       std::make_unique_for_overwrite<char[]>(std::min(size_bytes, kBlobChunkSizeBytes));

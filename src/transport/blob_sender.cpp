@@ -100,7 +100,7 @@ asio::awaitable<BlobReply> BlobSender::transfer_blob(TlsStream& stream, BlobHand
 
 asio::awaitable<BlobReply> BlobSender::send_content(TlsStream& stream, const FileDescriptor& file,
                                                     BlobHandle blob) {
-  const bool is_encoded = blob->size_bytes > kMaxInlineBlobSizeBytes && stream.has_chunk_encoding();
+  const bool is_encoded = blob->size_bytes > kMaxInlineBlobSizeBytes;
   size_t remaining_size_bytes = blob->size_bytes;
   do {
     const std::span chunk(chunk_buffer_.get(), std::min(remaining_size_bytes, kBlobChunkSizeBytes));

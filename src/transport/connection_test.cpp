@@ -148,17 +148,6 @@ TEST_F(ConnectionTest, StalledTransferTimesOutAndLeavesNoFile) {
   EXPECT_EQ(node_->received_digests.get_count(), 0);
 }
 
-TEST_F(ConnectionTest, PeerWithoutAlpnSendsALargeBlobUnencoded) {
-  const std::string content(kMaxInlineBlobSizeBytes + 16, 'x');
-  const BlobOffer offer{compute_digest(content), std::ssize(content)};
-  const std::string bytes =
-      make_hello(Channel::kBlobs) + make_frame(format_blob_offer(offer)) + content;
-  // The empty offer makes the node close the connection.
-  exchange_bytes(&credentials_, bytes + make_frame(""));
-  ASSERT_TRUE(wait_until([&] { return node_->received_digests.get_count() == 1; }));
-  EXPECT_TRUE(node_->read_blob(offer.digest) == content);
-}
-
 TEST_F(ConnectionTest, SilentConnectionTimesOut) {
   node_.emplace(credentials_, TransportOptions{.handshake_timeout = 20ms});
   tcp::socket socket = connect_socket();

@@ -12,7 +12,7 @@
 
 namespace parareal {
 
-inline constexpr uint16_t kWireFormatVersion = 1;
+inline constexpr uint16_t kWireFormatVersion = 2;
 inline constexpr size_t kFrameHeaderSizeBytes = 4;
 inline constexpr size_t kMaxHelloSizeBytes = 512;
 inline constexpr size_t kBlobOfferSizeBytes = kDigestSizeBytes + 8;

@@ -3,37 +3,15 @@
 #include <openssl/pem.h>
 
 #include <algorithm>
-#include <string_view>
 
 namespace parareal {
-namespace {
-
-// An ALPN protocol list of one name, which is prefixed by its length.
-constexpr std::string_view kChunkEncodingProtocols = "\15prrl-chunks/1";
-
-const unsigned char* get_protocol_bytes() {
-  return reinterpret_cast<const unsigned char*>(kChunkEncodingProtocols.data());
-}
-
-int select_protocol(SSL* /*session*/, const unsigned char** name, unsigned char* name_size,
-                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  const int status =
-      SSL_select_next_proto(const_cast<unsigned char**>(name), name_size, get_protocol_bytes(),
-                            kChunkEncodingProtocols.size(), offered, offered_size);
-  return status == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
-}
-
-}  // namespace
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-            SSL_CTX_set_num_tickets(context, 0) == 1 &&
-            SSL_CTX_set_alpn_protos(context, get_protocol_bytes(),
-                                    kChunkEncodingProtocols.size()) == 0,
+            SSL_CTX_set_num_tickets(context, 0) == 1,
         "OpenSSL cannot configure TLS 1.3: {}", take_openssl_error());
-  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_read_ahead(context, 1);

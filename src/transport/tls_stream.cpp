@@ -89,13 +89,6 @@ asio::awaitable<void> TlsStream::perform_handshake(Role role) {
   }
 }
 
-bool TlsStream::has_chunk_encoding() const {
-  const unsigned char* protocol_name = nullptr;
-  unsigned name_size = 0;
-  SSL_get0_alpn_selected(session_.get(), &protocol_name, &name_size);
-  return name_size > 0;  // TlsContext knows one protocol.
-}
-
 asio::awaitable<void> TlsStream::read_exactly(std::span<char> bytes) {
   while (!bytes.empty()) {
     if (!is_open()) throw_disconnection();

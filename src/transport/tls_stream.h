@@ -47,8 +47,6 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Clock::duration get_idle_duration() const { return Clock::now() - last_activity_time_; }
 
   asio::awaitable<void> perform_handshake(Role role);
-  // Whether the handshake agreed on the encoding of chunk_codec.h.
-  bool has_chunk_encoding() const;
   asio::awaitable<void> read_exactly(std::span<char> bytes);
   // Returns the size of the payload that follows.
   asio::awaitable<size_t> read_frame_header(size_t max_size_bytes);

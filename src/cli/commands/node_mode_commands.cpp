@@ -103,7 +103,20 @@ struct ResumeCommand : NodeModeCommand {
 };
 
 struct RemoveCommand : NodeModeCommand {
-  Result<ExitCode> execute() { return set_and_print_mode("removed"); }
+  std::vector<std::string> node_names;
+
+  void add_options(Command& command) {
+    command.add_required("NODE", node_names, "Node names, as `cluster status` shows them");
+    connection.add_cluster_options(command);
+  }
+
+  Result<ExitCode> execute() {
+    for (const std::string& name : node_names) {
+      node_name = name;
+      RETURN_IF_ERROR(set_and_print_mode("removed"));
+    }
+    return ExitCode::kSuccess;
+  }
 };
 
 }  // namespace
@@ -111,7 +124,7 @@ struct RemoveCommand : NodeModeCommand {
 void add_node_mode_commands(Command& parent) {
   parent.add_command<DrainCommand>("drain", "Move a node's work and data to the others");
   parent.add_command<ResumeCommand>("resume", "Return a drained node to service");
-  parent.add_command<RemoveCommand>("remove", "Retire a node and its disk permanently");
+  parent.add_command<RemoveCommand>("remove", "Retire nodes and their disks permanently");
 }
 
 }  // namespace parareal::cli

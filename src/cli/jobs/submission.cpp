@@ -5,7 +5,6 @@
 
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
-#include "common/limits.h"
 #include "common/run_id.h"
 #include "job/job_json.h"
 
@@ -16,6 +15,8 @@ using nlohmann::json;
 
 constexpr int kSubmissionThreadCount = 8;
 constexpr int kMaxRequestIdDrawCount = 8;
+// In a smaller cluster, probing a request ID would need more answers than a submission.
+constexpr int kMinProbedNodeCount = 6;
 
 std::string generate_request_id() {
   std::random_device device;
@@ -37,8 +38,7 @@ Result<bool> may_block_request_ids(ClusterClient& client) {
     ++member_count;
     dead_count += !node.value("alive", true);
   }
-  // In a smaller cluster, the probe would need more answers than a submission.
-  return member_count > kMaxRecordHolderCount && dead_count >= 2;
+  return member_count >= kMinProbedNodeCount && dead_count >= 2;
 }
 
 // Returns `unused_id`, or a random ID if too few of its voters answer and those of the

@@ -102,18 +102,18 @@ void forward_request(NodeContext& context, const pb::RunSummary& summary,
       ->ask_next_holder();
 }
 
-// Asks about a run that the catalog lacks: first its voters, and then the holders that are named in
-// any creation that one of those has accepted. A voter need not have learned the decision.
+// Asks about a run that the catalog lacks: first its group, and then the holders that are named in
+// any creation that one of those has accepted, which may be the group under an earlier roster.
 class Search : public std::enable_shared_from_this<Search> {
  public:
-  Search(NodeContext& context, const std::string& run_id, std::vector<Quorum> denials,
-         pb::ClientRequest request, ResponseHandler handler, bool is_asking_voters)
+  Search(NodeContext& context, CreationQuorum denials, pb::ClientRequest request,
+         ResponseHandler handler, bool is_asking_group)
       : context_(context),
-        summary_(make_creation_summary(run_id, denials)),
+        summary_(denials.get_summary()),
         denials_(std::move(denials)),
         request_(std::move(request)),
         handler_(std::move(handler)),
-        is_asking_voters_(is_asking_voters),
+        is_asking_group_(is_asking_group),
         pending_count_(summary_.holders_size()) {}
 
   void send_queries() {
@@ -136,7 +136,7 @@ class Search : public std::enable_shared_from_this<Search> {
     }
     if (reply && !reply->run_information().has_other_roster()) add_denial(*reply);
     // A majority has accepted each acknowledged run, and one of them may have an old disk now.
-    if (std::ranges::all_of(denials_, &Quorum::tolerates_old_disk)) {
+    if (denials_.tolerates_old_disk()) {
       handle_denial_quorum();
     } else if (--pending_count_ == 0) {
       handler_(make_unavailable_response(context_.membership, summary_));
@@ -144,40 +144,40 @@ class Search : public std::enable_shared_from_this<Search> {
   }
 
   void add_denial(const pb::Envelope& reply) {
-    for (Quorum& quorum : denials_) quorum.add_answer(reply.sender(), /*is_caught_up=*/false);
-    if (is_asking_voters_ && reply.run_information().has_accepted_creation()) {
-      holder_denials_.emplace_back(context_.membership,
-                                   reply.run_information().accepted_creation());
+    denials_.add_answer(reply.sender(), /*is_caught_up=*/false);
+    if (is_asking_group_ && reply.run_information().has_accepted_creation()) {
+      holder_denials_.add_quorum(
+          {context_.membership, reply.run_information().accepted_creation()});
     }
   }
 
   void handle_denial_quorum() {
     const ResponseHandler handler = std::exchange(handler_, nullptr);
-    if (holder_denials_.empty()) {
+    if (holder_denials_.is_empty()) {
       return handler(make_error_response(
           make_error(ErrorCode::kNotFound, "run_id={} is unknown", summary_.run_id())));
     }
-    std::make_shared<Search>(context_, summary_.run_id(), std::move(holder_denials_), request_,
-                             handler, /*is_asking_voters=*/false)
+    std::make_shared<Search>(context_, std::move(holder_denials_), request_, handler,
+                             /*is_asking_group=*/false)
         ->send_queries();
   }
 
   NodeContext& context_;
   pb::RunSummary summary_;
-  std::vector<Quorum> denials_;
+  CreationQuorum denials_;
   pb::ClientRequest request_;
   ResponseHandler handler_;
-  bool is_asking_voters_;
+  bool is_asking_group_;
   int pending_count_;
-  std::vector<Quorum> holder_denials_;
+  CreationQuorum holder_denials_{summary_.run_id()};
 };
 
 void find_run(NodeContext& context, const std::string& run_id, const pb::ClientRequest& request,
               ResponseHandler handler) {
-  Result<std::vector<Quorum>> quorums = context.settled_roster.make_creation_quorums(run_id);
-  if (!quorums) return handler(make_error_response(quorums.error()));
-  std::make_shared<Search>(context, run_id, std::move(*quorums), request, std::move(handler),
-                           /*is_asking_voters=*/true)
+  Result<CreationQuorum> quorum = context.settled_roster.make_creation_quorum(run_id);
+  if (!quorum) return handler(make_error_response(quorum.error()));
+  std::make_shared<Search>(context, std::move(*quorum), request, std::move(handler),
+                           /*is_asking_group=*/true)
       ->send_queries();
 }
 
@@ -185,17 +185,23 @@ void find_run(NodeContext& context, const std::string& run_id, const pb::ClientR
 
 pb::ClientResponse make_unavailable_response(const Membership& membership,
                                              const pb::RunSummary& summary) {
-  std::vector<std::string> names;
+  std::vector<std::string> down_names;
   for (const pb::NodeReference& holder : summary.holders()) {
-    const char* remark = membership.is_retired(holder) ? " (lost disk)" : " (down)";
-    names.push_back(holder.name() + (membership.is_alive(holder) ? "" : remark));
+    if (!membership.is_alive(holder.name()) && !membership.is_retired(holder)) {
+      down_names.push_back(holder.name());
+    }
   }
+  std::ranges::sort(down_names);
+  const std::string remedy =
+      down_names.empty() ? "none is known to be down, so try again"
+                         : fmt::format(
+                               "restart the {} that are down or, if they are permanently lost, run "
+                               "`parareal cluster remove {}`",
+                               down_names.size(), fmt::join(down_names, " "));
   return make_error_response(
       make_error(ErrorCode::kUnavailable,
-                 "run_id={} is unavailable: too few of its {} {} answered; restart those that are "
-                 "down, or remove those that are permanently lost with `parareal cluster remove`",
-                 summary.run_id(), summary.version() == 0 ? "voters" : "record holders",
-                 fmt::join(names, ", ")));
+                 "run_id={} is unavailable: too few of its {} record holders answered; {}",
+                 summary.run_id(), summary.holders_size(), remedy));
 }
 
 void route_request(NodeContext& context, const std::string& run_id,

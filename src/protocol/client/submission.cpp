@@ -4,8 +4,9 @@
 
 #include "common/limits.h"
 #include "common/run_id.h"
+#include "protocol/client/input_distribution.h"
 #include "protocol/core/failure.h"
-#include "protocol/placement/placement.h"
+#include "protocol/placement/record_group.h"
 #include "protocol/record/proposal.h"
 #include "protocol/runs/run_directory.h"
 #include "protocol/slices/slice_replicator.h"
@@ -15,7 +16,6 @@ namespace {
 
 // Each slice stores its output and its start state.
 constexpr int64_t kStoredStateCountPerSlice = 2 * kRequiredCopyCount;
-constexpr Intervals kInputCopyTimeout = kRequestLifetime;
 constexpr int kMaxProposalCount = 3;
 
 Result<void> check_failure_domains(const Membership& membership) {
@@ -122,53 +122,22 @@ class Creation : public std::enable_shared_from_this<Creation> {
         handler_(std::move(handler)) {}
 
   void copy_inputs() {
-    for (const pb::NodeReference& holder : value_.summary().holders()) {
-      if (!context_.membership.is_alive(holder)) continue;
-      missing_input_counts_[holder.name()] = get_inputs().size();
-      for (const pb::ModelInput& input : get_inputs()) {
-        pb::Envelope message = make_envelope(value_.summary().run_id());
-        message.mutable_copy_request()->set_digest(input.blob().digest());
-        message.mutable_copy_request()->add_source_names(context_.runtime.get_name());
-        ++pending_count_;
-        context_.messenger.call(
-            holder.name(), std::move(message),
-            std::bind_front(&Creation::handle_copy_result, shared_from_this(), holder),
-            kInputCopyTimeout);
-      }
-    }
-    check_inputs();
+    distribute_inputs(context_, value_,
+                      std::bind_front(&Creation::handle_inputs, shared_from_this()));
   }
 
  private:
-  const google::protobuf::RepeatedPtrField<pb::ModelInput>& get_inputs() const {
-    return value_.definition().job().problem().model().inputs();
-  }
-
-  void handle_copy_result(const pb::NodeReference& holder, const pb::Envelope* reply) {
-    --pending_count_;
-    if (reply && reply->copy_result().is_stored() && is_same_disk(reply->sender(), holder)) {
-      --missing_input_counts_[holder.name()];
-    }
-    check_inputs();
-  }
-
-  void check_inputs() {
-    if (proposal_count_ > 0) return;
-    const auto complete_count = std::ranges::count_if(
-        missing_input_counts_, [](const auto& entry) { return entry.second == 0; });
-    if (complete_count >= get_quorum_size(context_.membership, value_.summary())) {
-      propose(/*round=*/1);
-    } else if (pending_count_ == 0) {
-      handler_(make_unavailable_response(context_.membership, value_.summary()));
-    }
+  void handle_inputs(bool is_on_majority) {
+    if (is_on_majority) return propose(/*round=*/1);
+    handler_(make_unavailable_response(context_.membership, value_.summary()));
   }
 
   void propose(uint64_t round) {
     ++proposal_count_;
-    Result<std::vector<Quorum>> quorums =
-        context_.settled_roster.make_creation_quorums(value_.summary().run_id());
-    if (!quorums) return handler_(make_error_response(quorums.error()));
-    propose_creation(context_, std::move(*quorums), value_, round,
+    Result<CreationQuorum> quorum =
+        context_.settled_roster.make_creation_quorum(value_.summary().run_id());
+    if (!quorum) return handler_(make_error_response(quorum.error()));
+    propose_creation(context_, std::move(*quorum), value_, round,
                      std::bind_front(&Creation::handle_outcome, shared_from_this()));
   }
 
@@ -189,8 +158,6 @@ class Creation : public std::enable_shared_from_this<Creation> {
   pb::Register value_;
   pb::ClientRequest request_;
   ResponseHandler handler_;
-  std::map<std::string, int> missing_input_counts_;
-  int pending_count_ = 0;
   int proposal_count_ = 0;
 };
 

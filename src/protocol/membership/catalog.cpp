@@ -38,7 +38,10 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   if (!is_valid_run_id(summary.run_id()) || summary.version() == 0) return;
   const pb::RunSummary* known = find(summary.run_id());
   if (known && !is_newer_summary(summary, *known)) return;
+  const bool has_same_state =
+      known && known->state() == summary.state() && known->is_deleted() == summary.is_deleted();
   table_.put(summary.run_id(), summary, is_rumor);
+  if (has_same_state) return;
   for (const Listener& listener : listeners_) listener(summary);
 }
 

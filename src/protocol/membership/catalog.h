@@ -24,7 +24,7 @@ class Catalog {
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
 
-  // `listener` is called after each change.
+  // `listener` is called when a run appears, ends or is deleted, but not when its holders change.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   void merge(const pb::RunSummary& summary, bool is_rumor);
 

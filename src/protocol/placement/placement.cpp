@@ -9,7 +9,6 @@
 
 #include "protocol/membership/node_health.h"
 #include "protocol/placement/placement_cycle.h"
-#include "protocol/placement/quorum.h"
 
 namespace parareal {
 namespace {
@@ -157,25 +156,6 @@ std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::
     }
   }
   return names;
-}
-
-pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id) {
-  std::vector<Quorum::Voter> members;
-  for (const pb::Member* member : membership.get_roster()) {
-    members.push_back({make_reference(*member), member->process().failure_domain()});
-  }
-  Quorum group(membership, std::move(members), kMaxCreationVoterCount);
-  group.select_voters(run_id);
-  std::vector<Quorum::Voter> voters = group.get_voters();
-  std::ranges::stable_sort(voters, std::greater(), [&](const Quorum::Voter& voter) {
-    return std::pair(membership.is_eligible(voter.node.name()), membership.is_alive(voter.node));
-  });
-  pb::RunSummary summary;
-  summary.set_run_id(run_id);
-  for (const Quorum::Voter& voter : voters) {
-    if (summary.holders_size() < kMaxRecordHolderCount) *summary.add_holders() = voter.node;
-  }
-  return summary;
 }
 
 pb::NodeReference make_reference(const pb::Member& member) {

@@ -53,10 +53,6 @@ std::string find_slice_owner(const Membership& membership, const std::string& ru
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,
                                              const std::set<std::string>& excluded_domains);
 
-// The holders of version 1 of a run. They are its first five voters, live ones before dead ones.
-// Quorum::is_met relies on a group of up to five voters being the holders.
-pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id);
-
 pb::NodeReference make_reference(const pb::Member& member);
 
 }  // namespace parareal

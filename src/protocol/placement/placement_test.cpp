@@ -123,24 +123,5 @@ TEST(PlacementTest, OnlyTheSlicesOfADeadNodeMoveAndTheyScatter) {
   EXPECT_FALSE(substitute_names.contains("node7"));
 }
 
-TEST(PlacementTest, FirstHoldersSpanFailureDomainsAndAreDeadOnlyWithoutASpareVoter) {
-  for (const int domain_count : {5, 16}) {
-    TestCluster test(24, domain_count);
-    const Membership& membership = test.context.membership;
-    const pb::RunSummary healthy_summary = choose_first_holders(membership, kRunId);
-    for (const pb::NodeReference& holder : healthy_summary.holders()) {
-      if (holder.name() != "node0") test.kill_node(holder.name());
-    }
-    const pb::RunSummary summary = choose_first_holders(membership, kRunId);
-    std::set<std::string> domains;
-    for (const pb::NodeReference& holder : summary.holders()) {
-      domains.insert(membership.get_failure_domain(holder.name()));
-      EXPECT_TRUE(domain_count == 5 ? is_holder(healthy_summary, holder)
-                                    : membership.is_alive(holder));
-    }
-    EXPECT_EQ(domains.size(), kMaxRecordHolderCount);
-  }
-}
-
 }  // namespace
 }  // namespace parareal

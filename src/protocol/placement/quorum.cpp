@@ -1,31 +1,85 @@
 #include "protocol/placement/quorum.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <set>
 #include <utility>
 
-#include "common/limits.h"
 #include "protocol/core/hashing.h"
 
 namespace parareal {
+namespace {
 
-Quorum::Quorum(const Membership& membership, const pb::RunSummary& summary)
-    : Quorum(membership, {}, summary.holders_size()) {
+struct Domain {
+  int stable_count = 0;
+  // No roster has two disks of one name.
+  std::set<std::string_view> unstable_names;
+};
+
+std::vector<Quorum::Voter> make_holder_voters(const pb::RunSummary& summary) {
+  std::vector<Quorum::Voter> voters;
   for (const pb::NodeReference& holder : summary.holders()) {
-    voters_.push_back({holder, /*failure_domain=*/holder.name()});
+    voters.push_back({holder, /*failure_domain=*/holder.name()});
+  }
+  return voters;
+}
+
+}  // namespace
+
+Quorum::Quorum(const Membership& membership, std::vector<Voter> voters, QuorumOptions options)
+    : membership_(&membership), voters_(std::move(voters)) {
+  std::map<std::string_view, Domain> domains;
+  for (const Voter& voter : voters_) {
+    Domain& domain = domains[voter.failure_domain];
+    domain.stable_count += voter.is_stable;
+    if (!voter.is_stable) domain.unstable_names.insert(voter.node.name());
+  }
+  for (Voter& voter : voters_) {
+    voter.has_stable_domain = domains[voter.failure_domain].stable_count > 0;
+  }
+  DomainSizes min_sizes;
+  DomainSizes max_sizes;
+  DomainSizes unstable_sizes;
+  for (const auto& [name, domain] : domains) {
+    if (domain.stable_count > 0) min_sizes.push_back(domain.stable_count);
+    (domain.stable_count > 0 ? max_sizes : unstable_sizes)
+        .push_back(domain.stable_count + static_cast<int>(domain.unstable_names.size()));
+  }
+  std::ranges::sort(unstable_sizes, std::greater());
+  for (int count = 0;; ++count) {
+    const DomainSizes single_nodes(min_sizes.size(), 1);
+    bounds_.push_back(
+        {min_sizes,
+         choose_group_size(options.includes_version_1_groups ? single_nodes : min_sizes,
+                           options.limits),
+         choose_group_size(max_sizes, options.limits)});
+    if (count == std::ssize(unstable_sizes) || count == options.limits.max_size) break;
+    min_sizes.push_back(1);
+    max_sizes.push_back(unstable_sizes[count]);
   }
 }
 
+Quorum::Quorum(const Membership& membership, const pb::RunSummary& summary)
+    : Quorum(membership, make_holder_voters(summary)) {}
+
 void Quorum::select_voters(const std::string& run_id) {
+  const int max_size = std::ranges::max(bounds_, {}, &RosterBounds::max_group_size).max_group_size;
+  // For each rank within a domain: how many stable voters precede the next voter of that rank.
+  std::vector<int> next_indexes(max_size);
+  for (int rank = 0; rank < max_size; ++rank) {
+    for (const int size : bounds_[0].min_domain_sizes) next_indexes[rank] += std::min(size, rank);
+  }
   std::vector<Voter> candidates = std::exchange(voters_, {});
   sort_by_rendezvous_hash(candidates, run_id,
                           [](const Voter& voter) -> const auto& { return voter.node.name(); });
-  std::set<std::string> stable_domains;
+  std::map<std::string, int> ranks_by_domain;
   for (Voter& voter : candidates) {
-    if (std::ssize(stable_domains) == max_group_size_) break;
-    if (stable_domains.contains(voter.failure_domain)) continue;
-    if (voter.is_stable) stable_domains.insert(voter.failure_domain);
-    voters_.push_back(std::move(voter));
+    int& rank = ranks_by_domain[voter.failure_domain];
+    if (rank == max_size) continue;
+    voter.min_index = next_indexes[rank];
+    if (voter.is_stable) ++next_indexes[rank++];
+    if (voter.min_index < max_size) voters_.push_back(std::move(voter));
   }
 }
 
@@ -37,30 +91,49 @@ void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up) {
   }
 }
 
-bool Quorum::is_met() const {
-  // A catch-up can miss a creation that is not yet published. A holder's replica then catches up on
-  // its own, but in a larger group two majorities may share only a voter that is no holder.
-  const Group group = find_worst_group(&Voter::is_caught_up);
-  return (group.size <= kMaxRecordHolderCount && group.margin >= 1) || tolerates_old_disk();
-}
-
-bool Quorum::tolerates_old_disk() const {
-  return find_worst_group(&Voter::has_answered).margin >= 2 ||
-         std::ranges::all_of(voters_, [&](const Voter& voter) {
-           return voter.has_answered || membership_->is_retired(voter.node);
-         });
-}
-
-Quorum::Group Quorum::find_worst_group(bool Voter::* is_counted) const {
-  // The worst roster has every missing voter, and of the others only the stable ones.
-  std::set<std::string_view> domains;
-  std::set<std::string_view> missing_domains;
-  for (const Voter& voter : voters_) {
-    if (!(voter.*is_counted)) missing_domains.insert(voter.failure_domain);
-    if (!(voter.*is_counted) || voter.is_stable) domains.insert(voter.failure_domain);
+bool Quorum::covers_all_groups(bool trusts_caught_up_voters) const {
+  if (std::ranges::all_of(voters_, [&](const Voter& voter) {
+        return voter.has_answered || membership_->is_retired(voter.node);
+      })) {
+    return true;
   }
-  const int size = std::min(static_cast<int>(domains.size()), max_group_size_);
-  return {.size = size, .margin = size - 2 * static_cast<int>(missing_domains.size())};
+  for (int count = 0; count < std::ssize(bounds_); ++count) {
+    const RosterBounds& bounds = bounds_[count];
+    for (int size = std::max(bounds.min_group_size, 1); size <= bounds.max_group_size; ++size) {
+      // A catch-up can miss a vote that is still in transit, so only a group that could not
+      // tolerate a loss otherwise relies on it.
+      const bool may_share_one_voter = trusts_caught_up_voters && size <= kMaxSmallGroupSize;
+      if (compute_margin(count, size, &Voter::has_answered) < 2 &&
+          !(may_share_one_voter && compute_margin(count, size, &Voter::is_caught_up) >= 1)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+int Quorum::compute_margin(int unstable_domain_count, int group_size,
+                           bool Voter::* is_counted) const {
+  std::set<std::string_view> missing_names;
+  std::set<std::string_view> stable_domains;
+  std::set<std::string_view> unstable_domains;
+  for (const Voter& voter : voters_) {
+    if (voter.*is_counted || voter.min_index >= group_size) continue;
+    missing_names.insert(voter.node.name());
+    (voter.has_stable_domain ? stable_domains : unstable_domains).insert(voter.failure_domain);
+  }
+  const int lost_domain_count =
+      static_cast<int>(stable_domains.size()) +
+      std::min(static_cast<int>(unstable_domains.size()), unstable_domain_count);
+  const DomainSizes& sizes = bounds_[unstable_domain_count].min_domain_sizes;
+  const int domain_count = static_cast<int>(sizes.size());
+  const int answer_count = std::max(group_size - static_cast<int>(missing_names.size()),
+                                    count_surviving_members(sizes, group_size, lost_domain_count));
+  const int margin = 2 * answer_count - group_size;
+  // This is the condition on which choose_group_size exceeds one member per domain.
+  const bool is_tolerated =
+      group_size > domain_count && lost_domain_count <= count_tolerated_domains(domain_count);
+  return is_tolerated ? std::max(margin, 2) : margin;
 }
 
 }  // namespace parareal

@@ -1,20 +1,21 @@
-// Counts answers until they intersect every majority of voters that any node may have used.
+// Counts answers until they intersect every majority of every group that any node may have used.
 #pragma once
 
 #include <string>
 #include <vector>
 
-#include "protocol/membership/membership.h"
+#include "protocol/placement/record_group.h"
 
 namespace parareal {
 
-// The nodes that decide a run's creation. Unlike the holders of its record, they cannot be replaced
-// when they fail, so there are enough to tolerate seven lost failure domains and an old disk.
-inline constexpr int kMaxCreationVoterCount = 16;
+struct QuorumOptions {
+  GroupLimits limits = {};
+  // Also covers groups with one member per failure domain, which wire version 1 used.
+  bool includes_version_1_groups = false;
+};
 
-// A node may have chosen a group of up to `max_group_size` voters from any roster that contains the
-// stable voters and any of the others. A group has one voter per failure domain, so missing answers
-// are counted by domain.
+// A node may have chosen its group from any roster that contains the stable voters and any of the
+// others. Until select_voters is called, it may also have chosen the group for any run.
 class Quorum {
  public:
   struct Voter {
@@ -24,37 +25,42 @@ class Quorum {
     bool has_answered = false;
     // The voter has not restarted since it last caught up, so its disk is not an old one.
     bool is_caught_up = false;
+    // Quorum sets these. No group has the voter at a lower index than `min_index`.
+    bool has_stable_domain = true;
+    int min_index = 0;
   };
 
-  Quorum(const Membership& membership, std::vector<Voter> voters, int max_group_size)
-      : membership_(&membership), voters_(std::move(voters)), max_group_size_(max_group_size) {}
+  Quorum(const Membership& membership, std::vector<Voter> voters, QuorumOptions options = {});
   // The only group is that of `summary`'s holders.
   Quorum(const Membership& membership, const pb::RunSummary& summary);
 
   const std::vector<Voter>& get_voters() const { return voters_; }
-  // Keeps the voters that are in the run's group under some roster. That group has the first node
-  // of each failure domain, in the run's rendezvous order.
+  // Keeps the voters that may be in the run's group under some roster.
   void select_voters(const std::string& run_id);
   // Does nothing if `node` is no voter.
   void add_answer(const pb::NodeReference& node, bool is_caught_up);
 
   // Whether every majority contains an answering voter that cannot have forgotten its vote.
-  bool is_met() const;
+  bool is_met() const { return covers_all_groups(/*trusts_caught_up_voters=*/true); }
   // Whether every majority contains two answering voters, or all surviving voters have answered.
-  bool tolerates_old_disk() const;
+  bool tolerates_old_disk() const { return covers_all_groups(/*trusts_caught_up_voters=*/false); }
 
  private:
-  struct Group {
-    int size;
-    // The size, minus twice the number of voters that are missing.
-    int margin;
+  // Bounds on the rosters that have a given number of domains without a stable voter.
+  struct RosterBounds {
+    DomainSizes min_domain_sizes;
+    int min_group_size;
+    int max_group_size;
   };
 
-  Group find_worst_group(bool Voter::* is_counted) const;
+  bool covers_all_groups(bool trusts_caught_up_voters) const;
+  // A lower bound on the size of such a group minus twice the number of its missing voters.
+  int compute_margin(int unstable_domain_count, int group_size, bool Voter::* is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;
-  int max_group_size_;
+  // Indexed by the number of domains without a stable voter.
+  std::vector<RosterBounds> bounds_;
 };
 
 }  // namespace parareal

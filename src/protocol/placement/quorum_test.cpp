@@ -3,92 +3,150 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
+#include <random>
 
 #include "protocol/context/test_cluster.h"
-#include "protocol/placement/placement.h"
 
 namespace parareal {
 namespace {
 
-bool has_bit(unsigned mask, int index) { return ((mask >> index) & 1U) != 0; }
+constexpr int kNodeCount = 8;
+constexpr unsigned kAllNodes = (1U << kNodeCount) - 1;
 
-// The first node of each failure domain in the run's order, up to `group_size`.
-std::vector<pb::NodeReference> choose_group(const Membership& membership, const std::string& run_id,
-                                            int group_size) {
-  std::vector<pb::NodeReference> group;
-  std::set<std::string> domains;
-  for (const std::string& name : rank_eligible_nodes(membership, run_id, {})) {
-    if (std::ssize(group) < group_size &&
-        domains.insert(membership.get_failure_domain(name)).second) {
-      group.push_back(make_reference(*membership.find(name)));
+unsigned get_node_bit(const std::string& name) { return 1U << (name.back() - '0'); }
+
+// The groups of a run under every roster that has the nodes of `stable_mask`, as masks.
+std::set<unsigned> enumerate_groups(const Membership& membership, const std::string& run_id,
+                                    unsigned stable_mask, QuorumOptions options) {
+  std::set<unsigned> groups;
+  const std::vector<std::string> names = rank_eligible_nodes(membership, run_id, {});
+  for (unsigned roster_mask = 1; roster_mask <= kAllNodes; ++roster_mask) {
+    if ((roster_mask & stable_mask) != stable_mask) continue;
+    Members roster;
+    for (const std::string& name : names) {
+      if ((roster_mask & get_node_bit(name)) != 0) roster.push_back(membership.find(name));
     }
+    unsigned group = 0;
+    unsigned version_1_group = 0;
+    std::set<std::string> domains;
+    for (const pb::Member* member : choose_group(roster, options.limits)) {
+      group |= get_node_bit(member->name());
+      if (domains.insert(member->process().failure_domain()).second) version_1_group = group;
+    }
+    groups.insert({group, options.includes_version_1_groups ? version_1_group : group});
   }
-  return group;
+  return groups;
 }
 
-// The parameter is a group size that the enumerated rosters can exceed.
-class QuorumTest : public testing::TestWithParam<int> {};
+int compute_worst_margin(const std::set<unsigned>& groups, unsigned answer_mask) {
+  int margin = kNodeCount;
+  for (const unsigned group : groups) {
+    // A single voter that has answered is all of its group.
+    if (std::has_single_bit(group) && (group & answer_mask) != 0) continue;
+    margin = std::min(margin, 2 * std::popcount(group & answer_mask) - std::popcount(group));
+  }
+  return margin;
+}
 
-// Enumerates every roster between the settled and the current one, and every set of answers.
-TEST_P(QuorumTest, MetQuorumHasAMajorityOfTheVotersUnderEveryPossibleRoster) {
-  constexpr int kNodeCount = 8;
-  constexpr int kDomainCount = 6;
-  int met_count = 0;
-  for (int settled_count = 1; settled_count <= kNodeCount; ++settled_count) {
-    const std::string run_id = fmt::format("{:016x}", settled_count);
-    const auto add_nodes = [&](TestCluster& test, unsigned mask) {
-      for (int index = settled_count; index < kNodeCount; ++index) {
-        if (has_bit(mask, index))
-          test.add_node(index, fmt::format("domain{}", index % kDomainCount));
-      }
-    };
-    std::vector<std::vector<pb::NodeReference>> groups;
-    for (unsigned mask = 0; mask < 1U << kNodeCount; mask += 1U << settled_count) {
-      TestCluster other(settled_count, kDomainCount);
-      add_nodes(other, mask);
-      groups.push_back(choose_group(other.context.membership, run_id, GetParam()));
+Quorum add_answers(Quorum quorum, unsigned answer_mask) {
+  for (const Quorum::Voter& voter : quorum.get_voters()) {
+    if ((answer_mask & get_node_bit(voter.node.name())) != 0) {
+      quorum.add_answer(voter.node, /*is_caught_up=*/true);
     }
-    TestCluster test(settled_count, kDomainCount);
+  }
+  return quorum;
+}
+
+// Draws domains and stable nodes, and enumerates every roster and every set of answers.
+TEST(QuorumTest, MetQuorumHasAMajorityOfTheGroupUnderEveryPossibleRoster) {
+  std::minstd_rand generator(1);
+  for (int trial_index = 0; trial_index < 300; ++trial_index) {
+    TestCluster test(1, 1);
+    for (int index = 1; index < kNodeCount; ++index) {
+      test.add_node(index, fmt::format("domain{}", generator() % (2 + trial_index % 11)));
+    }
+    const Membership& membership = test.context.membership;
+    unsigned stable_mask = 0;
+    std::vector<Quorum::Voter> voters;
+    for (const pb::Member* member : membership.get_roster()) {
+      const bool is_stable = std::cmp_greater_equal(generator() % 6, trial_index % 5);
+      if (is_stable) stable_mask |= get_node_bit(member->name());
+      voters.push_back({make_reference(*member), member->process().failure_domain(), is_stable});
+    }
+    const QuorumOptions options{.limits = {.max_size = 4 + static_cast<int>(generator() % 5)},
+                                .includes_version_1_groups = trial_index % 4 == 0};
+    const Quorum all_runs_quorum(membership, voters, options);
+    Quorum run_quorum = all_runs_quorum;
+    const std::string run_id = std::to_string(trial_index);
+    run_quorum.select_voters(run_id);
+    const std::set<unsigned> groups = enumerate_groups(membership, run_id, stable_mask, options);
+
+    for (unsigned answer_mask = 0; answer_mask <= kAllNodes; ++answer_mask) {
+      const int margin = compute_worst_margin(groups, answer_mask);
+      for (const Quorum& empty_quorum : {run_quorum, all_runs_quorum}) {
+        const Quorum quorum = add_answers(empty_quorum, answer_mask);
+        ASSERT_TRUE(margin >= 1 || !quorum.is_met()) << trial_index << " " << answer_mask;
+        ASSERT_TRUE(margin >= 2 || !quorum.tolerates_old_disk())
+            << trial_index << " " << answer_mask;
+      }
+      if (stable_mask == kAllNodes && !options.includes_version_1_groups) {
+        const int min_margin = std::popcount(*groups.begin()) <= kMaxSmallGroupSize ? 1 : 2;
+        ASSERT_EQ(add_answers(run_quorum, answer_mask).is_met(), margin >= min_margin)
+            << trial_index << " " << answer_mask;
+      }
+    }
+  }
+}
+
+TEST(QuorumTest, RosterWithAJoinSettlesWithoutOneDomain) {
+  for (const int domain_count : {3, 4, 5}) {
+    for (int node_count = domain_count; node_count < 30; ++node_count) {
+      TestCluster test(node_count, domain_count);
+      SettledRoster& settled_roster = test.context.settled_roster;
+      settled_roster.settle_current_roster({});
+      test.add_node(node_count, "domain2");
+      std::vector<Quorum::Voter> voters = settled_roster.get_voters();
+      for (Quorum::Voter& voter : voters) {
+        voter.has_answered = voter.is_caught_up = voter.failure_domain != "domain1";
+      }
+      EXPECT_TRUE(settled_roster.make_quorum(voters).is_met()) << domain_count << " " << node_count;
+    }
+  }
+}
+
+TEST(QuorumTest, RosterOfWireVersion1NeedsItsOwnVotersUntilItSettlesAgain) {
+  TestCluster test(30, 3);
+  SettledRoster& settled_roster = test.context.settled_roster;
+  settled_roster.settle_current_roster({});
+  pb::SettledRoster stored = settled_roster.get_value();
+  stored.clear_has_version_2_groups();
+  SettledRoster upgraded(test.context.membership, test.context.metadata,
+                         {{{kJoinKey, ""}, {"settled_roster", stored.SerializeAsString()}}, {}});
+  const pb::RunSummary group = choose_first_holders(test.context.membership, "0123456789abcdef");
+  for (const bool has_settled : {false, true}) {
+    EXPECT_EQ(upgraded.is_current(), has_settled);
+    CreationQuorum quorum = *upgraded.make_creation_quorum("0123456789abcdef");
+    // The first two are a majority of the three voters of version 1.
+    for (int index = 2; index < kMaxRecordHolderCount; ++index) {
+      quorum.add_answer(group.holders(index), /*is_caught_up=*/true);
+    }
+    EXPECT_EQ(quorum.is_met(), has_settled);
+    upgraded.settle_current_roster({});
+  }
+}
+
+TEST(QuorumTest, VotersAreTheFirstHoldersWhoeverIsDead) {
+  for (const int domain_count : {3, 24}) {
+    TestCluster test(24, domain_count);
     test.context.settled_roster.settle_current_roster({});
-    add_nodes(test, ~0U);
-
-    for (unsigned mask = 0; mask < 1U << kNodeCount; ++mask) {
-      const auto has_answered = [&](const pb::NodeReference& node) {
-        return has_bit(mask, node.name().back() - '0');
-      };
-      Quorum quorum(test.context.membership, test.context.settled_roster.get_voters(), GetParam());
-      quorum.select_voters(run_id);
-      for (const pb::Member* member : test.context.membership.get_roster()) {
-        const pb::NodeReference node = make_reference(*member);
-        if (has_answered(node)) quorum.add_answer(node, /*is_caught_up=*/true);
-      }
-      const bool has_every_majority = std::ranges::all_of(groups, [&](const auto& group) {
-        return 2 * std::ranges::count_if(group, has_answered) > std::ssize(group);
-      });
-      met_count += quorum.is_met();
-      EXPECT_TRUE(has_every_majority || !quorum.is_met()) << settled_count << " " << mask;
-      if (settled_count == kNodeCount) {
-        EXPECT_EQ(quorum.is_met(), has_every_majority) << mask;
-      }
-    }
-  }
-  EXPECT_GT(met_count, 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(EvenAndOddGroups, QuorumTest, testing::Values(4, 5));
-
-TEST(VoterTest, DeathsDoNotChangeARunsVoters) {
-  TestCluster test(24, 24);
-  test.context.settled_roster.settle_current_roster({});
-  const auto get_voters = [&] {
     const std::string run_id = "0123456789abcdef";
-    return make_creation_summary(run_id,
-                                 *test.context.settled_roster.make_creation_quorums(run_id));
-  };
-  const pb::RunSummary voters = get_voters();
-  EXPECT_EQ(voters.holders_size(), kMaxCreationVoterCount);
-  for (int index = 1; index < 24; ++index) test.kill_node(fmt::format("node{}", index));
-  EXPECT_EQ(get_voters().SerializeAsString(), voters.SerializeAsString());
+    const pb::RunSummary holders = choose_first_holders(test.context.membership, run_id);
+    for (int index = 1; index < 24; ++index) test.kill_node(fmt::format("node{}", index));
+    const CreationQuorum quorum = *test.context.settled_roster.make_creation_quorum(run_id);
+    EXPECT_EQ(quorum.get_summary().holders_size(), kMaxRecordHolderCount);
+    for (const auto& voter : quorum.get_summary().holders()) EXPECT_TRUE(is_holder(holders, voter));
+  }
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ void SettledRoster::adopt(const pb::SettledRoster& value) {
 
 void SettledRoster::settle_current_roster(const std::vector<pb::RunSummary>& unpublished_runs) {
   pb::SettledRoster value;
+  value.set_has_version_2_groups(true);
   value.set_roster_hash(membership_.get_roster_hash());
   value.set_change_count(membership_.count_roster_changes());
   for (const pb::Member* member : membership_.get_roster()) {
@@ -64,20 +65,28 @@ std::vector<Quorum::Voter> SettledRoster::get_voters() const {
   return voters;
 }
 
-Result<std::vector<Quorum>> SettledRoster::make_creation_quorums(const std::string& run_id) const {
-  std::vector<Quorum> quorums;
-  quorums.emplace_back(membership_, get_voters(), kMaxCreationVoterCount).select_voters(run_id);
-  if (const size_t count = quorums[0].get_voters().size(); count > kMaxAskedNodeCount) {
+Quorum SettledRoster::make_quorum(std::vector<Quorum::Voter> voters) const {
+  return {membership_,
+          std::move(voters),
+          {.includes_version_1_groups = !value_.has_version_2_groups()}};
+}
+
+Result<CreationQuorum> SettledRoster::make_creation_quorum(const std::string& run_id) const {
+  Quorum group_quorum = make_quorum(get_voters());
+  group_quorum.select_voters(run_id);
+  if (const size_t count = group_quorum.get_voters().size(); count > kMaxAskedNodeCount) {
     return make_error(ErrorCode::kUnavailable,
                       "run_id={} has {} possible voters, because many nodes have joined and the "
                       "roster has not settled; expected at most {}. If this lasts, restart or "
                       "remove the nodes that are down",
                       run_id, count, kMaxAskedNodeCount);
   }
+  CreationQuorum quorum(run_id);
+  quorum.add_quorum(std::move(group_quorum));
   for (const pb::RunSummary& summary : value_.unpublished_runs()) {
-    if (summary.run_id() == run_id) quorums.emplace_back(membership_, summary);
+    if (summary.run_id() == run_id) quorum.add_quorum({membership_, summary});
   }
-  return quorums;
+  return quorum;
 }
 
 void SettledRoster::set_value(pb::SettledRoster value) {
@@ -85,16 +94,6 @@ void SettledRoster::set_value(pb::SettledRoster value) {
   contains_self_ = std::ranges::any_of(value_.entries(), [&](const auto& entry) {
     return is_same_disk(entry.node(), membership_.get_self_reference());
   });
-}
-
-pb::RunSummary make_creation_summary(const std::string& run_id,
-                                     const std::vector<Quorum>& quorums) {
-  pb::RunSummary summary;
-  summary.set_run_id(run_id);
-  for (const Quorum& quorum : quorums) {
-    for (const Quorum::Voter& voter : quorum.get_voters()) add_holder(summary, voter.node);
-  }
-  return summary;
 }
 
 }  // namespace parareal

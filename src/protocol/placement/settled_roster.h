@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "protocol/placement/quorum.h"
+#include "protocol/placement/creation_quorum.h"
 
 namespace parareal {
 
@@ -17,7 +17,9 @@ class SettledRoster {
 
   // Empty until the node has joined.
   const pb::SettledRoster& get_value() const { return value_; }
-  bool is_current() const { return value_.roster_hash() == membership_.get_roster_hash(); }
+  bool is_current() const {
+    return value_.has_version_2_groups() && value_.roster_hash() == membership_.get_roster_hash();
+  }
   bool contains_self() const { return contains_self_; }
 
   // Takes a peer's value if it is later. That peer's roster and catalog are merged already.
@@ -26,9 +28,11 @@ class SettledRoster {
 
   // The members of the settled and of the current roster.
   std::vector<Quorum::Voter> get_voters() const;
-  // Each must be met to create the run, or to call it unknown. The first has the run's voters under
-  // every roster from the settled to the current one. Fails with kUnavailable if they are too many.
-  Result<std::vector<Quorum>> make_creation_quorums(const std::string& run_id) const;
+  // Covers every run's group under every roster from the settled to the current one. `voters` are
+  // those of get_voters.
+  Quorum make_quorum(std::vector<Quorum::Voter> voters) const;
+  // Fails with kUnavailable if too many nodes would have to be asked.
+  Result<CreationQuorum> make_creation_quorum(const std::string& run_id) const;
 
  private:
   void set_value(pb::SettledRoster value);
@@ -38,8 +42,5 @@ class SettledRoster {
   pb::SettledRoster value_;
   bool contains_self_ = false;
 };
-
-// Version 0 of a run. Its holders are the voters of `quorums`.
-pb::RunSummary make_creation_summary(const std::string& run_id, const std::vector<Quorum>& quorums);
 
 }  // namespace parareal

@@ -6,12 +6,15 @@
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/proposal.h"
+#include "protocol/record/reconfiguration.h"
 #include "protocol/record/register_changes.h"
 
 namespace parareal {
 namespace {
 
 constexpr Intervals kPromptPeriod{2};
+// The shortest time between two batches. Each costs every holder a call and an fsync.
+constexpr Intervals kBatchPeriod{0.5};
 // One refusal per kRetryPeriod, from every surviving holder.
 constexpr int kMaxInputRefusalCount = 30;
 constexpr double kMillisecondsPerDay = 86'400'000;
@@ -61,30 +64,50 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
 }
 
 void RecordReplica::handle_report(const pb::Envelope& message) {
-  const auto send_reply = [this, caller = Caller(message)](std::optional<int> saved_count) {
-    pb::Envelope reply;
-    if (saved_count && state_.get_summary().version() > 0) {
-      reply.mutable_record_report();
-      reply.mutable_progress()->set_saved_count(*saved_count);
-    }
-    context_.messenger.reply(caller, std::move(reply));
-  };
   const pb::RecordReport& report = message.record_report();
+  bool may_end_run = true;
   if (are_different_definitions(message.progress().definition_hash(),
                                 state_.get_definition_hash())) {
     reported_failure_ = make_duplicate_run_failure();
   } else if (report.has_failure()) {
     reported_failure_ = report.failure();
-  } else if (report.has_saved_slice() && state_.get_summary().state() == pb::RUN_STATE_RUNNING) {
-    pb::SavedSlice slice = report.saved_slice();
+  } else if (report.has_saved_slice() && is_created(state_.get_summary())) {
+    pb::SavedSlice& slice = batched_slices_.emplace_back(report.saved_slice());
     slice.set_revision(1);
     slice.set_saved_at_ms(context_.runtime.get_environment().get_wall_time_ms());
-    state_.merge_slice(slice);
+    may_end_run = slice.certificate().slice_index() == std::ssize(state_.get_slices()) - 1 ||
+                  state_.get_slices().back().revision() > 0;
   }
-  confirm(send_reply);
+  if (may_end_run) batch_time_ = kDistantPast;
+  confirm_in_batch([this, caller = Caller(message)](std::optional<int> saved_count) {
+    pb::Envelope reply;
+    if (saved_count && is_created(state_.get_summary())) {
+      reply.mutable_record_report();
+      reply.mutable_progress()->set_saved_count(*saved_count);
+    }
+    context_.messenger.reply(caller, std::move(reply));
+  });
+}
+
+void RecordReplica::confirm_in_batch(RecordSync::ConfirmationHandler handler) {
+  batched_handlers_.push_back(std::move(handler));
+  commit_batch_if_due();
+}
+
+void RecordReplica::commit_batch_if_due() {
+  const bool is_running = state_.get_summary().state() == pb::RUN_STATE_RUNNING;
+  if (batched_handlers_.empty() ||
+      (is_running && !context_.runtime.restart_if_elapsed(batch_time_, kBatchPeriod))) {
+    return;
+  }
+  for (const pb::SavedSlice& slice : std::exchange(batched_slices_, {})) {
+    if (is_running) state_.merge_slice(slice);
+  }
+  for (auto& handler : std::exchange(batched_handlers_, {})) confirm(std::move(handler));
 }
 
 void RecordReplica::handle_tick() {
+  commit_batch_if_due();
   const uint64_t view_version = context_.membership.get_view_version();
   const bool has_view_changed = std::exchange(view_version_, view_version) != view_version;
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
@@ -94,15 +117,19 @@ void RecordReplica::handle_tick() {
 
 bool RecordReplica::has_expired() const {
   const pb::RunSummary* published = context_.catalog.find(state_.get_run_id());
-  if (!published || !sync_.has_no_confirmations() || !decisions_.empty()) return false;
+  if (!published || !sync_.has_no_confirmations() || !decisions_.empty() ||
+      !batched_handlers_.empty()) {
+    return false;
+  }
   return published->is_deleted() ||
          (!is_newer_summary(state_.get_summary(), *published) &&
           !is_holder(*published, context_.membership.get_self_reference()));
 }
 
 void RecordReplica::advance() {
+  commit_batch_if_due();
   const pb::RunSummary& summary = state_.get_summary();
-  const bool exists = summary.version() > 0 && context_.is_ready;
+  const bool exists = is_created(summary) && context_.is_ready;
   const bool is_acting = exists && is_acting_holder();
   // No holder of this register is left to publish it, so that clients learn that the run is lost.
   if (exists && count_surviving_holders(context_.membership, summary) == 0) {
@@ -115,8 +142,9 @@ void RecordReplica::advance() {
     });
   }
   advance_decision();
-  if (is_acting && sync_.is_caught_up() && !summary.is_deleted()) {
-    repair_.advance();
+  if (is_acting && !summary.is_deleted()) {
+    if (sync_.is_caught_up()) repair_.advance();
+    // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
   sync_.advance(is_acting);
@@ -183,7 +211,7 @@ void RecordReplica::advance_decision() {
   is_deciding_ = true;
   confirm([this, handle_outcome](std::optional<int> saved_count) {
     pb::Register value = state_.get_register();
-    if (!saved_count || value.summary().version() == 0 || !decisions_.front().change(value)) {
+    if (!saved_count || !is_created(value.summary()) || !decisions_.front().change(value)) {
       is_deciding_ = false;
       end_decision(saved_count);
       return;
@@ -225,7 +253,17 @@ bool RecordReplica::apply_due_change(pb::Register& value) const {
     return set_deleted(value, now_ms);
   // A new holder copies the inputs from the others, so enough of those must have them.
   const bool are_inputs_safe = sync_.has_inputs_on_quorum() || is_input_lost();
-  return is_acting_holder() && are_inputs_safe && reconfigure_replicas(value, context_.membership);
+  return is_acting_holder() && are_inputs_safe && change_holders(value);
+}
+
+bool RecordReplica::change_holders(pb::Register& value) const {
+  if (!reconfigure_replicas(value, context_.membership)) return false;
+  // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
+  return sync_.has_majority_of(value.summary()) ||
+         std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
+           return context_.membership.needs_replacement(holder) &&
+                  !is_holder(value.summary(), holder);
+         });
 }
 
 // A request also fails if it does not arrive. The replies that precede a decision tell these apart.
@@ -273,6 +311,11 @@ void RecordReplica::store_inputs() {
       are_survivors_alive &=
           context_.membership.is_alive(holder) || context_.membership.is_retired(holder);
     }
+    // Holders that start together ask different sources.
+    auto& names = *request.mutable_source_names();
+    std::rotate(names.begin(),
+                names.begin() + compute_hash(context_.runtime.get_name()) % names.size(),
+                names.end());
     const auto handle_result = [this, name = input.name(), are_survivors_alive](bool is_present) {
       if (is_present) {
         input_refusal_count_ = 0;

@@ -27,6 +27,8 @@ class RecordReplica {
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();
   void confirm(RecordSync::ConfirmationHandler handler) { sync_.confirm(std::move(handler)); }
+  // As confirm, but while the run is running it may wait to share a round with the next reports.
+  void confirm_in_batch(RecordSync::ConfirmationHandler handler);
   // Proposes `change` until the decided register needs none; `handler` is then called as by
   // confirm.
   void decide(Change change, RecordSync::ConfirmationHandler handler);
@@ -46,6 +48,7 @@ class RecordReplica {
     Instant requested_at;
   };
 
+  void commit_batch_if_due();
   void advance();
   bool is_acting_holder() const;
   // Whether apply_due_change may have something to do, or the register is not published.
@@ -54,6 +57,7 @@ class RecordReplica {
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value) const;
+  bool change_holders(pb::Register& value) const;
   bool is_input_lost() const;
   std::optional<int64_t> get_expiry_time_ms() const;
   void prompt_frontier();
@@ -68,6 +72,10 @@ class RecordReplica {
   RecordRepair repair_;
   // When the catalog last had this replica's register.
   Instant published_at_;
+
+  std::vector<RecordSync::ConfirmationHandler> batched_handlers_;
+  std::vector<pb::SavedSlice> batched_slices_;
+  Instant batch_time_ = kDistantPast;
 
   std::deque<Decision> decisions_;
   bool is_deciding_ = false;

@@ -46,7 +46,7 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
   for (const auto& [run_id, replica] : replicas_) {
     if (context_.catalog.find(run_id)) continue;
     const RecordState& state = replica->get_state();
-    if (state.get_summary().version() > 0) {
+    if (is_created(state.get_summary())) {
       runs.push_back(state.get_summary());
     } else if (state.get_acceptor().has_accepted_value()) {
       runs.emplace_back(state.get_acceptor().accepted_value().summary()).set_version(0);
@@ -58,7 +58,7 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
 std::vector<std::string> RecordService::get_unpublished_run_ids() const {
   std::vector<std::string> run_ids;
   for (const pb::RunSummary& summary : get_unpublished_runs()) {
-    if (summary.version() > 0) run_ids.push_back(summary.run_id());
+    if (is_created(summary)) run_ids.push_back(summary.run_id());
   }
   return run_ids;
 }
@@ -90,14 +90,14 @@ RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::
   if (!is_valid_register(decided, run_id) ||
       !is_holder(decided.summary(), context_.membership.get_self_reference()) ||
       (published && is_newer_summary(*published, decided.summary()) &&
-       (decided.summary().version() == 0 || published->is_deleted() ||
+       (!is_created(decided.summary()) || published->is_deleted() ||
         !is_holder(*published, context_.membership.get_self_reference())))) {
     return nullptr;
   }
   // Before version 1 there is nothing to catch up with.
   auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_,
                                                  RecordState(context_.metadata, decided),
-                                                 decided.summary().version() == 0);
+                                                 !is_created(decided.summary()));
   return (replicas_[run_id] = std::move(replica)).get();
 }
 
@@ -106,7 +106,7 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
   if (!replica) return false;
   const RecordState& state = replica->get_state();
   pb::RunInformation& information = *reply.mutable_run_information();
-  if (state.get_summary().version() == 0) {
+  if (!is_created(state.get_summary())) {
     if (state.get_acceptor().has_accepted_value()) {
       *information.mutable_accepted_creation() = state.get_acceptor().accepted_value().summary();
     }
@@ -168,7 +168,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   }
   RecordReplica* replica = open_replica(message.run_id(), message.forwarded_request().decided());
   if (replica) replica->adopt_register(message.forwarded_request().decided());
-  if (!replica || replica->get_state().get_summary().version() == 0) {
+  if (!replica || !is_created(replica->get_state().get_summary())) {
     send_missing_record(caller, message.run_id());
     return;
   }
@@ -198,6 +198,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
         answer);
   } else if (request.has_delete_run()) {
     replica->decide([now_ms](pb::Register& value) { return set_deleted(value, now_ms); }, answer);
+  } else if (request.get_run().is_long_poll()) {
+    replica->confirm_in_batch(answer);
   } else {
     replica->confirm(answer);
   }

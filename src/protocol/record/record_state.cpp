@@ -23,7 +23,7 @@ void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_s
 
 bool is_valid_register(const pb::Register& value, const std::string& run_id) {
   return value.summary().run_id() == run_id && !value.summary().holders().empty() &&
-         (value.summary().version() == 0 || is_valid_definition(value.definition()));
+         (!is_created(value.summary()) || is_valid_definition(value.definition()));
 }
 
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {
@@ -89,7 +89,7 @@ void RecordState::erase() {
 }
 
 void RecordState::update_definition() {
-  if (get_summary().version() == 0) return;
+  if (!is_created(get_summary())) return;
   const uint64_t hash = compute_definition_hash(get_register().definition());
   if (std::exchange(definition_hash_, hash) == hash) return;
   erase_slices();

@@ -14,7 +14,11 @@ inline constexpr const char* kRecordKeyPrefix = "record/";
 // Erases the stored slices of each record whose register was lost with damaged metadata.
 void erase_orphaned_slices(MetadataWriter& metadata, const StoredState& stored_state);
 
-// Whether `value` can be a run's register. Version 0 has no definition.
+// Until its creation is decided, a run's register has version 0, no definition, and as its holders
+// the nodes that vote on the creation.
+inline bool is_created(const pb::RunSummary& summary) { return summary.version() > 0; }
+
+// Whether `value` can be a run's register.
 bool is_valid_register(const pb::Register& value, const std::string& run_id);
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second);
 

@@ -20,6 +20,11 @@ bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
                     [&](const Peer& peer) { return peer.wall_time_ms >= wall_time_ms; });
 }
 
+bool RecordSync::has_majority_of(const pb::RunSummary& summary) const {
+  return 2 * count_holders(summary, true, [](const Peer&) { return true; }) >
+         summary.holders_size();
+}
+
 bool RecordSync::has_inputs_on_quorum() const {
   return has_quorum(has_inputs(), [](const Peer& peer) { return peer.has_inputs; });
 }
@@ -246,19 +251,24 @@ bool RecordSync::advance_confirmation(Confirmation& confirmation) {
   return true;
 }
 
-bool RecordSync::has_quorum(bool includes_self,
-                            const std::function<bool(const Peer&)>& predicate) const {
-  const pb::RunSummary& summary = state_.get_summary();
-  const auto count = std::ranges::count_if(summary.holders(), [&](const pb::NodeReference& holder) {
+int RecordSync::count_holders(const pb::RunSummary& summary, bool includes_self,
+                              const std::function<bool(const Peer&)>& predicate) const {
+  return std::ranges::count_if(summary.holders(), [&](const pb::NodeReference& holder) {
     if (is_same_disk(holder, context_.membership.get_self_reference())) {
       return includes_self && is_caught_up_;
     }
     const auto peer = peers_by_disk_id_.find(holder.disk_id());
     return peer != peers_by_disk_id_.end() && !context_.membership.is_retired(holder) &&
-           peer->second.is_caught_up && peer->second.version == summary.version() &&
+           peer->second.is_caught_up && peer->second.version == state_.get_summary().version() &&
            predicate(peer->second);
   });
-  return count >= get_quorum_size(context_.membership, summary);
+}
+
+bool RecordSync::has_quorum(bool includes_self,
+                            const std::function<bool(const Peer&)>& predicate) const {
+  const pb::RunSummary& summary = state_.get_summary();
+  return count_holders(summary, includes_self, predicate) >=
+         get_quorum_size(context_.membership, summary);
 }
 
 }  // namespace parareal

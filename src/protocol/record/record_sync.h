@@ -32,6 +32,9 @@ class RecordSync {
   // Whether a majority's clocks have passed `wall_time_ms`, as of their last replies.
   bool have_clocks_passed(int64_t wall_time_ms) const;
 
+  // Whether the holders that have caught up at this version are a majority of `summary`'s.
+  bool has_majority_of(const pb::RunSummary& summary) const;
+
   // Whether a quorum has stored the job's inputs, as of their last replies.
   bool has_inputs_on_quorum() const;
   // The same for at least one holder that is not retired.
@@ -87,7 +90,10 @@ class RecordSync {
   void check_catch_up();
   // Returns whether the confirmation has ended.
   bool advance_confirmation(Confirmation& confirmation);
-  // Whether the caught-up holders at this version that satisfy `predicate` are a quorum.
+  // Counts the holders of `summary` that have caught up at this version and satisfy `predicate`.
+  int count_holders(const pb::RunSummary& summary, bool includes_self,
+                    const std::function<bool(const Peer&)>& predicate) const;
+  // Whether those of the current register are a quorum.
   bool has_quorum(bool includes_self, const std::function<bool(const Peer&)>& predicate) const;
 
   NodeContext& context_;

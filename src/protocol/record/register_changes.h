@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "protocol/membership/membership.h"
+#include "protocol/state.pb.h"
 
 namespace parareal {
 
@@ -12,8 +12,5 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure = {});
 
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
-
-// Replaces, adds or removes one holder, towards five in different failure domains.
-bool reconfigure_replicas(pb::Register& value, const Membership& membership);
 
 }  // namespace parareal

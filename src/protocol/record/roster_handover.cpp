@@ -91,6 +91,8 @@ void RosterHandover::handle_query(const pb::Envelope& message) {
   handover.set_roster_hash(roster_hash_);
   handover.set_answers(answers_);
   const auto own_entry = std::ranges::find(roster_, &context_.membership.get_self());
+  CHECK(own_entry != roster_.end(), "node {} is not in its own roster",
+        context_.runtime.get_name());
   handover.mutable_answers()->at(own_entry - roster_.begin()) =
       context_.is_caught_up ? kAnsweredCaughtUp : kAnswered;
   context_.catalog.get_table().collect_differences(query.run_bucket_hashes(),
@@ -148,7 +150,7 @@ void RosterHandover::check_settlement() {
     voter.has_answered = answers_[index] >= kAnswered;
     voter.is_caught_up = answers_[index] == kAnsweredCaughtUp;
   }
-  if (Quorum(context_.membership, std::move(voters), kMaxCreationVoterCount).is_met()) {
+  if (context_.settled_roster.make_quorum(std::move(voters)).is_met()) {
     context_.settled_roster.settle_current_roster(get_unpublished_runs());
   }
 }
@@ -164,8 +166,7 @@ void RosterHandover::check_catch_up() {
     voter.has_answered = !is_queried(name) && membership.is_alive(voter.node) &&
                          !membership.find(name)->process().is_suspected();
   }
-  // An acknowledged run is decided on a majority of its holders. Its other voters may not know.
-  Quorum quorum(membership, std::move(voters), kMaxRecordHolderCount);
+  Quorum quorum = context_.settled_roster.make_quorum(std::move(voters));
   for (const auto& [name, sender] : direct_senders_by_name_) {
     quorum.add_answer(sender, /*is_caught_up=*/false);
   }

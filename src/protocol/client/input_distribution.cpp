@@ -1,0 +1,93 @@
+#include "protocol/client/input_distribution.h"
+
+#include <deque>
+#include <memory>
+
+#include "protocol/record/record_state.h"
+
+namespace parareal {
+namespace {
+
+constexpr Intervals kInputCopyTimeout{10};
+// How many holders copy from the submitting node at once, and from each holder that is complete.
+constexpr int kFirstFanout = 4;
+constexpr int kFanout = 3;
+
+class InputDistribution : public std::enable_shared_from_this<InputDistribution> {
+ public:
+  InputDistribution(NodeContext& context, const pb::Register& value,
+                    std::function<void(bool)> handler)
+      : context_(context), summary_(value.summary()), handler_(std::move(handler)) {
+    for (const pb::ModelInput& input : value.definition().job().problem().model().inputs()) {
+      digests_.push_back(input.blob().digest());
+    }
+    for (const pb::NodeReference& holder : summary_.holders()) {
+      if (context.membership.is_alive(holder)) waiting_holders_.push_back(holder);
+    }
+  }
+
+  void start() {
+    if (digests_.empty()) complete_count_ = std::exchange(waiting_holders_, {}).size();
+    start_copies(context_.runtime.get_name(), kFirstFanout);
+  }
+
+ private:
+  struct Copy {
+    pb::NodeReference holder;
+    size_t reply_count = 0;
+    size_t stored_count = 0;
+  };
+
+  void start_copies(const std::string& source_name, int count) {
+    for (; count > 0 && !waiting_holders_.empty(); --count) {
+      const auto copy = std::make_shared<Copy>(std::move(waiting_holders_.front()));
+      waiting_holders_.pop_front();
+      ++pending_count_;
+      for (const Digest& digest : digests_) {
+        pb::Envelope message = make_envelope(summary_.run_id());
+        pb::CopyRequest& request = *message.mutable_copy_request();
+        request.set_digest(digest);
+        if (source_name != context_.runtime.get_name()) request.add_source_names(source_name);
+        request.add_source_names(context_.runtime.get_name());
+        context_.messenger.call(
+            copy->holder.name(), std::move(message),
+            std::bind_front(&InputDistribution::handle_reply, shared_from_this(), copy),
+            kInputCopyTimeout);
+      }
+    }
+    const bool is_on_majority = complete_count_ >= get_quorum_size(context_.membership, summary_);
+    if (handler_ && (is_on_majority || pending_count_ == 0)) {
+      std::exchange(handler_, nullptr)(is_on_majority);
+    }
+  }
+
+  void handle_reply(const std::shared_ptr<Copy>& copy, const pb::Envelope* reply) {
+    copy->stored_count +=
+        reply && reply->copy_result().is_stored() && is_same_disk(reply->sender(), copy->holder);
+    if (++copy->reply_count < digests_.size()) return;
+    --pending_count_;
+    if (copy->stored_count < digests_.size()) {
+      // Asking all the others at once bounds the time until the client gets its answer.
+      return start_copies(context_.runtime.get_name(), kMaxRecordHolderCount);
+    }
+    ++complete_count_;
+    start_copies(copy->holder.name(), kFanout);
+  }
+
+  NodeContext& context_;
+  const pb::RunSummary summary_;
+  std::function<void(bool)> handler_;
+  std::vector<Digest> digests_;
+  std::deque<pb::NodeReference> waiting_holders_;
+  int pending_count_ = 0;
+  int complete_count_ = 0;
+};
+
+}  // namespace
+
+void distribute_inputs(NodeContext& context, const pb::Register& value,
+                       std::function<void(bool)> handler) {
+  std::make_shared<InputDistribution>(context, value, std::move(handler))->start();
+}
+
+}  // namespace parareal

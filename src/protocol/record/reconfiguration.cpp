@@ -1,0 +1,101 @@
+#include "protocol/record/reconfiguration.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "protocol/placement/record_group.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kMinHolderCount = 2;
+constexpr int kMaxAddedHolderCount = 2;
+// The fewest failure domains of which a group can lose one.
+constexpr size_t kMinRedundantDomainCount = 3;
+// A record grows beyond the group that created it if it can still lose any two failure domains.
+constexpr GroupLimits kRecordLimits{.max_lost_domain_count = 2};
+
+// The holders that may stay, and then the nodes that may be added.
+Members list_candidates(const pb::RunSummary& summary, const Membership& membership) {
+  Members others;
+  std::set<std::string_view> usable_domains;
+  for (const std::string& name : rank_eligible_nodes(membership, summary.run_id(), {})) {
+    others.push_back(membership.find(name));
+    usable_domains.insert(membership.get_failure_domain(name));
+  }
+  Members candidates;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    const pb::Member* member = membership.find(holder.name());
+    // Replacing a dead domain by more nodes of two others would tolerate no further domain's loss.
+    const bool is_awaited = usable_domains.size() < kMinRedundantDomainCount &&
+                            !usable_domains.contains(member->process().failure_domain()) &&
+                            !membership.is_alive(holder) && !membership.is_retired(holder);
+    if (is_awaited || !membership.needs_replacement(holder)) {
+      candidates.push_back(member);
+      std::erase(others, member);
+    }
+  }
+  candidates.insert(candidates.end(), others.begin(), others.end());
+  return candidates;
+}
+
+bool may_remove_holder(const pb::RunSummary& summary, const Membership& membership,
+                       const Members& group, const pb::NodeReference& holder) {
+  if (summary.holders_size() <= kMinHolderCount) return false;
+  if (membership.is_retired(holder)) return true;
+  if (!membership.is_alive(holder)) {
+    // A small group keeps the only holder of a failure domain, which may return.
+    return summary.holders_size() > kMaxSmallGroupSize ||
+           std::ranges::any_of(group, [&](const pb::Member* member) {
+             return member->process().failure_domain() ==
+                    membership.get_failure_domain(holder.name());
+           });
+  }
+  return membership.needs_replacement(holder) ||
+         std::ranges::all_of(summary.holders(),
+                             [&](const auto& other) { return membership.is_alive(other); });
+}
+
+}  // namespace
+
+bool reconfigure_replicas(pb::Register& value, const Membership& membership) {
+  pb::RunSummary& summary = *value.mutable_summary();
+  auto& holders = *summary.mutable_holders();
+  // The register can arrive before a holder's roster entry.
+  if (std::ranges::any_of(holders,
+                          [&](const auto& holder) { return !membership.find(holder.name()); })) {
+    return false;
+  }
+  const Members group = choose_group(list_candidates(summary, membership), kRecordLimits);
+  Members added_members = group;
+  std::vector<int> leaving_indexes;
+  for (int index = 0; index < holders.size(); ++index) {
+    if (membership.is_retired(holders[index]) ||
+        std::erase(added_members, membership.find(holders[index].name())) == 0) {
+      leaving_indexes.push_back(index);
+    }
+  }
+  std::ranges::stable_sort(leaving_indexes, std::greater(), [&](int index) {
+    const pb::NodeReference& holder = holders[index];
+    return std::tuple(membership.is_retired(holder), !membership.is_alive(holder),
+                      membership.needs_replacement(holder));
+  });
+
+  if (added_members.empty()) {
+    const auto removed_index = std::ranges::find_if(leaving_indexes, [&](int index) {
+      return may_remove_holder(summary, membership, group, holders[index]);
+    });
+    if (removed_index == leaving_indexes.end()) return false;
+    holders.erase(holders.begin() + *removed_index);
+  } else if (leaving_indexes.empty()) {
+    added_members.resize(
+        std::min<int64_t>({std::ssize(added_members), kMaxAddedHolderCount, holders.size() - 1}));
+    for (const pb::Member* member : added_members) *holders.Add() = make_reference(*member);
+  } else {
+    holders[leaving_indexes.front()] = make_reference(*added_members.front());
+  }
+  return true;
+}
+
+}  // namespace parareal

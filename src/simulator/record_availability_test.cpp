@@ -1,0 +1,88 @@
+// The run record after large losses, and what its replication costs.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/limits.h"
+#include "simulator/loss_night.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(RecordAvailabilityTest, NightEndsAfterTheLossOfAnySevenMachines) {
+  for (const int domain_count : {3, 4, 16, 28}) {
+    const LossNightOptions options{
+        .node_count = 28, .domain_count = domain_count, .run_count = 10, .lost_share = 0.25};
+    EXPECT_EQ(LossNight(options).finish(/*seed=*/1).violation, std::nullopt) << domain_count;
+  }
+}
+
+TEST(RecordAvailabilityTest, NightEndsAfterTheLossOfAMinorityOfDomains) {
+  for (const int domain_count : {3, 4, 5}) {
+    const LossNightOptions options{.node_count = 20,
+                                   .domain_count = domain_count,
+                                   .run_count = 10,
+                                   .lost_share = 0,
+                                   .lost_domain_count = (domain_count - 1) / 2};
+    EXPECT_EQ(LossNight(options).finish(/*seed=*/1).violation, std::nullopt) << domain_count;
+  }
+}
+
+TEST(RecordAvailabilityTest, ComputationFinishesWithoutAMajorityAndTheErrorGivesTheCommand) {
+  for (const double tolerance : {0.0, 1e-3}) {
+    Scenario scenario({.node_count = 8,
+                       .problem = {.step_count = 4000, .slice_count = 40, .tolerance = tolerance}});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    scenario.submit_job();
+    scenario.wait_until_accepted(2);
+    for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
+    for (const int index : {0, 1, 2}) scenario.get_node(index).start();
+    scenario.get_loop().run_for(5min);
+    EXPECT_THAT(
+        cluster.execute_request(scenario.get_node(0), make_get_request(scenario.get_run_id()))
+            .error_message(),
+        testing::HasSubstr("`parareal cluster remove n3 n4 n5 n6 n7`"));
+
+    // Only the lost copies of the first slices are computed again.
+    cluster.set_task_observer(
+        [](const TaskStart& start) { EXPECT_LT(start.task.slice_index(), 10); });
+    for (const char* name : {"n3", "n4", "n5", "n6", "n7"}) {
+      cluster.execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
+    }
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(RecordAvailabilityTest, FastRunCostsTwoRoundsPerSecond) {
+  constexpr int kSliceCount = 300;
+  Scenario scenario({.node_count = 20,
+                     .problem = {.step_count = 3000, .slice_count = kSliceCount, .tolerance = 0},
+                     .solve_duration = 30ms});
+  scenario.submit_job();
+  scenario.get_loop().run_for(1s);
+  int call_count = 0;
+  scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    call_count += envelope.has_record_sync() && !envelope.is_reply();
+    return true;
+  });
+  pb::ClientRequest poll = make_get_request(scenario.get_run_id());
+  poll.mutable_get_run()->set_is_long_poll(true);
+  int accepted_count = 0;
+  for (const Instant end_time = scenario.get_loop().get_time() + 5s;
+       scenario.get_loop().get_time() < end_time && scenario.get_violation().empty();) {
+    accepted_count = scenario.get_cluster().execute_request(poll).run().accepted_count();
+  }
+  EXPECT_GT(accepted_count, 100);
+  EXPECT_LE(call_count, 12 * (kMaxRecordHolderCount - 1));
+  RecordProperty("accepted_count", accepted_count);
+  RecordProperty("call_count", call_count);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
