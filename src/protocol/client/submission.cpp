@@ -9,13 +9,12 @@
 #include "protocol/placement/record_group.h"
 #include "protocol/record/proposal.h"
 #include "protocol/runs/run_directory.h"
+#include "protocol/runs/storage_estimate.h"
 #include "protocol/slices/slice_replicator.h"
 
 namespace parareal {
 namespace {
 
-// Each slice stores its output and its start state.
-constexpr int64_t kStoredStateCountPerSlice = 2 * kRequiredCopyCount;
 constexpr int kMaxProposalCount = 3;
 
 Result<void> check_failure_domains(const Membership& membership) {
@@ -105,8 +104,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   pb::RunSummary& summary = *value.mutable_summary();
   summary = choose_first_holders(context.membership, run_id);
   summary.set_version(1);
-  summary.set_storage_bytes(kStoredStateCountPerSlice * job.problem().slice_count() *
-                            job.problem().state_size_bytes());
+  summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
   RETURN_IF_ERROR(check_capacity(context, loads, summary.storage_bytes()));
   return value;
 }

@@ -1,0 +1,16 @@
+// The disk space of a run, which admission reserves and the forecast reports.
+#pragma once
+
+#include <cstdint>
+
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+// The last slices of the run, which have an error budget. The earlier ones are solved serially.
+int64_t count_iterated_slices(const pb::Problem& problem);
+
+// The peak total of all nodes: the saved copies, and a latency run's message logs.
+int64_t estimate_storage_bytes(const pb::Problem& problem);
+
+}  // namespace parareal
