@@ -24,11 +24,36 @@ Result<pb::Problem> check_slots_per_solve(pb::Problem problem, const pb::Cluster
                     problem.slots_per_solve(), max_slot_count);
 }
 
+// An error that another node may not have is kUnavailable, so that the client fails over.
+Error attribute_validation_error(const Error& error, const pb::ClusterStatus& cluster) {
+  const auto self =
+      std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
+  if (self == cluster.members().end()) return error;
+  const bool is_exhausted = error.code == ErrorCode::kResourceExhausted;
+  const auto is_better = [&](const pb::MemberStatus& member) {
+    return member.is_alive() && member.model_faults().empty() &&
+           (!self->model_faults().empty() ||
+            (is_exhausted && member.memory_bytes() > 1.1 * self->memory_bytes()));
+  };
+  if (std::ranges::any_of(cluster.members(), is_better)) {
+    return make_error(ErrorCode::kUnavailable, "node {} cannot validate the job: {}", self->name(),
+                      error.message);
+  }
+  if (!is_exhausted) return error;
+  return make_error(error.code,
+                    "{}: the job needs more than memory_bytes={}, and no live node is much larger; "
+                    "use a smaller grid or larger nodes",
+                    error.message, self->memory_bytes());
+}
+
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
                                 const Callback<pb::Problem>& callback) {
   backend.complete_problem(submitted_problem, [&backend, callback](Result<pb::Problem> problem) {
-    if (!problem || problem->slots_per_solve() <= 1) return callback(std::move(problem));
+    if (problem && problem->slots_per_solve() <= 1) return callback(std::move(problem));
     get_cluster_status(backend, [problem, callback](const Result<pb::ClusterStatus>& cluster) {
+      if (!problem)
+        return callback(cluster ? attribute_validation_error(problem.error(), *cluster)
+                                : problem.error());
       callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
     });
   });

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -159,6 +160,25 @@ TEST(StallTest, RunThatWaitsBehindAnUrgentOneIsNotStalled) {
     ASSERT_EQ(scenario.get_status().stall_cause(), "");
   }
   EXPECT_EQ(scenario.get_status().state(), pb::RUN_STATE_RUNNING);
+}
+
+TEST(RepairPriorityTest, RecomputingOldResultsDoesNotDelayANewRun) {
+  Scenario scenario(make_long_run_options());
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const pb::Job old_job =
+      make_job(scenario.add_problem({.step_count = 2400, .slice_count = 48}), 1min);
+  cluster.execute_request(make_submit_request("old", old_job));
+  cluster.wait_for_outcome(compute_run_id("old"), 2h);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    for (const auto& [digest, blob] : node.get_disk().get_image().blobs)
+      node.get_disk().corrupt_blob(digest);
+    node.scrub_blobs();
+  }
+  scenario.get_loop().run_for(1min);
+  ASSERT_GT(scenario.sum_statistic(&NodeStatistics::running_task_count), 0);
+  EXPECT_LT(measure_run_s(scenario), 1.25 * measure_healthy_run_s());
+  wait_for_recovery(cluster, {}, /*timeout_scale=*/30);
+  EXPECT_EQ(scenario.get_violation(), "");
 }
 
 }  // namespace

@@ -34,6 +34,9 @@ class Scenario {
   // The sum of one counter over the running nodes.
   int64_t sum_statistic(int64_t NodeStatistics::* counter);
 
+  const pb::Problem& add_problem(const TestProblemOptions& options) {
+    return add_test_problem(references_, options);
+  }
   void submit_job();
   pb::RunStatus get_status();
   void wait_until_accepted(int accepted_count);

@@ -46,6 +46,8 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
 Result<pb::Problem> extract_problem(const Result<pb::WorkerResponse>& response) {
   if (response) return response->problem();
   const Error& error = response.error();
+  if (error.message.ends_with(kOutOfMemoryDescription))
+    return Error{ErrorCode::kResourceExhausted, error.message};
   if (error.code == ErrorCode::kModelFailure || error.code == ErrorCode::kConflict) {
     return Error{ErrorCode::kInvalidArgument, error.message};
   }

@@ -17,6 +17,10 @@ inline constexpr const char* kWorkerFlag = "--worker";
 inline constexpr int kWorkerChannelDescriptor = 3;
 // A packet socket on which the daemon passes the descriptors that some requests take.
 inline constexpr int kWorkerDescriptorSocket = 4;
+// A worker exits with this code after an uncaught std::bad_alloc, and its error then ends as
+// follows.
+inline constexpr int kOutOfMemoryExitCode = 112;
+inline constexpr const char* kOutOfMemoryDescription = "ran out of memory";
 
 // The file to which a worker writes output `output_index`. It writes them in ascending order.
 // Output 0 goes to `output_path_prefix` itself, which may be a spare file.

@@ -14,6 +14,7 @@
 #include "gang/session_socket.h"
 #include "protocol/core/environment.h"
 #include "transport/connection.h"
+#include "worker/worker_channel.h"
 
 namespace parareal {
 namespace {
@@ -21,6 +22,8 @@ namespace {
 constexpr std::chrono::milliseconds kContinueInterval{250};
 
 std::string describe_wait_status(int status) {
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kOutOfMemoryExitCode)
+    return kOutOfMemoryDescription;
   if (WIFEXITED(status)) return fmt::format("exited with code {}", WEXITSTATUS(status));
   return fmt::format("died of signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
 }

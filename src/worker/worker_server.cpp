@@ -8,7 +8,9 @@
 #include <array>
 #include <chrono>
 #include <cstdlib>
+#include <exception>
 #include <fstream>
+#include <new>
 
 #include "common/cpu_time.h"
 #include "ocean_heat/ocean_heat.h"
@@ -200,6 +202,20 @@ bool read_request(pb::WorkerRequest& request) {
          request.ParseFromString(payload);
 }
 
+void install_terminate_handler() {
+  static const std::terminate_handler kDefaultHandler = std::get_terminate();
+  std::set_terminate([] {
+    try {
+      if (std::current_exception()) std::rethrow_exception(std::current_exception());
+    } catch (const std::bad_alloc&) {
+      std::_Exit(kOutOfMemoryExitCode);
+    } catch (...) {
+      kDefaultHandler();
+    }
+    kDefaultHandler();
+  });
+}
+
 // The daemon must win the core, and outlive its workers when memory runs out.
 void configure_process() {
   fcntl(kWorkerChannelDescriptor, F_SETFD, FD_CLOEXEC);
@@ -214,6 +230,7 @@ void configure_process() {
 int serve_worker_requests(const std::filesystem::path& model_directory,
                           const std::filesystem::path& temporary_directory) {
   configure_process();
+  install_terminate_handler();
   WorkerServer server(model_directory, temporary_directory);
   for (pb::WorkerRequest request; read_request(request);) {
     pb::WorkerResponse response;

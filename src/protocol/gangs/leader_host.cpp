@@ -1,5 +1,7 @@
 #include "protocol/gangs/leader_host.h"
 
+#include "protocol/placement/placement.h"
+
 namespace parareal {
 
 LeaderHost::LeaderHost(const LeaderServices& services)
@@ -16,7 +18,7 @@ std::string LeaderHost::find_leader(const std::shared_ptr<Run>& run, int slice_i
   const std::string& own_name = context_.runtime.get_name();
   const pb::RunDemand* demand = services_.demands.find(run->get_id());
   if (demand && demand->leader_name() != own_name && demand->leader_name() != silent_name &&
-      context_.membership.is_eligible(demand->leader_name())) {
+      can_solve(context_.membership, demand->leader_name(), run->get_problem())) {
     return demand->leader_name();
   }
   remove_former_leaders();

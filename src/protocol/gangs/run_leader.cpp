@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/core/failure.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -106,6 +107,10 @@ void RunLeader::handle_failure(const GangFailure& failure) {
   context_.runtime.write_log(LogLevel::kWarning, "gang failed: run_id={}: {}", run_->get_id(),
                              failure.message);
   ++context_.statistics.gang_failure_total;
+  if (failure.cause == GangFailure::Cause::kLeader) {
+    context_.health.record_worker_death(run_->get_id(), get_model_id(run_->get_problem()),
+                                        run_->get_progress().saved_count() > 0, failure.message);
+  }
   advance_call_.request();
   const pb::Task* current_task = queue_.get_current_task();
   const std::optional<pb::Task> task = current_task ? std::optional(*current_task) : std::nullopt;

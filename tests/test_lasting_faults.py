@@ -1,0 +1,46 @@
+"""Real nodes that lack memory, and a run that no node can advance."""
+
+import resource
+
+import pytest
+from harness import BINARY_DIRECTORY, SLOW_JOB, wait_until
+
+MEMORY_LIMIT_BYTES = 200_000_000
+
+
+def limit_memory():
+    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES))
+
+
+def restart_with_memory_limit(cluster, node_index):
+    cluster.kill_node(node_index)
+    arguments = ["cluster", "up", "--directory", cluster.directory]
+    cluster.nodes = cluster.read_json(*arguments, preexec_fn=limit_memory)["nodes"]
+
+
+def test_job_is_refused_only_if_it_fits_no_node(start_cluster, make_job):
+    if b"san_init" in (BINARY_DIRECTORY / "parareald").read_bytes():
+        pytest.skip("a sanitizer's shadow memory exceeds RLIMIT_DATA")
+    cluster = start_cluster(2)
+    large_job = {"steps": 2, "slices": 2, "tolerance": 0, "model": {"grid": [256, 256, 100]}}
+    restart_with_memory_limit(cluster, 0)
+    cluster.make_client(0, 1).complete_run(make_job(**large_job))
+    restart_with_memory_limit(cluster, 1)
+    refusal = cluster.make_client(1).run("submit", make_job(**large_job), exit_code=2)
+    assert f"memory_bytes={MEMORY_LIMIT_BYTES}" in refusal.stderr
+
+
+def test_stalled_run_has_a_cause_and_no_expected_finish(start_cluster, make_job):
+    cluster = start_cluster(2)
+    run_id = cluster.submit(make_job(**SLOW_JOB))
+    # With no other node to take the copies, neither command ends.
+    drains = [cluster.start("cluster", "drain", node["name"]) for node in cluster.nodes]
+    try:
+        wait_until(lambda: "stalled: no live, active node" in cluster.run("status", run_id).stdout)
+        status = cluster.read_json("status", run_id)
+    finally:
+        for drain in drains:
+            drain.kill()
+            drain.communicate()
+    assert status["stall_cause"]
+    assert "expected_finish_at_ms" not in status
