@@ -6,6 +6,7 @@
 #include "protocol/record/record_service.h"
 #include "protocol/record/roster_handover.h"
 #include "protocol/scheduling/dispatcher.h"
+#include "protocol/slices/self_tester.h"
 #include "protocol/slices/slice_host.h"
 
 namespace parareal {
@@ -40,6 +41,7 @@ struct Node::Components {
         sweeps(context, exchange, leaders),
         gossip(context, stored_state, neighbours, loads),
         copies(context, blobs, exchange, runs, scheduler),
+        self_tester(context, runs, scheduler),
         slices({context, blobs, exchange, scheduler, sweeps}, runs, stored_state),
         records(context, blobs, runs, copies, stored_state),
         handover(context, neighbours, records),
@@ -78,6 +80,7 @@ struct Node::Components {
     scheduler.handle_tick();
     delegator.handle_tick();
     copies.handle_tick();
+    self_tester.handle_tick();
     slices.handle_tick();
     records.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
@@ -114,6 +117,7 @@ struct Node::Components {
   SweepClient sweeps;
   Gossip gossip;
   BlobRestorer copies;
+  SelfTester self_tester;
   SliceHost slices;
   RecordService records;
   RosterHandover handover;

@@ -139,7 +139,12 @@ bool Gang::is_task_hung() const {
 }
 
 void Gang::reject_members() {
-  for (const GangMemberAddress& member : members_) recruiter_.reject_member(member.member_id);
+  pb::Envelope message = run_.make_envelope(0);
+  message.mutable_self_test_request();
+  for (const GangMemberAddress& member : members_) {
+    recruiter_.reject_member(member.member_id);
+    context_.messenger.send_to_address(member.node_address, message);
+  }
 }
 
 void Gang::end_attempt(int failed_member_index) {

@@ -44,16 +44,44 @@ void NodeHealth::record_model_fault(const std::string& run_id, const std::string
   Model& model = models_[model_id];
   model.last_failed_run_id = run_id;
   if (model.fault) return;
-  const Duration delay = runtime_.get_duration(kFirstRetryDelay) *
-                         (int64_t{1} << std::min(model.fault_count++, kMaxRetryDelayDoublingCount));
-  const auto delay_ms = std::chrono::duration_cast<std::chrono::milliseconds>(delay).count();
-  model.retry_time = runtime_.get_time() + delay;
   pb::ModelFault& fault = model.fault.emplace();
   fault.set_model_id(model_id);
   fault.set_message(message);
-  fault.set_retry_at_ms(runtime_.get_environment().get_wall_time_ms() + delay_ms);
-  runtime_.write_log(LogLevel::kError, "taking no work of model={} for {} s: {}", model_id,
-                     delay_ms / 1000, message);
+  runtime_.write_log(LogLevel::kError, "taking no work of model={}: {}", model_id, message);
+  postpone_self_test(model);
+}
+
+void NodeHealth::request_self_test(const std::string& run_id, const std::string& model_id,
+                                   const std::string& message) {
+  record_model_fault(run_id, model_id, message);
+  models_.at(model_id).retry_time = runtime_.get_time();
+}
+
+std::map<std::string, std::string> NodeHealth::list_due_self_tests() const {
+  std::map<std::string, std::string> run_ids;
+  for (const auto& [model_id, model] : models_) {
+    if (model.fault && runtime_.get_time() >= model.retry_time)
+      run_ids[model_id] = model.last_failed_run_id;
+  }
+  return run_ids;
+}
+
+void NodeHealth::record_self_test(const std::string& model_id, bool has_passed) {
+  const auto model = models_.find(model_id);
+  if (model == models_.end() || !model->second.fault) return;
+  if (!has_passed) return postpone_self_test(model->second);
+  runtime_.write_log(LogLevel::kInfo, "passed the self-test of model={}", model_id);
+  models_.erase(model);
+  publish();
+}
+
+void NodeHealth::postpone_self_test(Model& model) {
+  const Duration delay = runtime_.get_duration(kFirstRetryDelay) *
+                         (int64_t{1} << std::min(model.fault_count++, kMaxRetryDelayDoublingCount));
+  model.retry_time = runtime_.get_time() + delay;
+  model.fault->set_retry_at_ms(
+      runtime_.get_environment().get_wall_time_ms() +
+      std::chrono::duration_cast<std::chrono::milliseconds>(delay).count());
   publish();
 }
 
@@ -76,7 +104,8 @@ void NodeHealth::handle_tick() {
     const pb::RunSummary* run = catalog_.find(model.last_failed_run_id);
     if (run && run->state() == pb::RUN_STATE_FAILED) {
       removed_count += std::exchange(model, {}).fault.has_value();
-    } else if (runtime_.get_time() >= model.retry_time) {
+    } else if (runtime_.get_time() >= model.retry_time &&
+               catalog_.has_ended(model.last_failed_run_id)) {
       removed_count += std::exchange(model.fault, std::nullopt).has_value();
     }
   }

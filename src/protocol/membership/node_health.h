@@ -25,9 +25,16 @@ class NodeHealth {
   void record_worker_death(const std::string& run_id, const std::string& model_id,
                            bool has_run_succeeded, const std::string& message);
   void record_fine_solve(const std::string& model_id);
-  // The fault ends after a delay that doubles until a fine solve succeeds, or when the run fails.
+  // The fault ends when a self-test passes, when one is due but the run has ended, or when the run
+  // fails. The delay before each self-test doubles.
   void record_model_fault(const std::string& run_id, const std::string& model_id,
                           const std::string& message);
+  // As record_model_fault, with the first self-test due at once.
+  void request_self_test(const std::string& run_id, const std::string& model_id,
+                         const std::string& message);
+  // The ID of the run to test with, by model ID.
+  std::map<std::string, std::string> list_due_self_tests() const;
+  void record_self_test(const std::string& model_id, bool has_passed);
   // Replaces the entry of the same slice. It lasts as long as the run.
   void decline_slice(pb::DeclinedSlice slice);
   void handle_tick();
@@ -47,6 +54,7 @@ class NodeHealth {
     Instant declined_at;
   };
 
+  void postpone_self_test(Model& model);
   void publish();
 
   Runtime& runtime_;

@@ -14,6 +14,8 @@ using State = ScheduledTask::State;
 // A task is stalled after this many times its run's fine solve, plus the grace period.
 constexpr double kStallFactor = 8;
 constexpr Intervals kStallGracePeriod{10};
+// Before an overdue task counts as a fault of this node. It covers the creation of a model.
+constexpr Intervals kFaultGracePeriod{20};
 // The queue delay on a node whose slots all belong to gangs.
 constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 
@@ -169,6 +171,19 @@ void Scheduler::handle_tick() {
     // A stalled task may be hung or merely long, so it gets half the time while others wait.
     task.must_yield = is_stalled(task) && 2 * task.get_active_time(now) > now - task.started_at;
     task.has_yielded |= task.must_yield;
+    // A chain's task is normally far shorter than a fine solve, and a whole run waits for it.
+    const Duration timeout =
+        std::max(task.estimate_fine_solve_time(),
+                 std::chrono::duration_cast<Duration>(kStallFactor * task.estimate_time()));
+    const Duration active_time = task.get_active_time(now);
+    if (task.is_member() || timeout == Duration(0) ||
+        active_time < timeout + context_.runtime.get_duration(kFaultGracePeriod)) {
+      continue;
+    }
+    context_.health.record_model_fault(
+        task.run->get_id(), get_model_id(task.run->get_problem()),
+        fmt::format("a task has run for {:.0f} s; a fine solve normally takes {:.3g} s",
+                    1e-6 * active_time.count(), 1e-6 * task.run->estimate_fine_solve_us()));
   }
   schedule_call_.request();
 }

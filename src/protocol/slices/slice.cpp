@@ -195,7 +195,7 @@ void Slice::detect_stall() {
       run_->get_owner_name(slice_index_) != context_.runtime.get_name()) {
     supervisor_.record_progress();
   } else if (is_blocking) {
-    supervisor_.check_stall(phase, computation_->get_longest_task_time());
+    supervisor_.check_stall(phase);
   }
 }
 

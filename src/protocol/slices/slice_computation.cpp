@@ -91,15 +91,6 @@ void SliceComputation::add_source(const std::string& name) {
   source_names_.insert(source_names_.begin(), name);
 }
 
-Duration SliceComputation::get_longest_task_time() const {
-  Duration time{};
-  for (const auto& [key, task_id] : task_ids_) {
-    const ScheduledTask& task = *services_.scheduler.find_task(task_id);
-    time = std::max(time, task.get_active_time(services_.context.runtime.get_time()));
-  }
-  return time;
-}
-
 void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
   activity.set_phase(get_phase());
   activity.set_gang_size(gang_size_);

@@ -51,8 +51,6 @@ class SliceComputation : private TaskSource {
     return std::exchange(repeated_failure_, std::nullopt);
   }
   bool has_tasks() const { return !task_ids_.empty(); }
-  // The longest time for which one of the present tasks has run on this node.
-  Duration get_longest_task_time() const;
   pb::SliceActivity::Phase get_phase() const;
   // Sets the phase, and the gang or the other run for which the slice waits.
   void describe_phase(pb::SliceActivity& activity) const;

@@ -15,7 +15,8 @@ constexpr size_t kMaxFailedNodeCount = 4;
 constexpr Intervals kFailureLifetime{10};
 constexpr double kStallSolveCount = 8;
 constexpr Intervals kMinStallTimeout{30};
-constexpr Intervals kUnmeasuredStallTimeout{1800};
+// It stands for a long solve, so it does not scale with the heartbeat interval.
+constexpr Duration kUnmeasuredStallTimeout = std::chrono::minutes(15);
 constexpr double kMaxStallTimeoutUs = 1e13;
 constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 
@@ -23,7 +24,7 @@ constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 
 Duration get_stall_timeout(const Runtime& runtime, const Run& run) {
   const double timeout_us = kStallSolveCount * run.estimate_fine_solve_us();
-  if (!(timeout_us > 0)) return runtime.get_duration(kUnmeasuredStallTimeout);
+  if (!(timeout_us > 0)) return kUnmeasuredStallTimeout;
   return std::max(runtime.get_duration(kMinStallTimeout),
                   Duration(static_cast<int64_t>(std::min(timeout_us, kMaxStallTimeoutUs))));
 }
@@ -70,7 +71,7 @@ std::optional<pb::Failure> SliceSupervisor::get_failure() const {
   return failure_;
 }
 
-void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, Duration longest_task_time) {
+void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase) {
   const Runtime& runtime = context_.runtime;
   const Duration stalled_time = runtime.get_time() - progressed_at_;
   const Duration timeout = get_stall_timeout(runtime, run_);
@@ -95,10 +96,6 @@ void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, Duration longe
       describe_phase(phase)));
   runtime.write_log(LogLevel::kWarning, "run_id={} is stalled: {}", run_.get_id(),
                     decline.stall_cause());
-  if (2 * longest_task_time >= timeout) {
-    context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
-                                       decline.stall_cause());
-  }
   context_.health.decline_slice(std::move(decline));
 }
 

@@ -24,7 +24,7 @@ class SliceSupervisor {
 
   // Call one of these once per kRetryPeriod. The second is for a slice that something waits for.
   void record_progress() { progressed_at_ = context_.runtime.get_time(); }
-  void check_stall(pb::SliceActivity::Phase phase, Duration longest_task_time);
+  void check_stall(pb::SliceActivity::Phase phase);
 
  private:
   // This node's entry for the slice, or a new one.
