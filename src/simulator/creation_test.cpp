@@ -334,6 +334,30 @@ TEST(CreationTest, RunThatWasCreatedTwiceStillEnds) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(CreationTest, NodesWithTwoPlacementsOfOneJobCompleteItsRun) {
+  Scenario scenario({.node_count = 6});
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  // Half of the nodes first learn the definition of another creation of the same job.
+  std::set<int> misinformed_indexes;
+  network.set_filter([&](NetworkMessage message) {
+    pb::Envelope envelope = parse_envelope(message);
+    if (!envelope.run_information().has_definition() || message.destination_index % 2 == 0 ||
+        !misinformed_indexes.insert(message.destination_index).second) {
+      return true;
+    }
+    pb::RunDefinition& definition = *envelope.mutable_run_information()->mutable_definition();
+    std::reverse(definition.mutable_placement()->begin(), definition.mutable_placement()->end());
+    definition.set_submitted_at_ms(definition.submitted_at_ms() + 1);
+    message.bytes = envelope.SerializeAsString();
+    scenario.get_loop().schedule(1ms, [&network, message] { network.deliver_message(message); });
+    return false;
+  });
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  EXPECT_GE(misinformed_indexes.size(), 2);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(CreationTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
   // The last three nodes remove all but two of the others, and are then a majority of their roster.
   for (const int first_side_count : {3, 4, 5}) {

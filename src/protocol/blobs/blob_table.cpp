@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace parareal {
 namespace {
 
@@ -60,6 +62,7 @@ bool BlobTable::make_durable(const Digest& digest) {
 
 void BlobTable::pin(const std::string& run_id, const Digest& digest) {
   if (context_.catalog.is_deleted(run_id)) return;
+  CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
   pins_by_run_id_[run_id].insert(digest);
   expiry_times_.erase(digest);
@@ -136,6 +139,8 @@ void BlobTable::remove_expired_blobs() {
     if (runtime.get_time() < expiry_time || blobs_.at(digest).durability == Durability::kSyncing) {
       return false;
     }
+    CHECK(blobs_.at(digest).pinning_run_ids.empty(), "pinned blob sha256={} has expired",
+          format_hex(digest));
     runtime.get_environment().remove_blob(digest);
     blobs_.erase(digest);
     return true;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace parareal {
 
 MetadataWriter::MetadataWriter(Runtime& runtime)
@@ -18,6 +20,8 @@ void MetadataWriter::erase(std::string key) {
 }
 
 void MetadataWriter::run_when_durable(uint64_t position, Callback callback) {
+  CHECK(position <= get_position(), "position={} would never be durable; expected at most {}",
+        position, get_position());
   if (is_durable(position)) {
     runtime_.defer(std::move(callback));
   } else {
@@ -26,6 +30,8 @@ void MetadataWriter::run_when_durable(uint64_t position, Callback callback) {
 }
 
 void MetadataWriter::handle_written(uint64_t batch_id) {
+  CHECK(batch_id <= last_batch_id_,
+        "batch_id={} is durable before it was written; last_batch_id={}", batch_id, last_batch_id_);
   durable_batch_id_ = std::max(durable_batch_id_, batch_id);
   const auto end = callbacks_by_batch_id_.upper_bound(durable_batch_id_);
   for (auto entry = callbacks_by_batch_id_.begin(); entry != end; ++entry) {

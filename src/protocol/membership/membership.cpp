@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/check.h"
 #include "common/limits.h"
 
 namespace parareal {
@@ -279,6 +280,9 @@ void Membership::index_address(const pb::Member& member) {
 
 void Membership::store(const pb::Member& member, bool is_rumor) {
   const pb::Member* known = find(member.name());
+  CHECK(member.name() != runtime_.get_name() ||
+            member.process().disk_id() == self_reference_.disk_id(),
+        "node {} would store disk_id={} as its own", member.name(), member.process().disk_id());
   const uint64_t hash_change = (known ? hash_roster_entry(*known) : 0) ^ hash_roster_entry(member);
   if (!table_.put(member.name(), member, is_rumor)) return;
   ++view_version_;

@@ -125,6 +125,9 @@ pb::Vote cast_vote(RecordState& state, const pb::VoteRequest& request, bool may_
     state.merge_acceptor(change);
     vote.set_is_granted(true);
   }
+  CHECK(!vote.is_granted() || !is_lower_ballot(state.get_acceptor().promised(), request.ballot()),
+        "run_id={} grants round={} without promising it", state.get_run_id(),
+        request.ballot().round());
   *vote.mutable_acceptor() = state.get_acceptor();
   return vote;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
@@ -216,6 +217,11 @@ void RecordReplica::advance_decision() {
       end_decision(saved_count);
       return;
     }
+    CHECK(value.summary().state() != pb::RUN_STATE_COMPLETE ||
+              state_.get_summary().state() == pb::RUN_STATE_COMPLETE ||
+              state_.get_saved_count() == std::ssize(state_.get_slices()),
+          "run_id={} would be complete with saved_count={} of {}", state_.get_run_id(),
+          state_.get_saved_count(), state_.get_slices().size());
     value.mutable_summary()->set_version(value.summary().version() + 1);
     highest_round_ = std::max(highest_round_, state_.get_acceptor().promised().round());
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,

@@ -115,7 +115,10 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
   // A slice that is told that it is saved never reports again, so a majority must have it.
   reply.mutable_progress()->set_saved_count(replica->get_confirmed_count());
   *information.mutable_holders() = state.get_summary().holders();
-  if (query.run_query().include_definition()) {
+  const pb::RunQuery& run_query = query.run_query();
+  if (run_query.include_definition() ||
+      (run_query.has_submitted_at_ms() &&
+       run_query.submitted_at_ms() != state.get_register().definition().submitted_at_ms())) {
     *information.mutable_definition() = state.get_register().definition();
   }
   return true;

@@ -50,7 +50,12 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   const pb::RunState old_state = summary.state();
   const bool has_record = is_holder(summary, context_.membership.get_self_reference()) &&
                           (old_version > 0 || !may_have_lost_record_);
+  const uint64_t old_definition_hash = state_.get_definition_hash();
   state_.adopt_register(decided);
+  if (state_.get_definition_hash() != old_definition_hash) {
+    confirmed_count_ = 0;
+    for (Confirmation& confirmation : confirmations_) confirmation.saved_count.reset();
+  }
   // Under a version that it skips, this node may have been no holder. The version that decides the
   // outcome keeps the holders.
   const bool has_new_outcome = state_.get_summary().state() != old_state;

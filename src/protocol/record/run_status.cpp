@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/check.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
@@ -92,6 +93,9 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
 
 pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
                               int saved_count, const pb::ClientRequest::GetRun& request) {
+  CHECK(saved_count <= state.get_saved_count(),
+        "run_id={} reports saved_count={}, but its certificate chain has {}", state.get_run_id(),
+        saved_count, state.get_saved_count());
   pb::RunStatus status;
   describe_register(state.get_register(), status);
   if (request.include_job()) *status.mutable_job() = state.get_job();

@@ -29,7 +29,7 @@ bool is_valid_definition(const pb::RunDefinition& definition) {
 }
 
 uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
-  return compute_hash(definition.SerializeAsString()) | 1;
+  return compute_hash(definition.job().SerializeAsString()) | 1;
 }
 
 std::vector<std::string> get_live_holder_names(
@@ -173,6 +173,7 @@ void Run::query(const std::string& name) {
   queried_at_ = context_.runtime.get_time();
   pb::Envelope message = make_envelope(0);
   message.mutable_run_query()->set_include_definition(!definition_);
+  if (definition_) message.mutable_run_query()->set_submitted_at_ms(definition_->submitted_at_ms());
   context_.messenger.call(name, std::move(message), guard_.wrap([this](const pb::Envelope* reply) {
     is_querying_ = false;
     if (reply) {
@@ -187,13 +188,23 @@ void Run::query(const std::string& name) {
 
 void Run::adopt_information(const pb::RunInformation& information) {
   if (!information.holders().empty()) holders_ = information.holders();
-  if (definition_ || !is_valid_definition(information.definition())) return;
+  if (!is_valid_definition(information.definition())) return;
+  const uint64_t hash = compute_definition_hash(information.definition());
+  if (definition_) {
+    if (hash == progress_.definition_hash()) adopt_placement(information.definition());
+    return;
+  }
   definition_ = std::make_shared<pb::RunDefinition>(information.definition());
-  const uint64_t hash = compute_definition_hash(*definition_);
   merge_definition_hash(hash);
   progress_.set_definition_hash(hash);
   failed_call_count_ = 0;
   for (const Callback& waiter : definition_waiters_) waiter();
+}
+
+void Run::adopt_placement(const pb::RunDefinition& definition) {
+  *definition_->mutable_placement() = definition.placement();
+  definition_->set_submitted_at_ms(definition.submitted_at_ms());
+  owner_names_.clear();
 }
 
 RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange& exchange)

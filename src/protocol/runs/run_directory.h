@@ -12,8 +12,9 @@
 namespace parareal {
 
 bool is_valid_definition(const pb::RunDefinition& definition);
+// Covers only the job: no value depends on the placement or the submission time.
 uint64_t compute_definition_hash(const pb::RunDefinition& definition);
-// Whether both hashes are known and differ: the run was created twice, and the values of the two
+// Whether both hashes are known and differ: the run was created for two jobs, whose values
 // must never be mixed.
 inline bool are_different_definitions(uint64_t first_hash, uint64_t second_hash) {
   return first_hash != 0 && second_hash != 0 && first_hash != second_hash;
@@ -72,11 +73,13 @@ class Run {
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
+  // Follows the record, if one job was created twice with different placements.
+  void adopt_placement(const pb::RunDefinition& definition);
 
   NodeContext& context_;
   BlobExchange& exchange_;
   std::string run_id_;
-  std::shared_ptr<const pb::RunDefinition> definition_;
+  std::shared_ptr<pb::RunDefinition> definition_;
   pb::RunProgress progress_;
   // For the time until the catalog has the run.
   google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace parareal {
 namespace {
 
@@ -78,6 +80,8 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   pb::Envelope message = run_.make_envelope(successor_index);
   pb::SlicePush& push = *message.mutable_slice_push();
   push.set_first_index(sent_count_);
+  CHECK(sent_count_ <= messages.size(), "run_id={} has sent_count={} of {} messages", run_.get_id(),
+        sent_count_, messages.size());
   push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());
   const TaskRecords& results = log_.get_stored().results();
   push.mutable_results()->Add(results.begin() + sent_result_count_, results.end());
