@@ -274,3 +274,42 @@ after its power loss. We did not repeat either trial to separate the timing of t
 
 One task failed with `the model died of signal 9` as server 29 resumed from its pause. Its run completed.
 We did not find the sender of the signal.
+
+## The last trial of 0dc9f34 on real machines
+
+The cluster was 32 one-core virtual machines with default settings, and the clients ran on another.
+Each figure is from one trial. Processor speeds differ between such machines by up to a factor of 2.
+
+```sh
+python3 -m tests.history record history.jsonl --config client.toml --duration-s 900 \
+  --analysts 10 --readers 12 --slices 64 --solve-s 0.6 --cost-mode spin --largest-grid 128 128 32
+```
+
+The load lasted 8 minutes, with states of up to 4 MB. The faults under it were, in order:
+
+1. Overlapping kills, pauses, power losses, packet loss, and two-way, three-way and one-way partitions.
+2. The first three seeds cut off and restarted with empty disks.
+3. One machine destroyed.
+4. Both holders of saved slices destroyed at once, during a further run of 96 slices with 16 MB states.
+5. A power loss on all machines. Their disks were scanned before the nodes restarted.
+6. Another disk wiped. The destroyed machines were not removed until the history had ended.
+
+The last three rows are separate trials on the 29 remaining machines.
+
+| Measure | Result |
+|---|---|
+| History | 172 runs, 5,377 slices and 28,716 requests. All 20 checks passed. Every run that no client cancelled or deleted completed with the fault-free bytes, as did the further run. |
+| Submissions | Every request ID gave exactly one run, including the 26 after the power loss. |
+| Two copies of every slice again, after one machine is destroyed | 13.7 s |
+| The same after both holders are destroyed, recomputation of 16 MB states included | 20.8 s |
+| Slice 101 resumes after slice 100's node is paused for good during a 3 s fine solve | 4.8 s: 1.5 s until the solve restarts elsewhere, and the solve |
+| Takeovers during 45 s of spinning 15 s solves, without faults | 0 |
+| Takeovers during 30 s of spinning 2 s solves, without faults | 0, and none of 1,480 tasks ran twice |
+
+About 14 s of each repair is detection. A machine that holds many full-size states adds their transfers.
+The 3 s solve restarts so early because its run [bypasses a late node](../docs/architecture.md#membership). A
+solve of 4.5 s or more waits until the node counts as dead, which takes about 6 s.
+
+A power loss on all machines can slow the runs that it interrupts. A node finds a torn intermediate state
+only when it reads it, so the slices that were in progress may be recomputed one after another. The
+further run's last 16 slices took 94 s after the restart, with 3.9 s fine solves.

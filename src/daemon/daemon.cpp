@@ -13,6 +13,7 @@
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
 #include "daemon/process_settings.h"
+#include "protocol/core/metadata_writer.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
@@ -67,8 +68,7 @@ class Daemon {
         store_result(TlsContext::create(config_.certificate_file, config_.key_file), tls_context_));
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
-    RETURN_IF_ERROR(
-        store_result(read_member_file(config_.member_file), stored_state.member_addresses));
+    RETURN_IF_ERROR(load_member_addresses(stored_state));
     NodeConfig node_config = config_.node;
     node_config.memory_bytes = get_memory_limit_bytes();
     node_config.models = start_workers();
@@ -161,6 +161,20 @@ class Daemon {
       }
     }
     return model_ids;
+  }
+
+  Result<void> load_member_addresses(StoredState& stored_state) {
+    Result<void> outcome =
+        store_result(read_member_file(config_.member_file), stored_state.member_addresses);
+    if (outcome || outcome.error().code != ErrorCode::kDataLoss) return outcome;
+    if (!stored_state.metadata.contains(kJoinKey)) {
+      return make_error(ErrorCode::kDataLoss,
+                        "{}; delete it, and put another seed first in seed_addresses",
+                        outcome.error().message);
+    }
+    logger_.write_log(LogLevel::kWarning,
+                      outcome.error().message + "; rewriting it from the roster");
+    return {};
   }
 
   Result<void> start_transport() {

@@ -9,7 +9,7 @@
 
 namespace parareal {
 
-// A missing file has no addresses. Fails for another format version.
+// A missing file has no addresses. Fails with kDataLoss for damage or a later format version.
 Result<std::vector<std::string>> read_member_file(const std::filesystem::path& path);
 // Atomic and durable. Blocks; call it off the event loop.
 Result<void> write_member_file(const std::filesystem::path& path,

@@ -19,14 +19,19 @@ TEST(MemberFileTest, ReturnsTheAddressesThatWereWritten) {
   }
 }
 
-TEST(MemberFileTest, RefusesAnotherVersion) {
+TEST(MemberFileTest, ReadsVersion1AndRefusesDamageAndLaterVersions) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "node.toml.members";
-  ASSERT_TRUE(replace_file(path, "parareal-members/2\na:7400\n"));
-  const auto addresses = read_member_file(path);
-  ASSERT_FALSE(addresses);
-  EXPECT_EQ(addresses.error().message,
-            path.string() + R"( starts with "parareal-members/2"; expected "parareal-members/1")");
+  ASSERT_TRUE(replace_file(path, "parareal-members/1\na:7400\n"));
+  EXPECT_EQ(read_member_file(path)->size(), 1);
+  ASSERT_TRUE(write_member_file(path, {"a:7400", "b:7400"}));
+  const std::string text = *read_file(path, 1000);
+  for (const std::string& content :
+       {text.substr(0, text.find("b:7400")), text.substr(0, text.size() - 2) + "1\n", std::string(),
+        std::string("parareal-members/3\na:7400\n")}) {
+    ASSERT_TRUE(replace_file(path, content));
+    EXPECT_EQ(read_member_file(path).error().code, ErrorCode::kDataLoss) << content;
+  }
 }
 
 }  // namespace
