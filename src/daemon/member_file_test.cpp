@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/atomic_file.h"
+#include "common/file.h"
 #include "common/test_directory.h"
 
 namespace parareal {
