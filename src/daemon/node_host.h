@@ -54,6 +54,7 @@ class NodeHost final : private Environment {
 
   bool is_ready() const { return !is_stopped_ && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
+  CostSnapshot get_cost_snapshot() const { return node_->get_cost_snapshot(); }
   GangMemberStatistics get_gang_statistics() const { return gang_host_.get_statistics(); }
   const TaskTrace& get_trace() const { return trace_; }
 

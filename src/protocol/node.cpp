@@ -211,6 +211,10 @@ void Node::handle_gang_member_failed(GangMemberId member_id, const std::string& 
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 
+CostSnapshot Node::get_cost_snapshot() const {
+  return components_->demands.make_cost_snapshot(components_->loads);
+}
+
 NodeStatistics Node::get_statistics() const {
   const Membership& membership = components_->context.membership;
   NodeStatistics statistics = components_->context.statistics;

@@ -9,6 +9,7 @@
 #include "protocol/core/environment.h"
 #include "protocol/core/node_config.h"
 #include "protocol/core/statistics.h"
+#include "protocol/demands/cost_snapshot.h"
 
 namespace parareal {
 
@@ -49,6 +50,7 @@ class Node {
   // Whether the node has joined the cluster. Until then it answers clients with kUnavailable.
   bool is_ready() const;
   NodeStatistics get_statistics() const;
+  CostSnapshot get_cost_snapshot() const;
 
  private:
   struct Components;

@@ -83,6 +83,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   const std::string& get_stop_reason() const { return stop_reason_; }
   // The node is running.
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
+  CostSnapshot get_cost_snapshot() const { return node_->get_cost_snapshot(); }
   // Returns the time at which the oldest unanswered client request arrived.
   std::optional<Instant> get_oldest_request_time() const;
 

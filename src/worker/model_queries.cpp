@@ -15,6 +15,7 @@ namespace asio = boost::asio;
 
 constexpr std::chrono::seconds kIdentificationTimeout{30};
 constexpr std::chrono::seconds kCompletionTimeout{120};
+constexpr std::chrono::seconds kSampleTimeout{30};
 // Each worker holds a whole model. The second keeps a model that hangs from blocking other jobs.
 constexpr int kMaxConcurrentCompletionCount = 2;
 
@@ -54,6 +55,19 @@ Result<pb::Problem> extract_problem(const Result<pb::WorkerResponse>& response) 
   return error;
 }
 
+Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Problem& problem) {
+  std::vector<BlobHandle> inputs;
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    inputs.push_back(store.find(input.blob().digest()));
+    if (!inputs.back()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.inputs.{} has sha256={}, which was not uploaded to this node",
+                        input.name(), format_hex(input.blob().digest()));
+    }
+  }
+  return inputs;
+}
+
 }  // namespace
 
 std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& command) {
@@ -72,6 +86,24 @@ std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& 
   return model_ids;
 }
 
+void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
+                const WorkerCommand& command, double cost_scale, const pb::Job& job,
+                const std::function<void(Result<SolverSample>)>& callback) {
+  const Result<std::vector<BlobHandle>> inputs = find_inputs(store, job.problem());
+  if (!inputs) return asio::post(executor, std::bind_front(callback, inputs.error()));
+  pb::WorkerRequest request;
+  request.mutable_sample_solvers();
+  const double charge_s = job.step_cost_us() * 1e-6 * cost_scale;
+  // The handler's copy of `inputs` keeps their files.
+  query_worker(executor, command, {make_creation_request(store, job.problem(), *inputs), request},
+               kSampleTimeout,
+               [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response) {
+                 if (!response) return callback(response.error());
+                 callback(SolverSample{std::max(response->fine_step_s(), charge_s),
+                                       std::max(response->coarse_work_s(), charge_s)});
+               });
+}
+
 ProblemCompleter::ProblemCompleter(asio::any_io_executor executor, const BlobStore& store,
                                    WorkerCommand command)
     : executor_(std::move(executor)), store_(store), command_(std::move(command)) {}
@@ -82,17 +114,9 @@ void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback cal
                                "{} jobs are waiting for validation on this node; retry later",
                                queued_submissions_.size()));
   }
-  std::vector<BlobHandle> inputs;
-  for (const pb::ModelInput& input : problem.model().inputs()) {
-    inputs.push_back(store_.find(input.blob().digest()));
-    if (!inputs.back()) {
-      return callback(
-          make_error(ErrorCode::kInvalidArgument,
-                     "model.inputs.{} has sha256={}, which was not uploaded to this node",
-                     input.name(), format_hex(input.blob().digest())));
-    }
-  }
-  queued_submissions_.push_back({problem, std::move(inputs), std::move(callback)});
+  Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
+  if (!inputs) return callback(inputs.error());
+  queued_submissions_.push_back({problem, *std::move(inputs), std::move(callback)});
   start_submissions();
 }
 

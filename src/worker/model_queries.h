@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/cost_model.h"
+#include "protocol/job.pb.h"
 #include "storage/blob_store.h"
 #include "worker/worker_process.h"
 
@@ -15,6 +17,12 @@ namespace parareal {
 // Maps each name of list_model_names to its get_model_id, or to the reason why it does not
 // load. Blocks.
 std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& command);
+
+// Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
+// with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.
+void sample_job(const boost::asio::any_io_executor& executor, const BlobStore& store,
+                const WorkerCommand& command, double cost_scale, const pb::Job& job,
+                const std::function<void(Result<SolverSample>)>& callback);
 
 // Applies complete_problem to submitted problems, few at a time. Use it on `executor` only.
 class ProblemCompleter {
@@ -27,6 +35,7 @@ class ProblemCompleter {
   // Fails with kInvalidArgument if an input is not in the store, or if the model is unknown,
   // refuses the job, crashes or hangs. `callback` may run before the function returns.
   void complete_problem(const pb::Problem& problem, Callback callback);
+  const WorkerCommand& get_command() const { return command_; }
 
  private:
   struct Submission {

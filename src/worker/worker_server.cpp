@@ -22,6 +22,7 @@
 #include "transport/frame.h"
 #include "worker/gang_roles.h"
 #include "worker/model_loader.h"
+#include "worker/solver_sampling.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -113,6 +114,8 @@ class WorkerServer {
         RETURN_IF_ERROR(model_);
         *response.mutable_problem() = problem_;
         return complete_problem(**model_, *response.mutable_problem());
+      case pb::WorkerRequest::kSampleSolvers:
+        return take_sample(response);
       case pb::WorkerRequest::kSpinCpuTimeS:
         consume_cpu_time(request.spin_cpu_time_s());
         return {};
@@ -151,6 +154,15 @@ class WorkerServer {
     const auto model = load_model(name, model_directory_);
     RETURN_IF_ERROR(model);
     response.set_model_id(get_model_id(**model));
+    return {};
+  }
+
+  Result<void> take_sample(pb::WorkerResponse& response) {
+    RETURN_IF_ERROR(model_);
+    const Result<SolverSample> sample = sample_solvers(**model_, problem_);
+    RETURN_IF_ERROR(sample);
+    response.set_fine_step_s(sample->fine_step_s);
+    response.set_coarse_work_s(sample->coarse_work_s);
     return {};
   }
 

@@ -50,6 +50,18 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
   return FetchState::kInProgress;
 }
 
+FetchState BlobExchange::fetch_and_time(const pb::Blob& blob, const std::string& source_name,
+                                        DeferredCall& call) {
+  const bool is_new = !fetches_.contains(blob.digest());
+  const FetchState state = fetch(blob.digest(), {source_name}, call);
+  if (is_new && state == FetchState::kInProgress) {
+    Fetch& entry = fetches_.at(blob.digest());
+    entry.timed_size_bytes = blob.size_bytes();
+    entry.started_at = context_.runtime.get_time();
+  }
+  return state;
+}
+
 bool BlobExchange::fetch_from_slice(const Digest& digest, const std::string& run_id,
                                     int slice_index, const std::string& owner_name, bool is_repair,
                                     DeferredCall& call) {
@@ -154,6 +166,10 @@ void BlobExchange::handle_arrivals() {
   std::erase_if(fetches_, [&](const auto& entry) {
     if (!blobs_.contains(entry.first)) return false;
     routes_.end_fetch(entry.first, /*has_arrived=*/true);
+    if (const Fetch& fetch = entry.second; fetch.timed_size_bytes > 0) {
+      const std::chrono::duration<double> time = context_.runtime.get_time() - fetch.started_at;
+      context_.transfer_rate.record_transfer(fetch.timed_size_bytes, time.count());
+    }
     return true;
   });
   std::erase_if(relay_request_times_, [&](const auto& entry) {

@@ -29,6 +29,10 @@ class BlobExchange {
   // Prefers the earlier of `source_names`.
   FetchState fetch(const Digest& digest, const std::vector<std::string>& source_names,
                    DeferredCall& call);
+  // As `fetch`, from a source that has the blob now and has not pushed it, so that the time until
+  // its arrival is a sample for NodeContext::transfer_rate.
+  FetchState fetch_and_time(const pb::Blob& blob, const std::string& source_name,
+                            DeferredCall& call);
   // Asks the owner of a slice, which regenerates the blob if necessary. Returns whether it is here.
   bool fetch_from_slice(const Digest& digest, const std::string& run_id, int slice_index,
                         const std::string& owner_name, bool is_repair, DeferredCall& call);
@@ -45,6 +49,8 @@ class BlobExchange {
 
  private:
   struct Fetch {
+    int64_t timed_size_bytes = 0;  // 0 unless the transfer is timed from `started_at`.
+    Instant started_at{};
     Instant needed_at = kDistantPast;
     // By node name, run ID, slice index and is_repair.
     std::map<std::tuple<std::string, std::string, int, bool>, Instant> request_times;

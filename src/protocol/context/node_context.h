@@ -1,6 +1,7 @@
 // The services on which all higher protocol components build.
 #pragma once
 
+#include "common/cost_model.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/core/runtime.h"
 #include "protocol/core/statistics.h"
@@ -40,6 +41,7 @@ struct NodeContext {
   NodeHealth health;
   SettledRoster settled_roster;
   NodeStatistics statistics;
+  TransferRateEstimator transfer_rate;
   // The roster and the catalog have been merged with a peer's since this process started.
   bool is_ready = false;
   // The disk is new, or the node has collected the other members' runs since this process started.

@@ -14,8 +14,11 @@ constexpr double kExpiryPeriodCount = 10;
 
 bool is_valid_demand(const pb::RunDemand& demand) {
   const auto is_amount = [](float value) { return std::isfinite(value) && value >= 0; };
+  const pb::GangUsage& usage = demand.gang_usage();
   return is_valid_run_id(demand.run_id()) && is_amount(demand.fine_solve_us()) &&
          is_amount(demand.gang_work()) && is_amount(demand.task_work()) &&
+         is_amount(demand.unsaved_task_work()) && is_amount(usage.wasted_slot_us()) &&
+         is_amount(usage.slot_us_per_work()) && is_amount(usage.mean_size()) &&
          demand.claim_slice_index() >= 0 && demand.max_gang_size() >= 0 &&
          demand.open_slice_count() >= 0;
 }
@@ -79,6 +82,23 @@ int DemandTable::count_free_slots(const pb::Member& member,
   const pb::RunDemand* ignored = find(ignored_run_id);
   return slot_count - count->second +
          (ignored ? std::ranges::count(ignored->member_node_hashes(), hash) : 0);
+}
+
+CostSnapshot DemandTable::make_cost_snapshot(const LoadTable& loads) const {
+  CostSnapshot snapshot;
+  for (const auto& [run_id, entry] : entries_) snapshot.demands.emplace(run_id, entry.demand);
+  snapshot.transfer_bytes_per_s = context_.transfer_rate.get_bytes_per_s();
+  double slot_count = 0;
+  double total_speed = 0;
+  for (const pb::Member* member : context_.membership.get_roster()) {
+    const double ratio = loads.get_sample(*member).solve_time_ratio();
+    if (!context_.membership.is_eligible(member->name()) || !std::isfinite(ratio) || ratio < 1)
+      continue;
+    slot_count += member->process().solve_slot_count();
+    total_speed += member->process().solve_slot_count() / ratio;
+  }
+  if (total_speed > 0) snapshot.mean_solve_time_ratio = slot_count / total_speed;
+  return snapshot;
 }
 
 void DemandTable::write_heartbeat(pb::Heartbeat& heartbeat) {

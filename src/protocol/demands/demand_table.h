@@ -9,7 +9,9 @@
 #include <unordered_map>
 #include <vector>
 
+#include "protocol/demands/cost_snapshot.h"
 #include "protocol/demands/slot_allocation.h"
+#include "protocol/gossip/load_table.h"
 #include "protocol/gossip/neighbours.h"
 
 namespace parareal {
@@ -36,6 +38,7 @@ class DemandTable {
   bool has_priority_above(pb::Priority priority) const;
   // The node's slots that no gang is known to hold, apart from that of `ignored_run_id`.
   int count_free_slots(const pb::Member& member, const std::string& ignored_run_id = {}) const;
+  CostSnapshot make_cost_snapshot(const LoadTable& loads) const;
 
   // Adds the demands that changed since the previous round of heartbeats.
   void write_heartbeat(pb::Heartbeat& heartbeat);

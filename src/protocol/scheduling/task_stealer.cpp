@@ -86,7 +86,7 @@ bool TaskStealer::is_behind_solve(TaskId task_id) const {
 void TaskStealer::submit_when_fetched(StolenSolve& solve) {
   bool has_inputs = solve.run->fetch_job(solve.lender_name, update_call_);
   for (const pb::Blob& input : solve.grant.task().inputs()) {
-    const FetchState state = exchange_.fetch(input.digest(), {solve.lender_name}, update_call_);
+    const FetchState state = exchange_.fetch_and_time(input, solve.lender_name, update_call_);
     if (state == FetchState::kExhausted) {
       solve.report.set_has_failed(true);
       end_solve(solve);

@@ -1,0 +1,57 @@
+#include "protocol/gangs/usage_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace parareal {
+namespace {
+
+// Each task multiplies the weight of the earlier ones by this factor.
+constexpr double kDecayFactor = 0.9;
+// The open slices of a run that accepts them one by one are half done on average.
+constexpr double kOpenSliceProgress = 0.5;
+
+}  // namespace
+
+void UsageMeter::set_slot_counts(int gang_size, double task_slot_count, Instant now) {
+  accumulate_slot_time(now);
+  gang_size_ = gang_size;
+  task_slot_count_ = task_slot_count;
+}
+
+void UsageMeter::record_gang_task(double work, const GangTiming& timing, Instant now) {
+  accumulate_slot_time(now);
+  const double slot_us = std::exchange(gang_slot_us_, 0);
+  Duration busy_time{};
+  for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;
+  usage_.set_task_count(usage_.task_count() + 1);
+  usage_.set_wasted_slot_us(std::max(0.0, usage_.wasted_slot_us() + slot_us - busy_time.count()));
+  if (!(work > 0)) return;
+  recent_work_ = kDecayFactor * recent_work_ + work;
+  const auto update_mean = [&](double mean, double value) {
+    return std::lerp(mean, value, work / recent_work_);
+  };
+  usage_.set_slot_us_per_work(update_mean(usage_.slot_us_per_work(), slot_us / work));
+  usage_.set_mean_size(update_mean(usage_.mean_size(), gang_size_));
+}
+
+void UsageMeter::write_demand(pb::RunDemand& demand) {
+  if (usage_.task_count() > 0) *demand.mutable_gang_usage() = usage_;
+  if (demand.fine_solve_us() == 0) return;
+  const double saved_work =
+      std::max(std::exchange(task_work_, demand.task_work()) - demand.task_work(), 0.0);
+  const double granted_work = std::exchange(task_slot_us_, 0) / demand.fine_solve_us();
+  const double max_work =
+      demand.gang_work() > 0 ? kOpenSliceProgress * demand.open_slice_count() : demand.task_work();
+  unsaved_task_work_ = std::clamp(unsaved_task_work_ + granted_work - saved_work, 0.0, max_work);
+  demand.set_unsaved_task_work(unsaved_task_work_);
+}
+
+void UsageMeter::accumulate_slot_time(Instant now) {
+  const double interval_us = (now - std::exchange(updated_at_, now)).count();
+  gang_slot_us_ += gang_size_ * interval_us;
+  task_slot_us_ += task_slot_count_ * interval_us;
+}
+
+}  // namespace parareal
