@@ -1,0 +1,117 @@
+"""Solves that are split over gangs of slots, on a cluster of real processes."""
+
+import collections
+import contextlib
+import json
+import math
+import os
+import signal
+import urllib.request
+from pathlib import Path
+
+import pytest
+from harness import Client, compute_digests, wait_until
+
+GANG_JOB = {
+    "steps": 480,
+    "slices": 24,
+    "tolerance": 0,
+    "model": {"grid": [48, 40, 6], "convection": True},
+}
+
+
+def make_cost(serial_time_s):
+    return {"step_cost_us": 1e6 * serial_time_s / GANG_JOB["steps"], "mode": "sleep"}
+
+
+def read_metric(cluster, node, name):
+    headers = {"Authorization": f"Bearer {cluster.get_token()}"}
+    request = urllib.request.Request(node["api_url"] + "/metrics", headers=headers)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        lines = response.read().decode().splitlines()
+    (value,) = [float(line.split()[-1]) for line in lines if line.startswith(f"parareal_{name}")]
+    return value
+
+
+def sum_metric(cluster, name):
+    return sum(read_metric(cluster, node, name) for node in cluster.nodes)
+
+
+def compute_serial_digests(job_path, directory):
+    Client().run("serial", job_path, "--raw", directory)
+    return compute_digests(directory)
+
+
+def get_run_digests(cluster, run_id):
+    return [event["sha256"] for event in cluster.get_accepted_events(run_id)]
+
+
+def get_largest_gang_size(cluster, run_id, trace_path):
+    """The most tiles of one slice that were in progress at one time, per collector."""
+    cluster.run("trace", run_id, "--output", trace_path)
+    tiles_by_slice = collections.defaultdict(list)
+    collectors = []
+    for event in json.loads(trace_path.read_text())["traceEvents"]:
+        arguments = event.get("args", {})
+        role = arguments.get("role") if arguments.get("run_id") == run_id else None
+        if role == "member":
+            tiles_by_slice[arguments["slice_index"]].append(event)
+        elif role == "collector":
+            collectors.append(event)
+
+    def count_active_events(events, time_us):
+        return sum(0 <= time_us - event["ts"] < event["dur"] for event in events)
+
+    sizes = [
+        count_active_events(tiles, tile["ts"]) / max(1, count_active_events(collectors, tile["ts"]))
+        for tiles in tiles_by_slice.values()
+        for tile in tiles
+    ]
+    return math.ceil(max(sizes, default=1))
+
+
+def find_member_pid(cluster, excluded_pids):
+    """Returns a worker of the cluster that has a member's network thread, or None."""
+    for node in cluster.nodes:
+        for pid in Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text().split():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                thread_names = [
+                    path.read_text() for path in Path(f"/proc/{pid}").glob("task/*/comm")
+                ]
+                if "gang-network\n" in thread_names and int(pid) not in excluded_pids:
+                    return int(pid)
+    return None
+
+
+def test_result_does_not_depend_on_max_gang_size(start_cluster, make_job, tmp_path):
+    cluster = start_cluster(4, "--solve-slots", 5)
+    expected_digests = compute_serial_digests(make_job(**GANG_JOB), tmp_path / "serial")
+    for max_size, serial_time_s, expected_sizes in [
+        (1, 0.3, [1]),
+        (3, 2, [2, 3]),
+        (16, 12, range(4, 17)),
+        (None, 16, range(4, 21)),
+    ]:
+        limit = {"max_gang_size": max_size} if max_size else {}
+        run_id = cluster.complete_run(make_job(**GANG_JOB, **limit, cost=make_cost(serial_time_s)))
+        assert get_run_digests(cluster, run_id) == expected_digests
+        assert get_largest_gang_size(cluster, run_id, tmp_path / f"{run_id}.json") in expected_sizes
+    for node in cluster.nodes:
+        busy_time_s = read_metric(cluster, node, "gang_busy_seconds_total")
+        assert busy_time_s <= read_metric(cluster, node, "gang_member_seconds_total")
+    assert sum_metric(cluster, "gang_busy_seconds_total") > 15
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, signal_number):
+    cluster = start_cluster(3, "--solve-slots", 2, "--heartbeat-interval-ms", 250)
+    job_path = make_job(**GANG_JOB, cost=make_cost(15))
+    run_id = cluster.submit(job_path)
+    signalled_pids = []  # A paused member outlives its gang by a second.
+    for slice_count in [2, 8]:
+        cluster.wait_for_slices(run_id, slice_count)
+        attempt_count = sum_metric(cluster, "gang_attempts_total")
+        signalled_pids.append(wait_until(lambda: find_member_pid(cluster, signalled_pids)))
+        os.kill(signalled_pids[-1], signal_number)
+        wait_until(lambda count=attempt_count: sum_metric(cluster, "gang_attempts_total") > count)
+    assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
