@@ -16,7 +16,7 @@ constexpr std::array<std::byte, sizeof(double)> kPadding{};
 
 struct FrameHeader {
   uint32_t payload_size_bytes;
-  FrameKind kind;
+  FrameKind kind = FrameKind::kHeartbeat;
   FrameTag tag;
   Checksum checksum;  // Of the preceding fields and the payload.
 };

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
-#include "protocol/core/timing.h"
-
 namespace parareal {
 namespace {
 
@@ -185,10 +183,10 @@ Result<GangFrame> GangLink::receive_frame() {
   }
 }
 
-Result<void> GangLink::count_silent_interval() {
-  if (++silent_interval_count_ <= kFailureTimeout.count) return {};
+Result<void> GangLink::count_silent_interval(Intervals timeout) {
+  if (++silent_interval_count_ <= timeout.count) return {};
   return make_error(ErrorCode::kUnavailable, "it was silent for {} heartbeat intervals",
-                    kFailureTimeout.count);
+                    timeout.count);
 }
 
 void GangLink::shut_down() const { shutdown(socket_.get(), SHUT_RDWR); }

@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "gang/gang_frame.h"
 #include "gang/session_socket.h"
+#include "protocol/core/timing.h"
 #include "transport/tls_context.h"
 
 namespace parareal {
@@ -47,8 +48,8 @@ class GangLink {
   // failure timeout.
   Result<GangFrame> receive_frame();
   // For a receiver that does not block: call it once per heartbeat interval. Fails if the peer is
-  // silent for the failure timeout. Counting calls keeps the receiver's own pauses out of it.
-  Result<void> count_silent_interval();
+  // silent for `timeout`. Counting calls keeps the receiver's own pauses out of it.
+  Result<void> count_silent_interval(Intervals timeout = kFailureTimeout);
 
   // Ends the connection, and with it a `receive_frame` in another thread.
   void shut_down() const;

@@ -12,6 +12,8 @@ namespace {
 
 // Past this, the oldest link that a peer opened and has not authenticated is closed.
 constexpr size_t kMaxPendingLinkCount = 1024;
+// A collector on a busy host needs many seconds for its handshakes with hundreds of members.
+constexpr Intervals kHelloTimeout{60};
 constexpr int kTimeoutExitCode = 124;
 
 }  // namespace
@@ -57,7 +59,8 @@ void MemberNetwork::run_event_loop() {
 
 void MemberNetwork::handle_tick() {
   for (PendingLink& pending : pending_links_) {
-    if (pending.link) check_pending_link(pending, pending.link->count_silent_interval());
+    const Intervals timeout = pending.connection.has_request() ? kFailureTimeout : kHelloTimeout;
+    if (pending.link) check_pending_link(pending, pending.link->count_silent_interval(timeout));
   }
   if (attempt_) attempt_->send_heartbeats();
 
