@@ -7,7 +7,7 @@ namespace {
 
 constexpr Intervals kMinTransferTimeout{3.5};
 constexpr int kTransferTimeoutFactor = 3;
-// Each direct transfer reduces longest_transfer_time_ by this fraction of it.
+// Each transfer reduces longest_transfer_time_ by this fraction of it.
 constexpr int kTransferTimeDecayDivisor = 32;
 // The timeout of a relay grows after this many have failed.
 constexpr int kRelayCountPerTimeout = 4;
@@ -57,20 +57,39 @@ void BlobRoutes::end_fetch(const Digest& digest, bool has_arrived) {
   if (!transfers || !has_arrived) return;
   const Instant now = context_.runtime.get_time();
   for (const auto& [source_name, transfer] : transfers.mapped()) {
-    const bool was_direct = find_known_relay(source_name).empty();
-    if (transfer.has_relay_received) last_relay_name_ = transfer.relay_name;
-    if (transfer.has_relay_received && (was_direct || transfer.relay_attempt_count > 1)) {
-      slow_sources_[source_name] = {transfer.relay_name, now};
-      context_.runtime.write_log(LogLevel::kWarning,
-                                 "blobs from node={} are overdue; using relay={}", source_name,
-                                 transfer.relay_name);
-    } else if (was_direct && transfers.mapped().size() == 1) {
-      // One transfer that spans an outage must not disable the timeout.
-      longest_transfer_time_ =
-          std::max(longest_transfer_time_ - longest_transfer_time_ / kTransferTimeDecayDivisor,
-                   std::min(now - transfer.started_at, get_transfer_timeout()));
+    if (transfer.has_relay_received) {
+      record_relayed_transfer(source_name, transfer);
+    } else if (transfers.mapped().size() == 1 && find_known_relay(source_name).empty()) {
+      record_transfer_time(now - transfer.started_at);
     }
   }
+}
+
+void BlobRoutes::record_relayed_transfer(const std::string& source_name, const Transfer& transfer) {
+  const Instant now = context_.runtime.get_time();
+  const Duration relay_time = now - transfer.relay_chosen_at;
+  record_transfer_time(relay_time / 2);
+  last_relay_name_ = transfer.relay_name;
+  const bool is_new = transfer.relay_chosen_at > transfer.started_at;
+  if (is_new)
+    slow_sources_[source_name] = {transfer.relay_name, now,
+                                  transfer.relay_chosen_at - transfer.started_at};
+  const auto source = slow_sources_.find(source_name);
+  if (source == slow_sources_.end()) return;
+  // If the relay is slow too, the cause is one of the two nodes and not their link.
+  if (2 * relay_time > source->second.overdue_time) {
+    slow_sources_.erase(source);
+  } else if (is_new) {
+    context_.runtime.write_log(LogLevel::kWarning, "blobs from node={} are overdue; using relay={}",
+                               source_name, transfer.relay_name);
+  }
+}
+
+void BlobRoutes::record_transfer_time(Duration time) {
+  // One transfer that spans an outage must not disable the timeout.
+  longest_transfer_time_ =
+      std::max(longest_transfer_time_ - longest_transfer_time_ / kTransferTimeDecayDivisor,
+               std::min(time, get_transfer_timeout()));
 }
 
 std::set<std::string> BlobRoutes::list_slow_sources() const {

@@ -39,8 +39,11 @@ class BlobRoutes {
   struct SlowSource {
     std::string relay_name;
     Instant detected_at;
+    Duration overdue_time;  // For which the earlier route had delivered nothing.
   };
 
+  void record_relayed_transfer(const std::string& source_name, const Transfer& transfer);
+  void record_transfer_time(Duration time);
   Duration get_transfer_timeout() const;
   std::string find_known_relay(const std::string& source_name) const;
 
@@ -48,7 +51,7 @@ class BlobRoutes {
   std::map<Digest, std::map<std::string, Transfer>> transfers_;  // By digest and source name.
   std::map<std::string, SlowSource> slow_sources_;
   std::string last_relay_name_;
-  // A decaying maximum over the direct transfers, so that a uniformly slow network relays nothing.
+  // A decaying maximum of the time of one hop, so that a uniformly slow network relays nothing.
   Duration longest_transfer_time_{};
 };
 
