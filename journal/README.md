@@ -27,6 +27,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [scheduling](scheduling.md) | How is a night balanced without a coordinator? |
 | [real-night](real-night.md) | Where does the time go on real machines? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
+| [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
 | [workers](workers.md) | How do models run in child processes? |

@@ -1,0 +1,68 @@
+# Lasting faults
+
+Every simulated fault used to heal, so nothing showed that a run could wait forever. On real processes,
+one broken link stalled 10 of 10 runs, and one node short of memory failed 18 of 18.
+[docs/faults.md](../docs/faults.md) has the resulting rules. Real timings below are single runs on a
+shared 32-core machine with a load of 15 to 60, in `sleep` cost mode.
+
+## Links: relay, not re-place
+
+Moving a slice repairs one use of a link. Copies, votes, stolen solves and gang results use links too,
+and each would need its own rule. A relay below the messenger serves all of them, so moving slices was
+not built for this fault.
+
+A 16-slice run on six processes, with a proxy that breaks the link between two consecutive slices:
+
+| Fault | None | Drop | Reset | Drop forward | Drop back | No connect | No connect back | 10 kB/s |
+|---|---|---|---|---|---|---|---|---|
+| Seconds | 2 | 4 | 4 | 5 | 4 | 8 | 6 | 6 |
+
+What the first version got wrong, all found in the simulator:
+
+- The recipient of a relayed probe adopted its relay. A probe that a slow relay had delayed by 8 s then
+  replaced a good route. Now only a timely round trip sets a route.
+- Silence was the only trigger, but a delayed stream of heartbeats is never silent. Links in steady use
+  are now probed every 30 s.
+- Relays were drawn with replacement, under a growing timeout. With one usable relay in four, a 39 s run
+  took 113 s. Each is now tried once, the last successful one first.
+- A source counted as slow if the relay merely received the state first. On a uniformly slow network
+  that made 298 transfers instead of 214. The relay must now deliver in half the time.
+
+## Faulty nodes: two strengths
+
+A node cannot tell whether it or the job is at fault. If every death excluded it, one bad job would empty
+the cluster. Liveness therefore rests on declining one slice, which harms no other run. Avoiding the whole
+node is an optimization that needs evidence and is ignored when most nodes claim it. Both are in the
+node's own roster entry, which already converges and already triggers new owners.
+
+The first version retried a node by giving it work again, and noticed a hung task only at the frontier.
+With 5 of 128 nodes faulty and no gangs, a simulated 3.45 h night took 7.84 h. Each retry can put a hung
+node back into every chain for eight fine solves. The retry is now a self-test, and the scheduler reports
+an overdue task wherever it is.
+
+The memory bound of four states was not enough to refuse a job: validation builds the model first, died
+of `bad_alloc`, and was reported as an invalid job with "signal 6".
+
+## Stalls: detected by the slice
+
+A record holder sees that nothing is saved, but cannot tell a hang from a wait behind urgent work. The
+slice can, so it keeps the timer, and the holder only reads the roster. The timeout before any timing was
+first 1,800 heartbeats, which is hours in a simulated night. It stands for a solve, so it is now absolute.
+
+## Recovery
+
+| Case | Before | After |
+|---|---|---|
+| A new run while 155 slices of finished runs are repaired, over its time alone | 7 times | 5.8 s / 5.2 s |
+| A run with every recent state torn by a power loss, over its time without | 18 s / 10 s | 24 s / 17 s |
+
+Repairs ran at their run's priority; they now run in the spare class, and the flag travels with each
+request of a replay. A torn input failed its task, and each failure waited for the next retry; a failure
+that a lost input explains now waits for nothing. Gangs arrived between the two power-loss measurements,
+so that row does not isolate this change.
+
+## Load samples
+
+One cursor served all 16 neighbours with six samples each, so at 32 or 96 nodes each neighbour always got the
+same six. A random start fixes that, but needs an estimated 30 heartbeats at 512 nodes. Significant changes
+now spread as rumors, and reach over 99% of 512 nodes within six.
