@@ -12,12 +12,14 @@ namespace {
 
 // A measurement's weight decays over this fraction of the run, and the model's prediction weighs
 // as much as the measurements of this fraction.
-constexpr double kMemoryFraction = 1.0 / 2;
+constexpr double kMemoryFraction = 1.0 / 3;
 constexpr double kPredictionWeightFraction = 1.0 / 32;
+// Its weight against smaller jumps, which may come from a calm season or from short first steps.
+constexpr double kCautiousPredictionWeightFraction = 1.0 / 6;
 // The budget that is reserved for unmeasured jumps, relative to their estimate.
-constexpr double kSafetyFactor = 1.25;
+constexpr double kSafetyFactor = 1.4;
 // Each accepted slice widens the window by this many slices.
-constexpr int kWindowGrowthFactor = 2;
+constexpr int kWindowGrowthFactor = 1;
 // An extension crosses every link of the window, so the window moves in few steps.
 constexpr int kExtensionsPerWindow = 8;
 
@@ -29,8 +31,10 @@ std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
   double total_weight = 0;
   for (const auto& measured : control.levels()) total_weight += measured.weight();
   if (total_weight == 0) return levels;
-  const double confidence =
-      total_weight / (total_weight + kPredictionWeightFraction * problem.slice_count());
+  const auto blend_ratio = [&](double ratio, double prediction_weight_fraction) {
+    return 1 + (ratio - 1) * total_weight /
+                   (total_weight + prediction_weight_fraction * problem.slice_count());
+  };
   for (int level_index = 0; level_index < predictions.size(); ++level_index) {
     double weight = 0;
     double defect_ratio_sum = 0;
@@ -43,9 +47,12 @@ std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
       cost_ratio_sum += factor * measured.relative_cost_sum() / predictions[index].relative_cost();
     }
     SweepLevel& level = levels[level_index];
-    level.set_defect(level.defect() * (1 + confidence * (defect_ratio_sum / weight - 1)));
+    const double defect_ratio = defect_ratio_sum / weight;
+    level.set_defect(level.defect() *
+                     blend_ratio(defect_ratio, defect_ratio < 1 ? kCautiousPredictionWeightFraction
+                                                                : kPredictionWeightFraction));
     level.set_relative_cost(level.relative_cost() *
-                            (1 + confidence * (cost_ratio_sum / weight - 1)));
+                            blend_ratio(cost_ratio_sum / weight, kPredictionWeightFraction));
   }
   return levels;
 }
