@@ -6,6 +6,7 @@
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "job/scheme_json.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/scheme_description.h"
 
@@ -66,6 +67,7 @@ json format_plan(std::span<const pb::Job> jobs, const WorkloadForecast& forecast
     storage_bytes += run.storage_size_bytes;
     planned_jobs.push_back({{"name", jobs[index].name()},
                             {"problem_sha256", format_hex(compute_problem_digest(problem))},
+                            {"scheme", format_scheme(problem)},
                             {"work_ratio", run.work_ratio},
                             {"result_bytes", run.result_size_bytes},
                             {"storage_bytes", run.storage_size_bytes},
