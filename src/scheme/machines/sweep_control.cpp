@@ -66,12 +66,12 @@ std::optional<int> choose_extension_level(const pb::Problem& problem,
     remaining_budget -=
         kSafetyFactor * control.levels(index).pending_count() * levels[index].defect();
   }
+  const double max_defect = remaining_budget / (problem.slice_count() - control.window_end());
   const std::optional<int> level_index =
-      choose_level(levels, remaining_budget / (problem.slice_count() - control.window_end()),
-                   problem.scheme().single_sweep().max_relative_cost());
+      choose_level(levels, max_defect, problem.scheme().single_sweep().max_relative_cost());
   if (!level_index) return std::nullopt;
   // The budget that this level would leave unused pays for some slices at the next one.
-  const std::optional<int> cheaper_index = find_cheaper_level(levels, *level_index);
+  const std::optional<int> cheaper_index = find_cheaper_level(levels, *level_index, max_defect);
   if (!cheaper_index || control.window_end() == control.opening_index()) return level_index;
   const double jump_sum = (end - control.window_end()) * levels[*cheaper_index].defect() +
                           (problem.slice_count() - end) * levels[*level_index].defect();

@@ -39,7 +39,7 @@ double predict_sweep_cost(const pb::Problem& problem, const pb::SingleSweepParam
   // If no level is accurate enough, every slice is solved again, in sequence.
   if (!index) return 1 + levels.front().relative_cost();
   const SweepLevel& level = levels[*index];
-  const std::optional<int> cheaper_index = find_cheaper_level(levels, *index);
+  const std::optional<int> cheaper_index = find_cheaper_level(levels, *index, slice_tolerance);
   if (!cheaper_index || level.relative_cost() > parameters.max_relative_cost())
     return level.relative_cost();
   const SweepLevel& cheaper = levels[*cheaper_index];

@@ -6,8 +6,10 @@
 namespace parareal {
 namespace {
 
-// A less accurate level must save this much, relative to the fine solver.
-constexpr double kMinSaving = 0.005;
+// A less accurate level must save this much, relative to the fine solver, plus this price for each
+// further slice's budget that it uses. Unused budget absorbs later jumps that exceed the estimate.
+constexpr double kMinSaving = 0.003;
+constexpr double kBudgetPrice = 0.06;
 // One level may exceed the limit on the mean cost by this factor, because a run alternates it with
 // a cheaper one.
 constexpr double kCostLimitFactor = 1.15;
@@ -32,25 +34,30 @@ std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
   return levels;
 }
 
+bool is_worthwhile(const SweepLevel& cheaper, const SweepLevel& level, double max_defect) {
+  return level.relative_cost() - cheaper.relative_cost() >=
+         kMinSaving + kBudgetPrice * std::max(0.0, cheaper.defect() - level.defect()) / max_defect;
+}
+
 }  // namespace
 
 std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
                                 double max_relative_cost) {
   std::optional<int> level_index;
   for (int index = 0; index < std::ssize(levels); ++index) {
-    if (levels[index].defect() <= max_defect &&
-        levels[index].relative_cost() <= max_relative_cost) {
+    const SweepLevel& level = levels[index];
+    if (level.defect() <= max_defect && level.relative_cost() <= max_relative_cost &&
+        (!level_index || is_worthwhile(level, levels[*level_index], max_defect))) {
       level_index = index;
-      max_relative_cost = levels[index].relative_cost() - kMinSaving;
     }
   }
   return level_index;
 }
 
-std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index) {
+std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index,
+                                      double max_defect) {
   for (int index = level_index + 1; index < std::ssize(levels); ++index) {
-    if (levels[index].relative_cost() <= levels[level_index].relative_cost() - kMinSaving)
-      return index;
+    if (is_worthwhile(levels[index], levels[level_index], max_defect)) return index;
   }
   return std::nullopt;
 }

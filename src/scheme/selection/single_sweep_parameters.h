@@ -11,12 +11,14 @@ namespace parareal {
 
 using SweepLevel = pb::SingleSweepParameters::Level;
 
-// The cheapest of the `levels` within both limits. A more accurate one wins a near tie.
+// The cheapest of the `levels` within both limits. A saving must be worth the budget that it uses.
 std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
                                 double max_relative_cost = std::numeric_limits<double>::infinity());
 
-// The most accurate of the later levels that is cheaper than `level_index`.
-std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index);
+// The most accurate of the later levels whose saving over `level_index` is worth its
+// further share of a slice's budget, which is `max_defect`.
+std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index,
+                                      double max_defect);
 
 // Sets scheme.single_sweep and scheme.coarse_solver_index. The levels are those of the model or, if
 // it has none, its middle solver or else its first.
