@@ -440,6 +440,7 @@ components:
         record_holders: { $ref: "#/components/schemas/Strings" }
         accepted_count: { type: integer, description: The slices saved with all to their left. }
         error_bound: { type: number, description: The largest bound of those slices. }
+        scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
           { type: integer, description: Those with fewer than two copies on live nodes. }
@@ -469,6 +470,27 @@ components:
           type: array
           items: { type: number }
         activity: { type: array, items: { $ref: "#/components/schemas/SliceActivity" } }
+    Scheme:
+      description: How the run finds its slices' start states. It depends on the job alone.
+      type: object
+      required: [method, solvers, reason]
+      properties:
+        method: { enum: [sequential, single-sweep, multilevel, windowed, reduced-chain, textbook] }
+        solvers:
+          description: The names of the solvers with which the run starts.
+          type: object
+          required: [fine]
+          properties:
+            chain: { type: string }
+            relaxation: { type: string }
+            middle: { type: string }
+            fine: { type: string }
+        reason: { type: string }
+        predicted_work_ratio: { type: number }
+        predicted_chain_ratio:
+          { type: number, description: The work that runs in sequence divided by the serial work. }
+        predicted_parallel_work_ratio:
+          { type: number, description: "That of Parareal, also if the method is sequential." }
     UnavailableRun:
       description: A run of whose record holders no majority answered.
       type: object
@@ -535,10 +557,11 @@ components:
         active_run_count: { type: integer }
     PlannedJob:
       type: object
-      required: [name, problem_sha256, work_ratio, storage_bytes, warnings]
+      required: [name, problem_sha256, scheme, work_ratio, storage_bytes, warnings]
       properties:
         name: { type: string }
         problem_sha256: { $ref: "#/components/schemas/Sha256" }
+        scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number }
         storage_bytes: { type: integer }
         result_bytes: { type: integer, description: One copy of every slice's end state. }

@@ -79,6 +79,20 @@ def test_status_and_list_describe_run(cluster, make_job):
     assert f"{run_id}  described" in cluster.run("list").stdout
 
 
+def test_plan_and_status_name_the_same_scheme(cluster, make_job):
+    job = make_job(steps=40000, slices=100, tolerance=1e-2)
+    [planned] = cluster.read_json("plan", job)["jobs"]
+    run_id = cluster.complete_run(job)
+    status = cluster.read_json("status", run_id)
+    scheme = status["scheme"]
+    assert scheme == planned["scheme"]
+    assert (scheme["method"], set(scheme["solvers"])) == ("single-sweep", {"chain", "fine"})
+    assert abs(status["work_ratio"] - scheme["predicted_work_ratio"]) < 0.1
+    assert 0 < cluster.read_json("verify", run_id, "--serial")["true_error"] <= 1e-2
+    assert scheme["reason"] in cluster.run("plan", job).stdout
+    assert scheme["reason"] in cluster.run("status", run_id).stdout
+
+
 def test_watch_starts_at_requested_slice(cluster, make_job):
     run_id = cluster.submit(make_job())
     events = cluster.read_json_lines("watch", run_id, "--from-slice", 14)

@@ -8,6 +8,7 @@
 #include "api/status_json.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
+#include "job/scheme_json.h"
 
 namespace parareal::api {
 namespace {
@@ -36,7 +37,8 @@ Result<std::string> get_run_id(const Request& request) {
 json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& forecast) {
   json document = format_run(run);
   const auto finish_time = forecast.finish_times_ms.find(run.run_id());
-  if (is_active(run) && run.stall_cause().empty() && finish_time != forecast.finish_times_ms.end()) {
+  if (is_active(run) && run.stall_cause().empty() &&
+      finish_time != forecast.finish_times_ms.end()) {
     document["expected_finish_at_ms"] = finish_time->second;
   }
   return document;
@@ -123,6 +125,7 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
     service.workload.record_run(run);
     json document = format_run_with_forecast(
         run, is_active(run) ? service.workload.predict_finish_times() : WorkloadForecast{});
+    if (run.has_job()) document["scheme"] = format_scheme(run.job().problem());
     document.update(extra_fields);
     respond(make_json_response(document));
   };

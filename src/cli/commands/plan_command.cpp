@@ -4,6 +4,7 @@
 #include "cli/jobs/submission.h"
 #include "cli/support/console.h"
 #include "cli/support/deadline.h"
+#include "job/scheme_json.h"
 
 namespace parareal::cli {
 namespace {
@@ -16,16 +17,21 @@ std::string format_optional_duration(const json& object, const char* key) {
 
 std::string format_plan(const json& plan) {
   std::vector<std::vector<std::string>> rows{{"NAME", "W", "STORAGE", "SERIAL", "DURATION"}};
+  std::string scheme_lines;
   for (const json& job : plan.at("jobs")) {
+    if (job.contains("scheme")) {
+      scheme_lines += fmt::format("\n{}: {}", job.at("name").get<std::string>(),
+                                  summarize_scheme(job["scheme"]));
+    }
     rows.push_back({job.at("name"), fmt::format("{:.2f}", job.at("work_ratio").get<double>()),
                     format_size(job.at("storage_bytes")),
                     format_optional_duration(job, "serial_duration_s"),
                     format_optional_duration(job, "duration_s")});
   }
-  std::string text =
-      fmt::format("{}\nstorage {} of {} free; {} solve slots; {} active runs", format_table(rows),
-                  format_size(plan.at("storage_bytes")), format_size(plan.at("free_disk_bytes")),
-                  plan.at("solve_slots").dump(), plan.at("active_run_count").dump());
+  std::string text = fmt::format(
+      "{}{}\nstorage {} of {} free; {} solve slots; {} active runs", format_table(rows),
+      scheme_lines, format_size(plan.at("storage_bytes")), format_size(plan.at("free_disk_bytes")),
+      plan.at("solve_slots").dump(), plan.at("active_run_count").dump());
   if (plan.contains("expected_finish_at_ms")) {
     text += fmt::format("\nexpected finish {}, in {}", format_time(plan["expected_finish_at_ms"]),
                         format_optional_duration(plan, "duration_s"));

@@ -2,6 +2,7 @@
 #include "cli/commands/run_report.h"
 #include "cli/commands/single_run_command.h"
 #include "cli/support/console.h"
+#include "job/scheme_json.h"
 
 namespace parareal::cli {
 namespace {
@@ -47,6 +48,7 @@ std::string format_status(const json& status) {
   text +=
       fmt::format("\nowner {}, priority {}, tolerance {}", status.at("owner").get<std::string>(),
                   status.at("priority").get<std::string>(), status.at("tolerance").dump());
+  if (status.contains("scheme")) text += "\n" + summarize_scheme(status["scheme"]);
   for (const auto& [key, label] : {std::pair{"submitted_at_ms", "submitted"},
                                    {"expected_finish_at_ms", "expected finish"},
                                    {"finished_at_ms", "finished"}}) {
