@@ -332,6 +332,25 @@ TEST(LatencyScheduleTest, UselessReducedSolverFallsBackOnFullGridChain) {
   EXPECT_LT(replay.acceptance_times_s.back(), 256 * 100 / 4);
 }
 
+TEST(WindowedMethodTest, FallbackSolverReplacesUselessReducedSolver) {
+  const auto measure_latency_s = [](const std::string& fallback_solver) {
+    const pb::Problem problem = make_test_problem(
+        {.step_count = 128 * 100,
+         .slice_count = 128,
+         .model_parameters = {make_number_parameter("mixing", 0),
+                              make_number_parameter("rate", 1e-5)},
+         .scheme_options = {make_text_parameter("coarse_solver", "paired"),
+                            make_text_parameter("fallback_solver", fallback_solver)}});
+    const InProcessRun run = *run_against_serial(problem);
+    EXPECT_EQ(ShuffledRun(problem, run.task_results, 1)
+                  .get_last_output()
+                  .certificate->SerializeAsString(),
+              run.certificates.back().SerializeAsString());
+    return replay_on_idle_cluster(problem, run, kComputeOnlyTiming).acceptance_times_s.back();
+  };
+  EXPECT_LT(measure_latency_s("large-step"), measure_latency_s("paired") / 3);
+}
+
 // In lock step, no fine solve starts before the sweep has reached the last slice, and no sweep
 // starts before all fine solves have finished, so the run would take one chain per sweep.
 TEST(PipelineTest, SweepsOverlapEachOtherAndFineSolves) {

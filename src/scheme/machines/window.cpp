@@ -42,8 +42,11 @@ void update_credit(const pb::SchemeParameters& scheme, int frontier_index,
   history.set_credit(std::min(history.credit() * 3 / 4 + kCreditPerSlice * gain, max_credit));
   if (history.credit() > 1) return;
   history.set_credit(0);
-  history.set_opening_index(frontier_index +
-                            get_serial_interval_slices(history.serial_interval_count()));
+  const bool has_untried_solver =
+      scheme.has_fallback_solver_index() && history.serial_interval_count() == 0;
+  history.set_opening_index(
+      frontier_index +
+      (has_untried_solver ? 1 : get_serial_interval_slices(history.serial_interval_count())));
   history.set_serial_interval_count(history.serial_interval_count() + 1);
 }
 

@@ -16,8 +16,10 @@ namespace {
 constexpr double kFirstReuseReserve = 0.1;
 constexpr double kLaterReuseReserve = 0.01;
 
-pb::SliceMessage make_outgoing_message(int window_end, double projected_error_bound) {
+pb::SliceMessage make_outgoing_message(int window_end, bool uses_fallback_solver,
+                                       double projected_error_bound) {
   pb::SliceMessage message;
+  message.set_uses_fallback_solver(uses_fallback_solver);
   message.set_window_end(window_end);
   message.set_error_bound(projected_error_bound);
   return message;
@@ -34,7 +36,8 @@ bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext&
       if (!wait_for_iterate(*visit_.fine, context)) return false;
       if (const pb::Blob* output = visit_.fine->get_output()) {
         pb::SliceMessage outgoing =
-            make_outgoing_message(message.window_end(), project_error_bound(message, *jump));
+            make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
+                                  project_error_bound(message, *jump));
         outgoing.set_is_reused(true);
         send_state(output, std::move(outgoing));
         return true;
@@ -44,20 +47,26 @@ bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext&
       start_iterate(message.blobs(0), *jump, context);
     }
     // At the window's end, G(V) is not sent now, but the next correction needs it.
-    start_visit(message.blobs(0), /*needs_coarse_solve=*/has_successor(), message.window_end());
+    start_visit(message.blobs(0), /*needs_coarse_solve=*/has_successor(), message);
   }
-  return finish_visit(make_outgoing_message(message.window_end(), message.error_bound()), context);
+  return finish_visit(make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
+                                            message.error_bound()),
+                      context);
 }
 
 bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                                     TaskContext& context) {
   const Window window = choose_window(get_problem(), get_slice_index(), message.window_history());
   history = window.history;
+  const bool uses_fallback_solver =
+      get_problem().scheme().has_fallback_solver_index() && history.serial_interval_count() > 0;
+  const pb::SliceMessage outgoing =
+      make_outgoing_message(window.end, uses_fallback_solver, message.error_bound());
   if (!previous_visit_) {
     start_visit(message.blobs(0), /*needs_coarse_solve=*/get_slice_index() + 1 < window.end,
-                window.end);
+                outgoing);
   }
-  return finish_visit(make_outgoing_message(window.end, message.error_bound()), context);
+  return finish_visit(outgoing, context);
 }
 
 std::optional<int> WindowedSlice::find_sequential_end(const pb::WindowHistory& history) const {
@@ -86,12 +95,16 @@ double WindowedSlice::project_error_bound(const pb::SliceMessage& message, doubl
 }
 
 void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_solve,
-                                int window_end) {
+                                const pb::SliceMessage& outgoing) {
   const pb::SchemeParameters& scheme = get_problem().scheme();
   const auto make_coarse_task = [&](int solver_index) {
     return make_chain_task(pb::TASK_KIND_COARSE, get_slice_index(), {start_state}, solver_index);
   };
-  previous_visit_ = std::exchange(visit_, {get_iterate(), std::nullopt, std::nullopt});
+  previous_visit_ = std::exchange(
+      visit_, {get_iterate(), std::nullopt, std::nullopt, outgoing.uses_fallback_solver()});
+  // A correction needs two solves of the same solver.
+  if (visit_.uses_fallback_solver != previous_visit_->uses_fallback_solver)
+    previous_visit_->coarse.reset();
   if (!visit_.fine) {
     pb::Task task = make_coarse_task(scheme.first_visit_solver_index());
     task.set_is_chain(false);
@@ -100,9 +113,12 @@ void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_s
   if (!needs_coarse_solve) return;
   // A first visit sends G(V) unchanged. The last slice has no coarse solve.
   const bool is_first_visit = !previous_visit_->coarse;
-  const int sweep_end_index = is_first_visit ? std::min(window_end, get_problem().slice_count() - 1)
-                                             : get_slice_index() + 1;
-  visit_.coarse.emplace(make_coarse_task(scheme.coarse_solver_index()), sweep_end_index);
+  const int sweep_end_index = is_first_visit
+                                  ? std::min(outgoing.window_end(), get_problem().slice_count() - 1)
+                                  : get_slice_index() + 1;
+  const int solver_index =
+      visit_.uses_fallback_solver ? scheme.fallback_solver_index() : scheme.coarse_solver_index();
+  visit_.coarse.emplace(make_coarse_task(solver_index), sweep_end_index);
 }
 
 bool WindowedSlice::finish_visit(const pb::SliceMessage& outgoing, TaskContext& context) {

@@ -30,6 +30,7 @@ class WindowedSlice : public CertifiedSlice {
     std::shared_ptr<FineIterate> fine;
     std::optional<PendingTask> middle;
     std::optional<PendingTask> coarse;
+    bool uses_fallback_solver = false;
 
     const pb::Blob* get_parallel_output() const;
     void append_live_blobs(std::vector<pb::Blob>& blobs) const;
@@ -41,7 +42,8 @@ class WindowedSlice : public CertifiedSlice {
   bool can_reuse(const pb::SliceMessage& message, double jump) const;
   double project_error_bound(const pb::SliceMessage& message, double jump) const;
   // Makes `start_state` the current visit, whose fine solve is the latest iterate if there is one.
-  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve, int window_end);
+  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve,
+                   const pb::SliceMessage& outgoing);
   // Sends the current visit's correction in `outgoing` if its window includes the successor.
   bool finish_visit(const pb::SliceMessage& outgoing, TaskContext& context);
   bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);

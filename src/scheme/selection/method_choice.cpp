@@ -16,6 +16,8 @@ namespace {
 // A time-parallel method must promise at most this fraction of the sequential method's time,
 // because only the latter is certain.
 constexpr double kMaxTimeRatio = 0.8;
+// The critical path and the parallel work overlap, but for this share of the shorter one.
+constexpr double kContentionShare = 0.25;
 // A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
 // coarse solver, which computes less between its exchanges.
 constexpr double kFineHalfEfficiencySlotCount = 220;
@@ -99,7 +101,9 @@ class MethodChooser {
   std::vector<Result<pb::SchemeParameters>> list_candidates() {
     const PararealModelInfo& info = model_.get_info();
     std::vector<Result<pb::SchemeParameters>> candidates;
-    if (info.accuracy_level_count > 0) {
+    // Without a gang, a single sweep that turns sequential would take the serial time.
+    if (info.accuracy_level_count > 0 &&
+        (problem_.max_tile_count() > 1 || info.coarse_solver_count == 0)) {
       candidates.push_back(make_scheme(
           Method::kSingleSweep, {make_number_parameter("max_work_ratio", 1 + kMaxTimeRatio)}));
     }
@@ -107,13 +111,39 @@ class MethodChooser {
     if (is_latency()) candidates.push_back(make_scheme(Method::kReducedChain));
     if (info.middle_solver_index > 0) candidates.push_back(make_scheme(Method::kMultilevel));
     candidates.push_back(make_scheme(Method::kWindowed));
+    // Other solvers than the model's first are comparable only if it predicts their defects.
+    if (!estimates_.front().defect) return candidates;
+    std::optional<int> full_index;     // The cheapest, but for those that have another role.
+    std::optional<int> reduced_index;  // The first.
+    for (int index = 0; index < info.coarse_solver_count; ++index) {
+      if (index > 0 && (index == info.middle_solver_index || index == info.relaxation_solver_index))
+        continue;
+      if (model_.get_reduced_value_count(index) > 0) {
+        reduced_index = reduced_index.value_or(index);
+      } else if (!full_index ||
+                 estimates_[index].relative_cost < estimates_[*full_index].relative_cost) {
+        full_index = index;
+      }
+    }
+    const auto make_solver_option = [&](const char* key, int index) {
+      return make_text_parameter(key, info.coarse_solvers[index].name);
+    };
+    for (const std::optional<int> index : {full_index, reduced_index}) {
+      if (!index) continue;
+      candidates.push_back(make_scheme(
+          Method::kWindowed, {make_solver_option("coarse_solver", *index),
+                              make_solver_option("fallback_solver", full_index.value_or(*index))}));
+    }
     return candidates;
   }
 
   double predict_time_ratio(const pb::SchemeParameters& scheme) const {
     const MethodPrediction prediction = predict_method(problem_, scheme, estimates_);
-    if (!is_latency())
-      return std::max(prediction.critical_path_ratio, prediction.work_ratio / kNodeCountPerRun);
+    if (!is_latency()) {
+      const double work_time_ratio = prediction.work_ratio / kNodeCountPerRun;
+      const auto [shorter, longer] = std::minmax(prediction.critical_path_ratio, work_time_ratio);
+      return longer + kContentionShare * shorter;
+    }
     if (!scheme.has_single_sweep()) return prediction.critical_path_ratio;
     const double speedup = estimate_gang_speedup(problem_, kCoarseHalfEfficiencySlotCount);
     return prediction.critical_path_ratio - prediction.chain_ratio * (1 - 1 / speedup);

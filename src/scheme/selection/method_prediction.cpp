@@ -12,6 +12,7 @@ namespace {
 // journal/scheme-choice.md has the measurements behind these constants.
 // A correction divides the jumps by about 2 to this power.
 constexpr double kBitsPerCorrection = 6;
+constexpr double kBitsPerReducedCorrection = 4.5;
 constexpr double kDefaultCorrectionCount = 1;
 constexpr double kUsedBudgetShare = 0.85;
 constexpr double kRelaxationsPerCycle = 12;
@@ -28,7 +29,7 @@ double count_corrections(const pb::Problem& problem, const SolverEstimate& solve
                          double default_count) {
   if (!solver.defect) return default_count;
   return count_bits(*solver.defect * problem.slice_count() / problem.tolerance()) /
-         kBitsPerCorrection;
+         (solver.has_reduced_state ? kBitsPerReducedCorrection : kBitsPerCorrection);
 }
 
 // The run alternates between the two levels around a slice's part of the tolerance.

@@ -122,6 +122,10 @@ void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem&
   const Defaults defaults = get_method_defaults(info, method, problem.slice_count());
   scheme.set_coarse_solver_index(
       reader.get_choice("coarse_solver", defaults.coarse_solver_index, list_solver_names(info)));
+  const int fallback_index =
+      reader.get_choice("fallback_solver", scheme.coarse_solver_index(), list_solver_names(info));
+  if (fallback_index != scheme.coarse_solver_index())
+    scheme.set_fallback_solver_index(fallback_index);
   scheme.set_initial_window(read_window(reader, "initial_window", defaults.initial_window));
   scheme.set_max_window(read_window(reader, "window", defaults.max_window));
   scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", defaults.is_window_adaptive));

@@ -31,6 +31,7 @@ Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
   std::vector<SolverEstimate> means(model.get_coarse_solver_count());
   for (int solver_index = 0; solver_index < std::ssize(means); ++solver_index) {
     SolverEstimate& mean = means[solver_index];
+    mean.has_reduced_state = model.get_reduced_value_count(solver_index) > 0;
     for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
       const int slice_index = problem.slice_count() * (2 * sample_index + 1) / (2 * sample_count);
       const Result<SolverEstimate> sample =

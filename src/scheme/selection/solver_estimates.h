@@ -12,6 +12,7 @@ namespace parareal {
 struct SolverEstimate {
   double relative_cost = 0;
   std::optional<double> defect;  // Of one slice.
+  bool has_reduced_state = false;
 };
 
 Result<SolverEstimate> estimate_slice(ModelInstance& model, const pb::Problem& problem,
