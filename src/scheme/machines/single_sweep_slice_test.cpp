@@ -148,7 +148,7 @@ TEST_F(SingleSweepTest, LargerDefectsSelectMoreAccurateLevel) {
 
 TEST_F(SingleSweepTest, SmallerDefectsSelectCheaperLevel) {
   run_job([](int64_t) { return 0.01; });
-  EXPECT_LT(get_work_ratio(), 1.05 + kOverheadWorkRatio);
+  EXPECT_LT(get_work_ratio(), problem_.scheme().predicted_work_ratio() - 0.02);
 }
 
 TEST_F(SingleSweepTest, WrongPredictionWastesOnlyFirstWindow) {
