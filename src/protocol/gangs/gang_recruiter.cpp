@@ -36,7 +36,7 @@ int GangRecruiter::get_size() const {
 
 bool GangRecruiter::is_forming() const {
   return std::ranges::any_of(members_, [&](const Member& member) {
-    return member.state == Report::STATE_QUEUED && !member.may_wait &&
+    return member.state == Report::STATE_QUEUED && !member.is_behind_task &&
            !context_.runtime.has_elapsed(member.recruited_at, kTickPeriod);
   });
 }
@@ -155,7 +155,7 @@ void GangRecruiter::recruit_member(const std::string& node_name) {
       std::max<double>(run_.estimate_fine_solve_us(),
                        refusal_count_ * context_.runtime.get_duration(kRetryPeriod).count());
   const Instant now = context_.runtime.get_time();
-  members_.push_back({member_id, node_name, now, now, /*may_wait=*/refusal_count_ > 0});
+  members_.push_back({member_id, node_name, now, now});
   pb::Envelope message = run_.make_envelope(0);
   message.mutable_recruit_request()->set_member_id(member_id);
   message.mutable_recruit_request()->set_max_queue_delay_us(
@@ -163,8 +163,7 @@ void GangRecruiter::recruit_member(const std::string& node_name) {
   const auto handle_reply = [this, member_id](const pb::Envelope* reply) {
     Report report = reply ? reply->member_report() : Report();
     report.set_member_id(member_id);
-    // A later report may have overtaken this reply.
-    if (report.state() != Report::STATE_QUEUED) handle_report(report);
+    handle_report(report);
   };
   context_.messenger.call(node_name, std::move(message), guard_.wrap(handle_reply));
 }
@@ -193,6 +192,9 @@ bool GangRecruiter::handle_report(const Report& report) {
   if (member == members_.end()) return false;
   member->reported_at = context_.runtime.get_time();
   member->solve_time_ratio = report.solve_time_ratio();
+  if (!std::exchange(member->is_behind_task, report.is_behind_task()) && report.is_behind_task()) {
+    change_call_.request();
+  }
   // A member never returns to the queue, so such a report is a stale one.
   if (report.state() == member->state || report.state() == Report::STATE_QUEUED) return true;
   change_call_.request();

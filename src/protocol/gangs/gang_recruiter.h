@@ -45,7 +45,7 @@ class GangRecruiter {
     std::string node_name;
     Instant recruited_at;
     Instant reported_at;
-    bool may_wait;
+    bool is_behind_task = false;
     pb::MemberReport::State state = pb::MemberReport::STATE_QUEUED;
     double solve_time_ratio = 0;
   };

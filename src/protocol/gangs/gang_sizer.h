@@ -10,7 +10,7 @@ namespace parareal {
 // One instance covers one solver of one run.
 class GangSizer {
  public:
-  // `work` is the task's counted work, which makes the times of different slices comparable.
+  // `work` is any measure of the task's size, which makes the times of different slices comparable.
   void record_task(const GangTiming& timing, double work);
   int get_max_size() const { return max_size_; }
 

@@ -90,6 +90,9 @@ pb::Envelope MemberHost::make_report(GangMemberId member_id, const Member& membe
   Report& report = *message.mutable_member_report();
   report.set_member_id(member_id);
   report.set_state(member.state);
+  const ScheduledTask* task = scheduler_.find_task(member.task_id);
+  report.set_is_behind_task(task && !task->has_started() &&
+                            scheduler_.estimate_queue_delay(*task) > Duration(0));
   report.set_solve_time_ratio(scheduler_.get_measured_solve_time_ratio());
   return message;
 }
