@@ -8,7 +8,9 @@ namespace parareal {
 namespace {
 
 // A chain ends this many fine solves before its run: the last solves are queued, and then run.
-constexpr double kTailSolveCount = 1.5;
+constexpr double kTailSolveCount = 2.5;
+// Fine solves cannot be divided, so they end this many solves early, and gangs fill the gaps.
+constexpr double kTaskMarginSolveCount = 1;
 // A run's ordinary tasks get their full share once it has this many open slices per slot. Until
 // then gangs use those slots, which builds up the queues that keep them busy.
 constexpr double kOpenSliceCountPerSlot = 1.5;
@@ -22,6 +24,7 @@ struct Load {
   double gang_us;
   double task_us;
   double tail_us;
+  double task_margin_us;
   double weight = 1;
 
   // The slots with which the run ends after `horizon_us`, or else as soon as it can.
@@ -30,7 +33,7 @@ struct Load {
     const double min_gang_us = gang_us / std::max(max_gang_size, 1);
     const double time_us = std::max({horizon_us / weight, min_gang_us + tail_us, tail_us + 1});
     return {max_gang_size > 0 ? gang_us / (time_us - tail_us) : 0,
-            std::min(task_us / time_us,
+            std::min(task_us / std::max(time_us - task_margin_us, 1.0),
                      demand->open_slice_count() / (gang_us > 0 ? kOpenSliceCountPerSlot : 1))};
   }
 };
@@ -50,7 +53,8 @@ std::vector<Load> make_loads(std::span<const pb::RunDemand* const> demands) {
         demand->fine_solve_us() > 0 ? demand->fine_solve_us() : default_solve_us;
     loads.push_back(
         {loads.size(), demand, demand->gang_work() * solve_us, demand->task_work() * solve_us,
-         demand->task_work() > 0 && demand->gang_work() > 0 ? kTailSolveCount * solve_us : 0});
+         demand->task_work() > 0 && demand->gang_work() > 0 ? kTailSolveCount * solve_us : 0,
+         kTaskMarginSolveCount * solve_us});
   }
   return loads;
 }

@@ -22,7 +22,8 @@ void estimate_remaining_work(const pb::Problem& problem, const ChainProgress& pr
                                                              : scheme.predicted_chain_ratio();
   const double task_ratio =
       std::max(scheme.predicted_work_ratio() - scheme.predicted_chain_ratio(), 0.0);
-  demand.set_gang_work(sequential_count + later_count * chain_ratio);
+  // The last slice has no coarse solve, and that of the head has begun.
+  demand.set_gang_work(sequential_count + std::max(later_count - 2, 0) * chain_ratio);
   demand.set_task_work((sequential_count > 0 ? later_count : unsaved_count) * task_ratio);
   demand.set_open_slice_count(
       sequential_count > 0 || task_ratio == 0 ? 0 : head_index + 1 - saved_count);

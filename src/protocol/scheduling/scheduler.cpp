@@ -16,6 +16,9 @@ constexpr double kStallFactor = 8;
 constexpr Intervals kStallGracePeriod{10};
 // Before an overdue task counts as a fault of this node. It covers the creation of a model.
 constexpr Intervals kFaultGracePeriod{20};
+// Of a queued solve, per fine solve of waiting. One that is older by half a solve is worth
+// stealing.
+constexpr double kPriorityGainPerSolve = 0.2;
 // The queue delay on a node whose slots all belong to gangs.
 constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 
@@ -98,7 +101,8 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
   }
   // Gangs pace all such chains to end with the night, so the oldest of their solves goes first.
   const Duration age = context_.runtime.get_time() - task.submitted_at;
-  key.deadline_us = -(demands_.get_horizon_us() + age.count());
+  const double solve_count = age.count() / std::max(task.run->estimate_fine_solve_us(), 1.0);
+  key.deadline_us = -demands_.get_horizon_us() * (1 + kPriorityGainPerSolve * solve_count);
   return key;
 }
 
