@@ -43,6 +43,8 @@ void Gang::advance(double slot_share, const SweepQueue::Limits& limits) {
   std::vector<GangMemberAddress> ready_members = recruiter_.choose_ready_members(size);
   if (attempt_id_ && should_restart(ready_members)) {
     ++restart_count_;
+    if (queue_.get_current_task())
+      abandoned_time_ += context_.runtime.get_time() - task_started_at_;
     end_attempt();
     recruiter_.resize(size, members_);
   }
@@ -109,6 +111,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   split_checks_.pop_front();
   task_started_at_ = context_.runtime.get_time();
   restart_count_ = 0;
+  abandoned_time_ = {};
   task_time_ = timing.solve_time;
   task_slot_time_ = timing.solve_time * std::ssize(members_);
   if (was_checked) {
@@ -135,12 +138,13 @@ bool Gang::is_task_hung() const {
       std::max({run_.estimate_fine_solve_us() / (task_time_ > Duration(0) ? members_.size() : 1),
                 static_cast<double>(task_slot_time_.count()) / std::ssize(members_),
                 static_cast<double>(task_time_.count())});
-  const Duration excess = context_.runtime.get_time() - task_started_at_ -
+  const Duration excess = abandoned_time_ + context_.runtime.get_time() - task_started_at_ -
                           context_.runtime.get_duration(kHangGracePeriod);
   return excess.count() > kHangFactor * expected_us;
 }
 
 void Gang::reject_members() {
+  abandoned_time_ = {};
   pb::Envelope message = run_.make_envelope(0);
   message.mutable_self_test_request();
   for (const GangMemberAddress& member : members_) {

@@ -60,7 +60,8 @@ class Gang {
   std::deque<bool> split_checks_;  // For each submitted task.
   // By kind and solver: the slice from which the next split task is solved twice.
   std::map<std::pair<pb::TaskKind, int>, int> next_check_indexes_;
-  int restart_count_ = 0;  // For changes of size, since the last result.
+  Duration abandoned_time_{};  // Since the last result. Resizing must not hide a hung member.
+  int restart_count_ = 0;      // For changes of size, since the last result.
   Instant task_started_at_{};
   Duration task_time_{};
   Duration task_slot_time_{};
