@@ -49,6 +49,26 @@ A record holder sees that nothing is saved, but cannot tell a hang from a wait b
 slice can, so it keeps the timer, and the holder only reads the roster. The timeout before any timing was
 first 1,800 heartbeats, which is hours in a simulated night. It stands for a solve, so it is now absolute.
 
+## The night
+
+Simulated with gangs: `parareal-simulate night --nodes 128 --runs 10 --heartbeat-s 20`, and for the faults
+`--broken-link-share 0.01 --faulty-node-share 0.01`. W is 1.075 throughout, and each row is one night.
+
+| Faults | `--seed` | Makespan | Longer |
+|---|---|---|---|
+| None | 0 | 2.584 h | |
+| Links, and a node out of memory | 0 | 2.680 h | 3.7% |
+| Links, and a node that hangs | 2 | 2.655 h | 2.7% |
+| Links, and a node 30 times slower | 3 | 2.779 h | 7.5% |
+
+Links alone cost 3.7% on an earlier build. Their detection takes heartbeats, which are 20 times longer
+here than by default. The last row misses the 5% target. The probable cause is that a slow member
+keeps its gang below the hang timeout, and simulated gangs do not shrink its tile.
+
+With five faulty nodes, runs stalled repeatedly and no gang reported a hang: each change of size restarted
+the gang's timer. Restarts now count; only the third row has that change. The nights on 512 nodes were stopped
+after more than four CPU minutes each, so that size is not measured.
+
 ## Recovery
 
 | Case | Before | After |
