@@ -1,5 +1,7 @@
 #include "daemon/daemon.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
@@ -17,6 +19,7 @@
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
+#include "worker/nice_values.h"
 
 namespace parareal {
 namespace {
@@ -89,7 +92,10 @@ class Daemon {
       event_loop_.stop();
     });
     const auto work_guard = asio::make_work_guard(transfer_loop_);
-    const std::jthread transfer_thread([this] { transfer_loop_.run(); });
+    const std::jthread transfer_thread([this] {
+      std::ignore = nice(kBulkNiceIncrement);  // On Linux, it affects this thread only.
+      transfer_loop_.run();
+    });
     event_loop_.run();
     transfer_loop_.stop();
     return exit_code_;

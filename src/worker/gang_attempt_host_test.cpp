@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
@@ -401,6 +402,15 @@ TEST_F(GangAttemptTest, FirstSolveOfEachAttemptHasHints) {
     submit_tasks(3);
     expect_unsplit_results();
   }
+}
+
+TEST_F(GangAttemptTest, MemberKeepsTheDaemonsNiceValueBesideAnIdleWorker) {
+  GangTestNode& node = add_node(1);
+  node.pool.prepare_worker(job_.problem());
+  members_.push_back({node.get_address(), 1});
+  node.members->start_member(1, job_);
+  solve_first_slice();
+  EXPECT_EQ(getpriority(PRIO_PROCESS, wait_for_process_id(1)), getpriority(PRIO_PROCESS, 0));
 }
 
 TEST_F(GangAttemptTest, SpinModeConsumesCpuTime) {

@@ -32,9 +32,11 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   const auto send_first_request = [first_request](WorkerProcess& worker) {
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
+  const bool is_member = first_request != nullptr && first_request->has_start_member();
   const Digest digest = compute_problem_digest(problem);
   for (Entry& entry : entries_) {
-    if (entry.idle_since_time && entry.problem_digest == digest && entry.worker->is_running()) {
+    if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
+        entry.worker->is_running()) {
       entry.idle_since_time.reset();
       send_first_request(*entry.worker);
       return entry.worker;
@@ -45,7 +47,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   auto worker = WorkerProcess::start(idle_timer_.get_executor(), options_.command);
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
-  entries_.push_back({digest, *worker});
+  entries_.push_back({digest, *worker, is_member});
   send_first_request(**worker);
   (*worker)->send_request(make_creation_request(store_, problem, *inputs),
                           [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });

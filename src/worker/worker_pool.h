@@ -55,6 +55,7 @@ class WorkerPool {
   struct Entry {
     Digest problem_digest;
     std::shared_ptr<WorkerProcess> worker;
+    bool is_member;  // Members have another nice value than other workers.
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
   };
 

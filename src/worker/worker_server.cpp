@@ -22,6 +22,7 @@
 #include "transport/frame.h"
 #include "worker/gang_roles.h"
 #include "worker/model_loader.h"
+#include "worker/nice_values.h"
 #include "worker/solver_sampling.h"
 #include "worker/worker_channel.h"
 
@@ -30,7 +31,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr int kNiceIncrement = 10;
 constexpr int kOutOfMemoryScoreAdjustment = 500;
 
 // Includes the programs that the model ran and waited for.
@@ -228,12 +228,19 @@ void install_terminate_handler() {
   });
 }
 
-// The daemon must win the core, and outlive its workers when memory runs out.
+// A nice value cannot be lowered again, so the pool keeps each worker in its first role.
+int get_nice_increment(const pb::WorkerRequest& first_request) {
+  if (first_request.has_start_member()) return 0;
+  const bool is_collector =
+      first_request.has_create_model() && !first_request.create_model().problem().has_model();
+  return is_collector ? kBulkNiceIncrement : kSolveNiceIncrement;
+}
+
+// The daemon must outlive its workers when memory runs out.
 void configure_process() {
   fcntl(kWorkerChannelDescriptor, F_SETFD, FD_CLOEXEC);
   fcntl(kWorkerDescriptorSocket, F_SETFD, FD_CLOEXEC);
   prctl(PR_SET_NAME, "parareal-worker");
-  std::ignore = nice(kNiceIncrement);
   std::ofstream("/proc/self/oom_score_adj") << kOutOfMemoryScoreAdjustment;
 }
 
@@ -244,7 +251,9 @@ int serve_worker_requests(const std::filesystem::path& model_directory,
   configure_process();
   install_terminate_handler();
   WorkerServer server(model_directory, temporary_directory);
+  bool is_first_request = true;
   for (pb::WorkerRequest request; read_request(request);) {
+    if (std::exchange(is_first_request, false)) std::ignore = nice(get_nice_increment(request));
     pb::WorkerResponse response;
     if (const auto outcome = server.handle_request(request, response); !outcome) {
       response.set_error_code(static_cast<int>(outcome.error().code));

@@ -1,0 +1,14 @@
+// How a node's threads share a core, as increments of the daemon's nice value.
+//
+// A gang member keeps the daemon's value, because its whole gang waits whenever it does. See
+// journal/gang-data-plane.md.
+#pragma once
+
+namespace parareal {
+
+// Blob transfers and collectors run in a member's waits, and get 17% of the core while it computes.
+inline constexpr int kBulkNiceIncrement = 7;
+// Other solves get 10% of the core beside bulk work.
+inline constexpr int kSolveNiceIncrement = kBulkNiceIncrement + 10;
+
+}  // namespace parareal
