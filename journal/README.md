@@ -31,6 +31,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
 | [workers](workers.md) | How do models run in child processes? |
+| [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
 
 ## Interfaces
 
