@@ -38,7 +38,7 @@ struct Options {
   bool is_splitting_disabled = false;
   bool skips_serial = false;
   std::string task_file;
-  ClusterTiming timing;
+  ClusterTiming timing = make_cluster_timing(/*state_size_bytes=*/16'000'000, /*step_s=*/0.54);
 };
 
 cli::LoadedJob make_standard_job(const Options& options, const std::string& case_name,

@@ -107,6 +107,11 @@ paths:
     post:
       operationId: planJobs
       summary: Validates jobs, and predicts finish time, work and storage beside the active runs.
+      parameters:
+        - name: sample
+          in: query
+          description: With 0, no solver is timed and no duration is predicted.
+          schema: { type: integer, enum: [0, 1], default: 1 }
       requestBody:
         required: true
         content:
@@ -121,6 +126,12 @@ paths:
                   minItems: 1
                   maxItems: 256
                   items: { $ref: "#/components/schemas/Job" }
+                peer_serial_durations_s:
+                  type: array
+                  items: { type: number, exclusiveMinimum: 0 }
+                  description: >
+                    The first job's serial_duration_s in plans from randomly chosen nodes. Their mean
+                    speed then stands for the cluster's, instead of this node's.
       responses:
         "200":
           description: The prediction. Nothing is submitted.
@@ -430,7 +441,16 @@ components:
         finished_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         expected_finish_at_ms:
           $ref: "#/components/schemas/UnixTimeMs"
-          description: While the run is active.
+          description: >
+            While the run is active, once it has timed a solve. Before that, a request with
+            activity=1 samples its solvers.
+        gang_size: { type: integer, description: The slots of an active run's gang. }
+        gang_wasted_slot_s:
+          type: number
+          description: The time for which an active run's gangs have held slots without computing.
+        gang_waste_ratio:
+          type: number
+          description: The same, relative to the serial time of their slices, as work_ratio is.
         slice_count: { type: integer }
         step_count: { type: integer }
         tolerance: { type: number }

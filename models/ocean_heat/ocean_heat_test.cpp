@@ -98,7 +98,8 @@ TEST_F(OceanHeatTest, LatencyScheduleNeedsOneFineSolveAndNoFullGridChain) {
   ASSERT_EQ(run.certificates.size(), 256);
   EXPECT_EQ(run.certificates.back().fine_solve_count(), 1);
   // A full-grid chain alone would take more than 10 times as long as one fine solve.
-  const ClusterTiming timing;
+  const ClusterTiming timing =
+      make_cluster_timing(/*state_size_bytes=*/16'000'000, /*step_s=*/0.54);
   EXPECT_LT(replay_on_idle_cluster(problem_, run, timing).acceptance_times_s.back(),
             5 * 391 * timing.step_s);
 }

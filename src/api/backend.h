@@ -75,6 +75,9 @@ class Backend {
   // Creates the model in a worker process and applies complete_problem. Fails with kInvalidArgument
   // if the model is unknown or refuses the job, or if an input blob is not in the store.
   virtual void complete_problem(const pb::Problem& problem, Callback<pb::Problem> callback) = 0;
+  // Times the solvers of `job`, whose problem is complete, in a worker process of this node.
+  virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;
+  virtual CostSnapshot get_cost_snapshot() const = 0;
 
   // `size_bytes` is at most kMaxBlobSizeBytes. Fails with kResourceExhausted if the disk is full.
   virtual Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,

@@ -23,7 +23,7 @@ class EndpointsTest : public testing::Test {
     run.set_slice_count(8);
     run.set_submitted_at_ms(get_unix_time_ms());
     *run.mutable_job()->mutable_problem() = make_test_problem();
-    run.mutable_job()->set_step_cost_us(1e6);
+    backend.costs.demands[kRunId].set_fine_solve_us(100e6);
     for (const bool is_alive : {true, false}) {
       pb::MemberStatus& member = *cluster.add_members();
       member.set_name(is_alive ? "live" : "dead");
@@ -140,6 +140,45 @@ TEST_F(EndpointsTest, PlanCountsOnlyLiveCapacityAndTheActiveRuns) {
   EXPECT_GE(plan["duration_s"], plan["jobs"][1]["duration_s"]);
   EXPECT_THAT(call_endpoint("POST", "/v1/plan", {{"jobs", {make_job(), make_job(-1)}}}, 400).dump(),
               HasSubstr("jobs[1]: tolerance=-1"));
+}
+
+TEST_F(EndpointsTest, PlanScalesItsSamplesToTheMeanSpeedOfThePeers) {
+  const json body{{"jobs", {make_job(), make_job(0)}}, {"peer_serial_durations_s", {100, 300}}};
+  EXPECT_DOUBLE_EQ(call_endpoint("POST", "/v1/plan", body)["jobs"][1]["serial_duration_s"], 150);
+  EXPECT_THAT(call_endpoint("POST", "/v1/plan",
+                            {{"jobs", {make_job()}}, {"peer_serial_durations_s", {0}}}, 400)
+                  .dump(),
+              HasSubstr("peer_serial_durations_s"));
+}
+
+TEST_F(EndpointsTest, PlanWithoutASampleValidatesAndPredictsNoTime) {
+  const json body{{"jobs", {make_job()}}};
+  EXPECT_FALSE(call_endpoint("POST", "/v1/plan?sample=0", body).contains("duration_s"));
+  EXPECT_EQ(backend.sample_count, 0);
+  backend.sample = Error{ErrorCode::kModelFailure, "the worker crashed"};
+  const json plan = call_endpoint("POST", "/v1/plan", body);
+  EXPECT_FALSE(plan.contains("duration_s"));
+  EXPECT_THAT(plan["jobs"][0]["warnings"].dump(), HasSubstr("the worker crashed"));
+}
+
+TEST_F(EndpointsTest, StatusSamplesAnUntimedRunOnce) {
+  backend.costs.demands.clear();
+  EXPECT_FALSE(call_endpoint("GET", run_path).contains("expected_finish_at_ms"));
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(call_endpoint("GET", run_path + "?activity=1").contains("expected_finish_at_ms"));
+  }
+  EXPECT_EQ(backend.sample_count, 1);
+}
+
+TEST_F(EndpointsTest, StatusHasTheGangAndItsWaste) {
+  pb::RunDemand& demand = backend.costs.demands[kRunId];
+  demand.mutable_member_node_hashes()->Resize(3, 0);
+  demand.mutable_gang_usage()->set_task_count(2);
+  demand.mutable_gang_usage()->set_wasted_slot_us(50e6);
+  const json status = call_endpoint("GET", run_path);
+  EXPECT_EQ(status["gang_size"], 3);
+  EXPECT_EQ(status["gang_wasted_slot_s"], 50);
+  EXPECT_EQ(status["gang_waste_ratio"], 0.25);
 }
 
 TEST_F(EndpointsTest, OnlyAnActiveRunHasAnExpectedFinish) {

@@ -31,6 +31,13 @@ class FakeBackend final : public Backend {
                                 .tolerance = problem.tolerance()}));
   }
 
+  void sample_solvers(const pb::Job& /*job*/, Callback<SolverSample> callback) override {
+    ++sample_count;
+    callback(sample);
+  }
+
+  CostSnapshot get_cost_snapshot() const override { return costs; }
+
   Result<std::unique_ptr<BlobUpload>> create_blob_upload(const Digest& digest,
                                                          int64_t /*size_bytes*/) override {
     return std::unique_ptr<BlobUpload>(std::make_unique<Upload>(*this, digest));
@@ -53,6 +60,9 @@ class FakeBackend final : public Backend {
   std::vector<TaskSpan> get_task_spans() const override { return {}; }
 
   bool has_joined = true;
+  Result<SolverSample> sample = SolverSample{1, 1};
+  int sample_count = 0;
+  CostSnapshot costs;
   bool defers_validations = false;
   int corrupt_read_count = 0;
   std::function<pb::ClientResponse(const pb::ClientRequest&)> answer_request =

@@ -3,11 +3,10 @@
 
 #include "api/endpoints.h"
 #include "api/limits.h"
+#include "api/plan.h"
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
-#include "job/scheme_json.h"
-#include "scheme/problem/problem.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::api {
@@ -36,12 +35,25 @@ void submit_complete_job(Service& service, const std::string& request_id,
                     forward_errors<pb::ClientResponse>(respond, handle_answer));
 }
 
-Result<std::vector<pb::Job>> parse_plan_request(const json& body) {
+struct PlanRequest {
+  std::vector<pb::Job> jobs;
+  std::vector<double> peer_serial_durations_s;
+};
+
+Result<PlanRequest> parse_plan_request(const json& body) {
   JsonReader reader(body, "the request body");
   const json* documents = reader.get_value("jobs");
   if (documents == nullptr || !documents->is_array() || documents->empty() ||
       documents->size() > kMaxActiveRunCount) {
     reader.refuse_value("jobs", fmt::format("an array of 1 to {} jobs", kMaxActiveRunCount));
+  }
+  const json* durations = reader.get_value("peer_serial_durations_s");
+  const auto is_duration = [](const json& value) {
+    return value.is_number() && value >= 1e-12 && value <= 1e18;
+  };
+  if (durations != nullptr &&
+      !(durations->is_array() && std::ranges::all_of(*durations, is_duration))) {
+    reader.refuse_value("peer_serial_durations_s", "an array of numbers from 1e-12 to 1e18");
   }
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -52,46 +64,8 @@ Result<std::vector<pb::Job>> parse_plan_request(const json& body) {
     if (!job) return add_job_index(job.error(), jobs.size(), documents->size());
     jobs.push_back(*std::move(job));
   }
-  return jobs;
-}
-
-json format_plan(std::span<const pb::Job> jobs, const WorkloadForecast& forecast) {
-  const int64_t now_ms = get_unix_time_ms();
-  json planned_jobs = json::array();
-  double duration_s = 0;
-  int64_t storage_bytes = 0;
-  for (size_t index = 0; index < jobs.size(); ++index) {
-    const pb::Problem& problem = jobs[index].problem();
-    const RunForecast& run = forecast.additional_runs[index];
-    duration_s = std::max(duration_s, run.remaining_s);
-    storage_bytes += run.storage_size_bytes;
-    planned_jobs.push_back({{"name", jobs[index].name()},
-                            {"problem_sha256", format_hex(compute_problem_digest(problem))},
-                            {"scheme", format_scheme(problem)},
-                            {"work_ratio", run.work_ratio},
-                            {"result_bytes", run.result_size_bytes},
-                            {"storage_bytes", run.storage_size_bytes},
-                            {"serial_duration_s", run.serial_s},
-                            {"idle_duration_s", run.idle_remaining_s},
-                            {"duration_s", run.remaining_s},
-                            {"expected_finish_at_ms", add_seconds(now_ms, run.remaining_s)},
-                            {"warnings", get_problem_warnings(problem)}});
-  }
-  return {{"jobs", std::move(planned_jobs)},
-          {"duration_s", duration_s},
-          {"expected_finish_at_ms", add_seconds(now_ms, duration_s)},
-          {"storage_bytes", storage_bytes},
-          {"free_disk_bytes", forecast.free_disk_bytes},
-          {"solve_slots", forecast.solve_slot_count},
-          {"active_run_count", forecast.finish_times_ms.size()}};
-}
-
-void plan_complete_jobs(Service& service, std::vector<pb::Job> jobs, const Responder& respond) {
-  auto handle_list = [&service, jobs = std::move(jobs), respond](const pb::ClientResponse&) {
-    respond(make_json_response(format_plan(jobs, service.workload.predict_finish_times(jobs))));
-  };
-  service.workload.list_runs("",
-                             forward_errors<pb::ClientResponse>(respond, std::move(handle_list)));
+  return PlanRequest{std::move(jobs),
+                     durations ? durations->get<std::vector<double>>() : std::vector<double>()};
 }
 
 }  // namespace
@@ -121,13 +95,19 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
 Result<void> plan_jobs(Service& service, const Request& request, const Responder& respond) {
   const Result<json> body = parse_json(request.body);
   RETURN_IF_ERROR(body);
-  Result<std::vector<pb::Job>> parsed_jobs = parse_plan_request(*body);
-  RETURN_IF_ERROR(parsed_jobs);
+  Result<PlanRequest> plan = parse_plan_request(*body);
+  RETURN_IF_ERROR(plan);
+  const json parameters = parse_numeric_query(request);
+  JsonReader query(parameters, "the query");
+  const PlanOptions options{query.get_integer("sample", 0, 1, 1) == 1,
+                            plan->peer_serial_durations_s};
+  query.refuse_unread_keys();
+  RETURN_IF_ERROR(query.get_result());
 
-  const auto handle_jobs = [&service, respond](std::vector<pb::Job> jobs) {
-    plan_complete_jobs(service, std::move(jobs), respond);
+  const auto handle_jobs = [&service, options, respond](const std::vector<pb::Job>& jobs) {
+    respond_with_plan(service.workload, jobs, options, respond);
   };
-  service.validator.complete_jobs(*std::move(parsed_jobs),
+  service.validator.complete_jobs(std::move(plan->jobs),
                                   forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
   return {};
 }

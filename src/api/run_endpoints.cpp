@@ -41,6 +41,10 @@ json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& 
       finish_time != forecast.finish_times_ms.end()) {
     document["expected_finish_at_ms"] = finish_time->second;
   }
+  const auto demand = forecast.costs.demands.find(run.run_id());
+  if (is_active(run) && demand != forecast.costs.demands.end()) {
+    document.update(format_gang_usage(demand->second));
+  }
   return document;
 }
 
@@ -164,8 +168,13 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
   const auto handle_answer = [&service, includes_job, includes_activity,
                               respond](const pb::ClientResponse& answer) {
     json extra_fields = includes_job ? format_job_details(answer.run().job()) : json::object();
-    if (includes_activity) extra_fields["activity"] = format_activity(answer.run());
-    respond_with_run(service, answer.run(), std::move(extra_fields), respond);
+    if (!includes_activity)
+      return respond_with_run(service, answer.run(), std::move(extra_fields), respond);
+    extra_fields["activity"] = format_activity(answer.run());
+    service.workload.sample_untimed_run(answer.run(),
+                                        [&service, run = answer.run(), extra_fields, respond] {
+                                          respond_with_run(service, run, extra_fields, respond);
+                                        });
   };
   send_node_request(service.backend, node_request,
                     forward_errors<pb::ClientResponse>(respond, handle_answer));

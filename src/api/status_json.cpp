@@ -132,6 +132,14 @@ json format_activity(const pb::RunStatus& run) {
   return slices;
 }
 
+json format_gang_usage(const pb::RunDemand& demand) {
+  const pb::GangUsage& usage = demand.gang_usage();
+  const double serial_us = static_cast<double>(usage.task_count()) * demand.fine_solve_us();
+  return {{"gang_size", demand.member_node_hashes_size()},
+          {"gang_wasted_slot_s", usage.wasted_slot_us() / 1e6},
+          {"gang_waste_ratio", serial_us > 0 ? usage.wasted_slot_us() / serial_us : 0}};
+}
+
 json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluster) {
   UrlsByName live_urls;
   for (const pb::MemberStatus& member : cluster.members()) {

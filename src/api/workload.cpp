@@ -6,12 +6,14 @@
 #include <utility>
 
 #include "api/status_json.h"
+#include "forecast/run_model.h"
 
 namespace parareal::api {
 namespace {
 
 constexpr std::chrono::seconds kMaxCacheAge{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
+constexpr std::chrono::seconds kSampleTimeout{3};
 
 }  // namespace
 
@@ -23,19 +25,20 @@ void Workload::list_runs(const std::string& referenced_node_name,
   last_listing_time_ = std::chrono::steady_clock::now();
   pb::ClientRequest request;
   request.mutable_list_runs()->set_referenced_node_name(referenced_node_name);
-  send_node_request(backend_, request,
-                    [this, callback = std::move(callback)](Result<pb::ClientResponse> answer) {
-                      if (!answer) return callback(std::move(answer));
-                      const auto list = std::make_shared<pb::ClientResponse>(*std::move(answer));
-                      record_run_list(*list, add_timeout([callback, list] { callback(*list); }));
-                    });
+  send_node_request(
+      backend_, request, [this, callback = std::move(callback)](Result<pb::ClientResponse> answer) {
+        if (!answer) return callback(std::move(answer));
+        const auto list = std::make_shared<pb::ClientResponse>(*std::move(answer));
+        record_run_list(*list, add_timeout(kRefreshTimeout, [callback, list] { callback(*list); }));
+      });
 }
 
 void Workload::refresh_cache(const std::function<void()>& callback) {
   if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < kMaxCacheAge) {
     return callback();
   }
-  list_runs("", [finish = add_timeout(callback)](const Result<pb::ClientResponse>&) { finish(); });
+  list_runs("", [finish = add_timeout(kRefreshTimeout, callback)](
+                    const Result<pb::ClientResponse>&) { finish(); });
 }
 
 void Workload::record_run(const pb::RunStatus& run) {
@@ -47,31 +50,54 @@ void Workload::record_run(const pb::RunStatus& run) {
   if (!run.has_job() && !active_runs_.contains(run.run_id())) return;
   ActiveRun& active_run = active_runs_[run.run_id()];
   if (run.has_job()) active_run.input.job = run.job();
+  active_run.input.run_id = run.run_id();
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
-  active_run.submitted_at_ms = run.submitted_at_ms();
 }
 
-WorkloadForecast Workload::predict_finish_times(std::span<const pb::Job> additional_jobs) const {
-  const int64_t now_ms = get_unix_time_ms();
-  std::vector<ForecastInput> inputs;
-  for (const auto& [run_id, run] : active_runs_) {
-    inputs.push_back(run.input);
-    inputs.back().elapsed_s = std::max(0.0, (now_ms - run.submitted_at_ms) / 1e3);
+void Workload::sample_untimed_run(const pb::RunStatus& run, const std::function<void()>& callback) {
+  record_run(run);
+  const auto entry = active_runs_.find(run.run_id());
+  if (entry == active_runs_.end() || entry->second.has_requested_sample ||
+      estimate_fine_solve_s(entry->second.input, backend_.get_cost_snapshot()) > 0) {
+    return callback();
   }
-  for (const pb::Job& job : additional_jobs) inputs.emplace_back().job = job;
-  const Forecast forecast = compute_forecast(inputs, solve_slot_count_);
+  entry->second.has_requested_sample = true;
+  sampler_.sample_jobs(
+      {run.job()}, [this, run_id = run.run_id(), finish = add_timeout(kSampleTimeout, callback)](
+                       const SolverSampler::Samples& samples) {
+        const auto sampled_run = active_runs_.find(run_id);
+        if (samples[0] && sampled_run != active_runs_.end())
+          sampled_run->second.input.sample = *samples[0];
+        finish();
+      });
+}
 
-  WorkloadForecast result{{}, {}, solve_slot_count_, free_disk_bytes_};
-  auto run_forecast = forecast.runs.begin();
+WorkloadForecast Workload::predict_finish_times(
+    std::span<const ForecastInput> additional_jobs) const {
+  const int64_t now_ms = get_unix_time_ms();
+  WorkloadForecast result{{},
+                          backend_.get_cost_snapshot(),
+                          active_runs_.size(),
+                          {},
+                          solve_slot_count_,
+                          free_disk_bytes_};
+  std::vector<ForecastInput> inputs;
+  inputs.reserve(active_runs_.size() + additional_jobs.size());
+  for (const auto& [run_id, run] : active_runs_) inputs.push_back(run.input);
+  inputs.insert(inputs.end(), additional_jobs.begin(), additional_jobs.end());
+  const std::vector<RunForecast> forecasts =
+      compute_forecast(inputs, solve_slot_count_, result.costs);
+
+  auto forecast = forecasts.begin();
   for (const auto& [run_id, run] : active_runs_) {
-    // Without a known capacity there is no honest prediction.
-    if (solve_slot_count_ > 0) {
-      result.finish_times_ms[run_id] = add_seconds(now_ms, run_forecast->remaining_s);
+    // Without a known capacity and solve time, a prediction would be arbitrary.
+    if (solve_slot_count_ > 0 && forecast->is_measured) {
+      result.finish_times_ms[run_id] = add_seconds(now_ms, forecast->remaining_s);
     }
-    ++run_forecast;
+    ++forecast;
   }
-  result.additional_runs.assign(run_forecast, forecast.runs.end());
+  result.additional_runs.assign(forecast, forecasts.end());
   return result;
 }
 
@@ -117,11 +143,12 @@ void Workload::record_capacity(const pb::ClusterStatus& cluster) {
   }
 }
 
-std::function<void()> Workload::add_timeout(std::function<void()> callback) const {
+std::function<void()> Workload::add_timeout(std::chrono::seconds timeout,
+                                            std::function<void()> callback) const {
   auto call_once = [pending = std::make_shared<std::function<void()>>(std::move(callback))] {
     if (*pending) std::exchange(*pending, nullptr)();
   };
-  schedule_(kRefreshTimeout, call_once);
+  schedule_(timeout, call_once);
   return call_once;
 }
 

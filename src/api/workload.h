@@ -10,12 +10,15 @@
 #include <vector>
 
 #include "api/node_client.h"
+#include "api/solver_sampler.h"
 #include "forecast/forecast.h"
 
 namespace parareal::api {
 
 struct WorkloadForecast {
-  std::map<std::string, int64_t> finish_times_ms;  // Unix time, by the ID of an active run.
+  std::map<std::string, int64_t> finish_times_ms;  // Unix time, by the ID of a timed run.
+  CostSnapshot costs;
+  size_t active_run_count = 0;
   std::vector<RunForecast> additional_runs;
   int solve_slot_count = 0;
   int64_t free_disk_bytes = 0;
@@ -34,21 +37,28 @@ class Workload {
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);
 
-  WorkloadForecast predict_finish_times(std::span<const pb::Job> additional_jobs = {}) const;
+  // Samples the solvers of `run`, which has its job, once, if it is active and has not timed a
+  // solve. Calls `callback` within a few seconds in any case.
+  void sample_untimed_run(const pb::RunStatus& run, const std::function<void()>& callback);
+  SolverSampler& get_sampler() { return sampler_; }
+
+  WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {}) const;
 
  private:
   struct ActiveRun {
     ForecastInput input;
-    int64_t submitted_at_ms = 0;
+    bool has_requested_sample = false;
   };
 
   void record_run_list(const pb::ClientResponse& list, const std::function<void()>& callback);
   void record_capacity(const pb::ClusterStatus& cluster);
-  // Returns a function that calls `callback`, once; it is also called after the refresh timeout.
-  std::function<void()> add_timeout(std::function<void()> callback) const;
+  // Returns a function that calls `callback`, once; it is also called after `timeout`.
+  std::function<void()> add_timeout(std::chrono::seconds timeout,
+                                    std::function<void()> callback) const;
 
   Backend& backend_;
   Scheduler schedule_;
+  SolverSampler sampler_{backend_};
   std::map<std::string, ActiveRun> active_runs_;
   int solve_slot_count_ = 0;
   int64_t free_disk_bytes_ = 0;

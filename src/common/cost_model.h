@@ -13,6 +13,11 @@ struct SolverSample {
   double coarse_work_s = 0;  // Of the chain's solver, per fine step of its counted work.
 };
 
+// What a task costs besides its computation. A solve that a node has timed includes it.
+inline constexpr double kTaskOverheadS = 0.002;
+inline constexpr double kTaskInputBytesPerS = 1070e6;
+inline constexpr double kTaskOutputBytesPerS = 320e6;
+
 // Assumed until transfers have been timed.
 inline constexpr double kDefaultTransferBytesPerS = 125e6;
 

@@ -18,6 +18,7 @@ struct BackendServices {
   NodeHost& host;
   ProblemCompleter& problem_completer;
   std::function<std::vector<api::Metric>()> collect_metrics;
+  std::function<void(const pb::Job&, const api::Callback<SolverSample>&)> sample_job;
 };
 
 class ApiBackend final : public api::Backend {
@@ -32,6 +33,10 @@ class ApiBackend final : public api::Backend {
                                                               int64_t size_bytes) override;
   void read_blob(const Digest& digest, size_t maximum_size_bytes,
                  api::Callback<api::BlobContent> callback) override;
+  void sample_solvers(const pb::Job& job, api::Callback<SolverSample> callback) override {
+    services_.sample_job(job, callback);
+  }
+  CostSnapshot get_cost_snapshot() const override { return services_.host.get_cost_snapshot(); }
   NodeStatistics get_node_statistics() const override;
   std::vector<api::Metric> get_metrics() const override;
   std::vector<api::TaskSpan> get_task_spans() const override;

@@ -237,7 +237,11 @@ class Daemon {
     host_.emplace(services, node_config, stored_state);
     backend_.emplace(BackendServices{
         event_loop_, transfer_loop_, *store_, *host_, *problem_completer_,
-        [this, services] { return collect_metrics(services, link_context_->statistics, *host_); }});
+        [this, services] { return collect_metrics(services, link_context_->statistics, *host_); },
+        [this](const pb::Job& job, const api::Callback<SolverSample>& callback) {
+          sample_job(event_loop_.get_executor(), *store_, problem_completer_->get_command(),
+                     config_.cost_scale, job, callback);
+        }});
     const api::ServerConfig server_config{
         .node_name = node_config.name,
         .listen_host = config_.api_listen_address.host,

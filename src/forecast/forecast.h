@@ -2,40 +2,42 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
+#include "protocol/demands/cost_snapshot.h"
 #include "protocol/job.pb.h"
 
 namespace parareal {
 
 struct ForecastInput {
   pb::Job job;  // Its problem is complete.
-  // The progress so far, as in pb::RunStatus; all 0 for a job that has not been submitted.
+  // As in pb::RunStatus; empty and 0 for a job that has not been submitted.
+  std::string run_id{};
   int accepted_count = 0;
   double work_ratio = 0;
-  double elapsed_s = 0;  // Since submission.
+  // At the slots' mean speed. It counts until the run has timed a solve.
+  std::optional<SolverSample> sample{};
 };
 
 struct RunForecast {
+  // False without a sample and a timed solve. The times are then those of an average run.
+  bool is_measured = false;
   double remaining_s = 0;          // Until the run ends, given all other runs.
-  double idle_remaining_s = 0;     // The same if it had the cluster to itself.
-  double serial_s = 0;             // The serial fine solve on one slot.
+  double serial_s = 0;             // The serial fine solve on one slot of mean speed.
   double work_ratio = 0;           // W of the whole run.
   int64_t result_size_bytes = 0;   // One copy of every slice's output.
-  int64_t storage_size_bytes = 0;  // The peak: all saved copies, and a latency run's logs.
+  int64_t storage_size_bytes = 0;  // What admission reserves.
 };
 
-struct Forecast {
-  std::vector<RunForecast> runs;  // In the order of the inputs.
-  double makespan_s = 0;          // The largest remaining_s.
-  double remaining_work_s = 0;    // In slot-seconds.
-  double utilization = 0;         // remaining_work_s / (makespan_s * solve_slot_count)
-  int64_t storage_size_bytes = 0;
-};
+// `inputs` are all unfinished runs, and the result has their order. `solve_slot_count` is the total
+// of the live, active nodes; a count below 1 is treated as 1. Takes O(inputs.size()^2) time.
+std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
+                                          int solve_slot_count, const CostSnapshot& costs);
 
-// `inputs` are all unfinished runs, and `solve_slot_count` is the total of the live, active nodes;
-// a count below 1 is treated as 1. Takes O(inputs.size()^2) time.
-Forecast compute_forecast(std::span<const ForecastInput> inputs, int solve_slot_count);
+// The largest remaining_s.
+double get_makespan_s(std::span<const RunForecast> runs);
 
 }  // namespace parareal

@@ -2,125 +2,141 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace parareal {
 namespace {
 
-constexpr double kHourS = 3600;
+constexpr int kSliceCount = 500;
+constexpr double kSolveS = 200;
+constexpr double kSerialS = kSliceCount * kSolveS;
 
-ForecastInput make_standard_run() {
-  ForecastInput input;
-  input.job.set_step_cost_us(540000);
+ForecastInput make_sequential_run(int max_tile_count = 0) {
+  ForecastInput input{.job = {}, .run_id = "run", .sample = SolverSample{0.5, 0.5}};
   pb::Problem& problem = *input.job.mutable_problem();
   problem.set_step_count(200000);
-  problem.set_slice_count(512);
-  problem.set_tolerance(1e-3);
+  problem.set_slice_count(kSliceCount);
   problem.set_state_size_bytes(16'000'000);
-  problem.mutable_error_bounds()->mutable_budgets()->Resize(512, 1e-3);
-  problem.mutable_scheme()->set_max_window(64);
+  problem.set_max_tile_count(max_tile_count);
+  problem.mutable_scheme()->set_coarse_solver_index(-1);
+  problem.mutable_scheme()->set_predicted_work_ratio(1);
+  problem.mutable_scheme()->set_predicted_chain_ratio(1);
   return input;
 }
 
-ForecastInput make_latency_run() {
-  ForecastInput input = make_standard_run();
-  input.job.mutable_problem()->mutable_scheme()->mutable_latency();
-  input.job.mutable_problem()->mutable_scheme()->set_max_window(512);
+ForecastInput make_windowed_run() {
+  ForecastInput input = make_sequential_run();
+  input.job.mutable_problem()->set_tolerance(1e-3);
+  pb::SchemeParameters& scheme = *input.job.mutable_problem()->mutable_scheme();
+  scheme.set_coarse_solver_index(0);
+  scheme.set_max_window(64);
+  scheme.set_predicted_work_ratio(2);
+  scheme.set_predicted_chain_ratio(0.1);
   return input;
 }
 
-TEST(ForecastTest, EmptyInputTakesNoTime) {
-  const Forecast forecast = compute_forecast({}, 0);
-  EXPECT_EQ(forecast.makespan_s, 0);
-  EXPECT_EQ(forecast.utilization, 0);
+double predict_makespan_s(const std::vector<ForecastInput>& inputs, int slot_count,
+                          const CostSnapshot& costs = {}) {
+  return get_makespan_s(compute_forecast(inputs, slot_count, costs));
 }
 
-TEST(ForecastTest, ZeroToleranceTakesSerialTime) {
-  ForecastInput input = make_standard_run();
-  input.job.mutable_problem()->set_tolerance(0);
-  const RunForecast run = compute_forecast({&input, 1}, 512).runs[0];
+TEST(ForecastTest, EmptyInputTakesNoTime) { EXPECT_EQ(predict_makespan_s({}, 0), 0); }
+
+TEST(ForecastTest, UnsplitSequentialRunTakesItsSampledTimeWhateverItsArtificialCost) {
+  ForecastInput input = make_sequential_run();
+  input.job.set_step_cost_us(1e7);
+  const RunForecast run = compute_forecast({&input, 1}, 512, {})[0];
   EXPECT_EQ(run.work_ratio, 1);
-  EXPECT_DOUBLE_EQ(run.serial_s, 30 * kHourS);
-  EXPECT_NEAR(run.remaining_s / run.serial_s, 1, 0.01);
+  EXPECT_DOUBLE_EQ(run.serial_s, kSerialS);
+  EXPECT_NEAR(run.remaining_s / kSerialS, 1, 0.01);
+  input.sample.reset();
+  EXPECT_FALSE(compute_forecast({&input, 1}, 512, {})[0].is_measured);
 }
 
-TEST(ForecastTest, RunWithoutCoarseSolverOrBudgetTakesSerialTime) {
-  std::vector<ForecastInput> inputs(2, make_standard_run());
-  inputs[0].job.mutable_problem()->mutable_scheme()->set_coarse_solver_index(-1);
-  auto& budgets = *inputs[1].job.mutable_problem()->mutable_error_bounds()->mutable_budgets();
-  std::fill(budgets.begin(), budgets.end() - 1, 0.0);
-  for (const RunForecast& run : compute_forecast(inputs, 512).runs) {
-    EXPECT_EQ(run.work_ratio, 1);
-    EXPECT_NEAR(run.remaining_s / run.serial_s, 1, 0.01);
+TEST(ForecastTest, MeasuredSolveTimeSpeedAndTransferRateReplaceTheAssumptions) {
+  CostSnapshot costs;
+  costs.demands["run"].set_fine_solve_us(2e6 * kSolveS);
+  costs.mean_solve_time_ratio = 1.5;
+  EXPECT_NEAR(predict_makespan_s({make_sequential_run()}, 8, costs) / kSerialS, 3, 0.01);
+  costs.transfer_bytes_per_s = 16e6 / kSolveS;
+  EXPECT_NEAR(predict_makespan_s({make_sequential_run()}, 8, costs) / kSerialS, 4, 0.1);
+}
+
+TEST(ForecastTest, GangWorksAtItsMeasuredEfficiencyAndSizeLimit) {
+  const ForecastInput input = make_sequential_run(256);
+  EXPECT_NEAR(predict_makespan_s({input}, 8) / (kSerialS / 8), 1.1, 0.1);
+  CostSnapshot costs;
+  pb::RunDemand& demand = costs.demands["run"];
+  demand.set_gang_work(kSliceCount);
+  demand.mutable_gang_usage()->set_task_count(5);
+  demand.mutable_gang_usage()->set_slot_us_per_work(2e6 * kSolveS);
+  demand.mutable_gang_usage()->set_mean_size(8);
+  EXPECT_NEAR(predict_makespan_s({input}, 8, costs) / (kSerialS / 8), 2, 0.01);
+  demand.set_max_gang_size(8);
+  demand.mutable_member_node_hashes()->Resize(8, 0);
+  EXPECT_NEAR(predict_makespan_s({input}, 512, costs) / (kSerialS / 8), 2, 0.01);
+}
+
+TEST(ForecastTest, SampledCoarseSolverSetsTheChainsTime) {
+  ForecastInput input = make_windowed_run();
+  input.sample = {0.5, 1.5};
+  EXPECT_NEAR(predict_makespan_s({input}, 512) / kSerialS, 0.3, 0.02);
+}
+
+TEST(ForecastTest, SolveWithSeveralSlotsOccupiesThemAll) {
+  ForecastInput input = make_windowed_run();
+  input.job.mutable_problem()->set_slots_per_solve(4);
+  EXPECT_NEAR(predict_makespan_s({input}, 32) / predict_makespan_s({make_windowed_run()}, 8), 1,
+              0.01);
+}
+
+TEST(ForecastTest, PreemptedRunEndsItsOwnRemainingTimeAfterTheUrgentOne) {
+  std::vector<ForecastInput> inputs(2, make_sequential_run(256));
+  inputs[0].accepted_count = kSliceCount / 2;
+  inputs[0].work_ratio = 1;
+  inputs[1].job.set_priority(pb::PRIORITY_URGENT);
+  const double idle_s = predict_makespan_s({inputs[1]}, 6);
+  const std::vector<RunForecast> runs = compute_forecast(inputs, 6, {});
+  EXPECT_NEAR(runs[1].remaining_s / idle_s, 1, 0.01);
+  EXPECT_NEAR(runs[0].remaining_s / idle_s, 1.5, 0.02);
+}
+
+TEST(ForecastTest, OwnerWithLittleWorkEndsSooner) {
+  std::vector<ForecastInput> inputs(10, make_sequential_run(256));
+  inputs[0].job.set_owner("other");
+  const std::vector<RunForecast> runs = compute_forecast(inputs, 40, {});
+  EXPECT_LT(runs[0].remaining_s, 0.7 * runs[1].remaining_s);
+}
+
+TEST(ForecastTest, AcceptedSlicesCorrectTheWorkRatioAndShortenTheRunToZero) {
+  ForecastInput input = make_windowed_run();
+  input.work_ratio = 4;
+  input.accepted_count = kSliceCount / 2;
+  EXPECT_NEAR(predict_makespan_s({input}, 4) / kSerialS, 0.5, 0.02);
+  input.accepted_count = kSliceCount;
+  EXPECT_EQ(predict_makespan_s({input}, 4), 0);
+}
+
+TEST(ForecastTest, RandomNightsEndBetweenTheirFloorAndTheirTimeOnOneSlot) {
+  for (int seed = 0; seed < 30; ++seed) {
+    std::mt19937 generator(seed);
+    std::vector<ForecastInput> inputs(1 + generator() % 20);
+    double work_s = 0;
+    for (ForecastInput& input : inputs) {
+      input = generator() % 2 ? make_windowed_run() : make_sequential_run(generator() % 64);
+      const double step_s = 0.01 * (1 + generator() % 100);
+      input.sample = {step_s, step_s};
+      input.job.set_priority(static_cast<pb::Priority>(generator() % 3));
+      input.job.set_owner(std::to_string(generator() % 3));
+      work_s += step_s * 200000 * input.job.problem().scheme().predicted_work_ratio();
+    }
+    const int slot_count = 1 << generator() % 12;
+    const std::vector<RunForecast> runs = compute_forecast(inputs, slot_count, {});
+    for (const RunForecast& run : runs)
+      EXPECT_GE(run.remaining_s, run.serial_s / slot_count) << "seed=" << seed;
+    EXPECT_GE(get_makespan_s(runs), work_s / slot_count) << "seed=" << seed;
+    EXPECT_LE(get_makespan_s(runs), 1.1 * work_s) << "seed=" << seed;
   }
-}
-
-TEST(ForecastTest, MakespanIsAtLeastWorkOverCapacityAndTheSlowestRun) {
-  const std::vector<ForecastInput> inputs(40, make_standard_run());
-  for (const int slot_count : {1, 64, 512, 100000}) {
-    const Forecast forecast = compute_forecast(inputs, slot_count);
-    EXPECT_GE(forecast.makespan_s * (1 + 1e-9), forecast.remaining_work_s / slot_count);
-    EXPECT_GE(forecast.makespan_s * (1 + 1e-9), forecast.runs[0].idle_remaining_s);
-  }
-}
-
-TEST(ForecastTest, UrgentRunIsNotDelayedByOthers) {
-  std::vector<ForecastInput> inputs(80, make_standard_run());
-  inputs[7].job.set_priority(pb::PRIORITY_URGENT);
-  const Forecast forecast = compute_forecast(inputs, 512);
-  EXPECT_NEAR(forecast.runs[7].remaining_s / forecast.runs[7].idle_remaining_s, 1, 0.05);
-  EXPECT_GT(forecast.runs[0].remaining_s, 1.5 * forecast.runs[7].remaining_s);
-}
-
-TEST(ForecastTest, RunWithoutArtificialCostFollowsItsOwnPace) {
-  ForecastInput input = make_standard_run();
-  input.job.set_step_cost_us(0);
-  input.accepted_count = 128;
-  input.work_ratio = 2;
-  input.elapsed_s = kHourS;
-  EXPECT_DOUBLE_EQ(compute_forecast({&input, 1}, 512).makespan_s, 3 * kHourS);
-}
-
-TEST(ForecastTest, ProgressShortensTheRemainingTimeToZero) {
-  ForecastInput input = make_standard_run();
-  input.work_ratio = 2.2;
-  double previous_s = 100 * kHourS;
-  for (input.accepted_count = 0; input.accepted_count <= 512; input.accepted_count += 64) {
-    const double remaining_s = compute_forecast({&input, 1}, 512).makespan_s;
-    EXPECT_LT(remaining_s, previous_s);
-    previous_s = remaining_s;
-  }
-  EXPECT_EQ(previous_s, 0);
-}
-
-TEST(ForecastTest, LatencyRunKeepsItsFinishTimeBeforeAnySliceAccepts) {
-  ForecastInput input = make_latency_run();
-  const double duration_s = compute_forecast({&input, 1}, 512).makespan_s;
-  input.elapsed_s = 0.8 * duration_s;
-  EXPECT_NEAR(compute_forecast({&input, 1}, 512).makespan_s / duration_s, 0.2, 1e-6);
-}
-
-TEST(ForecastTest, LateRunFollowsItsAcceptedSlices) {
-  ForecastInput input = make_standard_run();
-  const double duration_s = compute_forecast({&input, 1}, 512).makespan_s;
-  input.elapsed_s = 10 * duration_s;
-  input.accepted_count = 256;
-  input.work_ratio = 2.4;
-  EXPECT_NEAR(compute_forecast({&input, 1}, 512).makespan_s / duration_s, 0.5, 0.1);
-}
-
-TEST(ForecastTest, TimeBehindRunsOfHigherPriorityIsNotProgress) {
-  std::vector<ForecastInput> inputs(200, make_standard_run());
-  inputs[0] = make_latency_run();
-  inputs[0].job.set_priority(pb::PRIORITY_LOW);
-  const double initial_s = compute_forecast(inputs, 512).runs[0].idle_remaining_s;
-  for (ForecastInput& input : inputs) input.elapsed_s = kHourS;
-  EXPECT_NEAR(compute_forecast(inputs, 512).runs[0].idle_remaining_s / initial_s, 1, 0.01);
-}
-
-TEST(ForecastTest, StorageOfALatencyRunIncludesItsLogs) {
-  const std::vector<ForecastInput> inputs{make_standard_run(), make_latency_run()};
-  const Forecast forecast = compute_forecast(inputs, 512);
-  EXPECT_EQ(forecast.runs[0].storage_size_bytes, 4 * forecast.runs[0].result_size_bytes);
-  EXPECT_GT(forecast.runs[1].storage_size_bytes, 16 * forecast.runs[1].result_size_bytes);
 }
 
 }  // namespace

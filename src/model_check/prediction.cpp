@@ -1,5 +1,8 @@
 #include "model_check/prediction.h"
 
+#include <algorithm>
+
+#include "common/cost_model.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/oracles/idle_cluster_replay.h"
 #include "scheme/oracles/in_process_executor.h"
@@ -21,14 +24,30 @@ Result<void> truncate_problem(const PararealModel& model,
   return complete_problem(**instance, problem);
 }
 
-ClusterTiming scale_timing(const pb::Problem& problem, double step_duration_s) {
-  constexpr double kDefaultStateSizeBytes = 16e6;
-  const double size_ratio =
-      static_cast<double>(problem.state_size_bytes()) / kDefaultStateSizeBytes;
-  ClusterTiming timing{.step_s = step_duration_s};
-  timing.read_s_per_state *= size_ratio;
-  timing.write_s_per_state *= size_ratio;
-  timing.transfer_s_per_state *= size_ratio;
+// An idle cluster has one slot per slice.
+int get_max_gang_size(const pb::Problem& problem, bool is_coarse) {
+  const bool can_split =
+      !is_coarse || std::ranges::count(problem.split_solver_indexes(),
+                                       problem.scheme().coarse_solver_index()) > 0;
+  return can_split ? std::clamp<int>(problem.max_tile_count(), 1, problem.slice_count()) : 1;
+}
+
+ClusterTiming make_expected_timing(const pb::Problem& problem, double step_duration_s) {
+  const auto estimate_speedup = [&](bool is_coarse) {
+    const int size = estimate_useful_gang_size(get_max_gang_size(problem, is_coarse),
+                                               step_duration_s, is_coarse);
+    return size * estimate_gang_efficiency(size, step_duration_s, is_coarse);
+  };
+  ClusterTiming timing = make_cluster_timing(problem.state_size_bytes(), step_duration_s);
+  timing.fine_sweep_speedup = estimate_speedup(/*is_coarse=*/false);
+  timing.coarse_sweep_speedup = estimate_speedup(/*is_coarse=*/true);
+  return timing;
+}
+
+ClusterTiming make_ideal_timing(const pb::Problem& problem) {
+  ClusterTiming timing;
+  timing.fine_sweep_speedup = get_max_gang_size(problem, /*is_coarse=*/false);
+  timing.coarse_sweep_speedup = get_max_gang_size(problem, /*is_coarse=*/true);
   return timing;
 }
 
@@ -52,13 +71,8 @@ Result<Prediction> predict_performance(
   };
   return Prediction{.slice_count = slice_count,
                     .work_ratio = compute_work_ratio(problem, run->certificates),
-                    .speedup = compute_speedup(scale_timing(problem, step_duration_s)),
-                    .ideal_speedup = compute_speedup({.step_s = 1,
-                                                      .task_overhead_s = 0,
-                                                      .read_s_per_state = 0,
-                                                      .write_s_per_state = 0,
-                                                      .message_delay_s = 0,
-                                                      .transfer_s_per_state = 0})};
+                    .speedup = compute_speedup(make_expected_timing(problem, step_duration_s)),
+                    .ideal_speedup = compute_speedup(make_ideal_timing(problem))};
 }
 
 }  // namespace parareal::model_check

@@ -1,6 +1,7 @@
 #include "simulator/night.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "forecast/forecast.h"
@@ -165,17 +166,21 @@ class Night {
     return size_bytes / jobs_[0].problem().state_size_bytes() / jobs_.size() / options_.slice_count;
   }
 
-  double predict_makespan_s() const {
+  // NaN until every active run has timed a solve.
+  double predict_makespan_s() {
     std::vector<ForecastInput> inputs;
     for (size_t index = 0; index < jobs_.size(); ++index) {
-      const double elapsed_s = get_elapsed_s() - result_.runs[index].submission_time_s;
-      if (elapsed_s < 0 || statuses_[index].state() != pb::RUN_STATE_RUNNING) continue;
-      inputs.push_back({jobs_[index], statuses_[index].accepted_count(),
-                        statuses_[index].work_ratio(), elapsed_s});
-      inputs.back().job.mutable_problem()->set_state_size_bytes(
-          std::llround(options_.state_size_mb * 1e6));
+      const pb::RunStatus& status = statuses_[index];
+      if (status.run_id().empty() || status.state() != pb::RUN_STATE_RUNNING) continue;
+      inputs.push_back(
+          {jobs_[index], status.run_id(), status.accepted_count(), status.work_ratio()});
     }
-    return get_elapsed_s() + compute_forecast(inputs, options_.node_count).makespan_s;
+    const auto node = std::ranges::find_if(cluster_.get_nodes(), &SimulatedNode::is_running);
+    if (inputs.empty() || node == cluster_.get_nodes().end()) return std::nan("");
+    const std::vector<RunForecast> runs =
+        compute_forecast(inputs, options_.node_count, node->get_cost_snapshot());
+    if (!std::ranges::all_of(runs, &RunForecast::is_measured)) return std::nan("");
+    return get_elapsed_s() + get_makespan_s(runs);
   }
 
   void summarize_runs() {

@@ -45,9 +45,9 @@ std::string format_plan(const json& plan) {
 
 Result<void> check_deadline(int64_t deadline_ms, json& plan) {
   if (!plan.contains("expected_finish_at_ms")) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--deadline needs a finish time, and the cost of a step is unknown; set "
-                      "cost.step_cost_us in each job");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--deadline needs a finish time, and the solvers of a job could not be timed");
   }
   plan["deadline_at_ms"] = deadline_ms;
   plan["meets_deadline"] = plan["expected_finish_at_ms"] <= deadline_ms;

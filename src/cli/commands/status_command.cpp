@@ -45,6 +45,12 @@ std::string format_activity(const json& activity) {
 
 std::string format_status(const json& status) {
   std::string text = format_run_summary(status);
+  if (status.value("gang_size", 0) > 0 || status.value("gang_wasted_slot_s", 0.0) > 0) {
+    text +=
+        fmt::format("\ngang of {} slots; gangs have wasted {} of slot time, {:.2f} beyond W",
+                    status.at("gang_size").dump(), format_duration(status.at("gang_wasted_slot_s")),
+                    status.at("gang_waste_ratio").get<double>());
+  }
   text +=
       fmt::format("\nowner {}, priority {}, tolerance {}", status.at("owner").get<std::string>(),
                   status.at("priority").get<std::string>(), status.at("tolerance").dump());

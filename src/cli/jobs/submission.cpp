@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr int kSubmissionThreadCount = 8;
+constexpr int kMaxSampledNodeCount = 16;
+constexpr int64_t kMaxSampleUploadBytes = int64_t{256} << 20;
 constexpr int kMaxRequestIdDrawCount = 8;
 // In a smaller cluster, probing a request ID would need more answers than a submission.
 constexpr int kMinProbedNodeCount = 6;
@@ -114,10 +116,41 @@ Result<void> validate_jobs_of_remote_models(ClusterClient& client,
                                             std::span<const LoadedJob> jobs) {
   for (const LoadedJob& job : jobs) {
     if (is_model_installed(job)) continue;
-    const Result<json> plan = plan_jobs(client, {&job, 1});
+    const json body{{"jobs", json::array({format_job(job.job)})}};
+    const Result<json> plan = post_with_inputs(client, "/v1/plan?sample=0", body, {&job, 1});
     if (!plan) return job.attribute_error(plan.error());
   }
   return {};
+}
+
+// The serial duration of `job` on some of the nodes. A node that fails is left out.
+std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job) {
+  const Result<json> cluster = client.call("GET", "/v1/cluster");
+  std::vector<std::string> urls;
+  for (const json& node : cluster ? cluster->value("nodes", json::array()) : json::array()) {
+    if (node.value("alive", false) && node.value("mode", "") == "active")
+      urls.push_back(node.value("api_url", ""));
+  }
+  int64_t input_size_bytes = 1;
+  for (const pb::ModelInput& input : job.get_problem().model().inputs())
+    input_size_bytes += input.blob().size_bytes();
+  std::ranges::shuffle(urls, std::random_device());
+  urls.resize(std::min<int64_t>(
+      {std::ssize(urls), kMaxSampledNodeCount, kMaxSampleUploadBytes / input_size_bytes}));
+
+  const json body{{"jobs", json::array({format_job(job.job)})}};
+  std::vector<double> durations_s(urls.size());
+  const auto sample_on_node = [&](int index) -> Result<void> {
+    if (!upload_inputs(client, urls[index], {&job, 1})) return {};
+    const Result<json> plan = client.call_node(urls[index], "POST", "/v1/plan", body);
+    if (plan)
+      durations_s[index] = plan->value(json::json_pointer("/jobs/0/serial_duration_s"), 0.0);
+    return {};
+  };
+  std::ignore =
+      run_in_parallel(static_cast<int>(urls.size()), kSubmissionThreadCount, sample_on_node);
+  std::erase(durations_s, 0.0);
+  return durations_s;
 }
 
 }  // namespace
@@ -125,6 +158,7 @@ Result<void> validate_jobs_of_remote_models(ClusterClient& client,
 Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
   json body;
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
+  body["peer_serial_durations_s"] = sample_on_peers(client, jobs.front());
   return post_with_inputs(client, "/v1/plan", body, jobs);
 }
 

@@ -31,6 +31,7 @@ RunLeader::RunLeader(LeaderServices& services, std::shared_ptr<Run> run, int sli
       recruiter_(context_, services.demands, services.loads, *run_, advance_call_),
       gang_(context_, *run_, queue_, recruiter_, services.last_attempt_id) {
   const pb::RunDemand* known = services.demands.find(run_->get_id());
+  if (known) meter_ = UsageMeter(*known, context_.runtime.get_time());
   demand_.set_run_id(run_->get_id());
   demand_.set_leader_name(context_.runtime.get_name());
   demand_.set_epoch(known ? known->epoch() + 1 : 0);
@@ -89,6 +90,8 @@ bool RunLeader::handle_member_report(const pb::Envelope& message) {
 
 void RunLeader::handle_result(const pb::TaskResult& result, const GangTiming& timing) {
   gang_.record_task(result, timing);
+  meter_.record_gang_task(result.work() / run_->get_steps_per_slice(), timing,
+                          context_.runtime.get_time());
   const pb::Task& task = queue_.add_result(result, context_.runtime.get_time()).task();
   failure_count_ = 0;
   advance_call_.request();
@@ -152,6 +155,9 @@ void RunLeader::advance() {
   const double share = services_.demands.get_share(run_->get_id()).gang_slot_count;
   const bool has_job = run_->fetch_job({}, advance_call_);
   gang_.advance(has_job ? std::min<double>(share, demand_.max_gang_size()) : 0, limits);
+  meter_.set_slot_counts(gang_.get_attempt_id() ? gang_.get_size() : 0,
+                         services_.demands.get_share(run_->get_id()).task_slot_count,
+                         context_.runtime.get_time());
   answer_requests();
 }
 
@@ -176,7 +182,7 @@ void RunLeader::maintain_sweeps() {
   for (const auto& [key, entry] : requests_) {
     const pb::Task& task = entry.request.task();
     if (entry.request.has_input() && queue_.contains(task) && !queue_.find_result(task)) {
-      services_.exchange.fetch(task.inputs(0).digest(), {entry.requester_name}, advance_call_);
+      services_.exchange.fetch_and_time(task.inputs(0), entry.requester_name, advance_call_);
     }
   }
 }
@@ -235,6 +241,7 @@ void RunLeader::publish_demand() {
       (demand.max_gang_size() > demand_.max_gang_size() &&
        (demand.priority() == pb::PRIORITY_URGENT || gang_.get_task_time() == Duration(0)));
   demand.mutable_member_node_hashes()->Assign(hashes.begin(), hashes.end());
+  meter_.write_demand(demand);
   demand.set_sequence(demand_.sequence() + 1);
   demand_ = std::move(demand);
   published_at_ = runtime.get_time();

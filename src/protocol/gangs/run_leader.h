@@ -10,6 +10,7 @@
 
 #include "protocol/gangs/demand_estimate.h"
 #include "protocol/gangs/gang.h"
+#include "protocol/gangs/usage_meter.h"
 
 namespace parareal {
 
@@ -60,6 +61,7 @@ class RunLeader {
   SweepQueue queue_;
   GangRecruiter recruiter_;
   Gang gang_;
+  UsageMeter meter_{{}, context_.runtime.get_time()};
 
   std::map<std::pair<std::string, std::string>, Request> requests_;  // By task and requester.
   // The kinds and slices of tasks that failed on the gang. Their owners run them on one slot.

@@ -11,13 +11,14 @@ constexpr int kUnsplitTailCount = 3;
 constexpr int kMaxUnansweredCount = 4;
 
 // A longer solve gains more by moving to fast and idle nodes than by staying with its input.
-bool gains_from_residence(const Run& run, const pb::Task& task) {
+bool gains_from_residence(const NodeContext& context, const Run& run, const pb::Task& task) {
   constexpr double kMaxSolveTimePerHop = 5;
   const double ratio =
       task.kind() == pb::TASK_KIND_FINE ? 1 : run.get_problem().scheme().predicted_chain_ratio();
   const double solve_us = ratio * run.estimate_fine_solve_us();
   return solve_us > 0 &&
-         solve_us < kMaxSolveTimePerHop * estimate_delegation_cost(run.get_problem()).count();
+         solve_us <
+             kMaxSolveTimePerHop * estimate_delegation_cost(context, run.get_problem()).count();
 }
 
 }  // namespace
@@ -40,7 +41,8 @@ SweepAnswer SweepClient::request_task(const std::shared_ptr<Run>& run, pb::Sweep
   const pb::Job& job = *run->get_job();
   if (get_max_split_count(job, task.kind(), task.solver_index()) == 1) {
     // The run's one gang is kept for the tasks that can use all its slots.
-    if (get_max_split_count(job, pb::TASK_KIND_FINE, 0) > 1 || !gains_from_residence(*run, task)) {
+    if (get_max_split_count(job, pb::TASK_KIND_FINE, 0) > 1 ||
+        !gains_from_residence(context_, *run, task)) {
       return {};
     }
     request.set_sweep_end_index(request.sweep_end_index() - kUnsplitTailCount);

@@ -11,10 +11,10 @@ using State = ScheduledTask::State;
 
 // A solve that has taken this many times its expected duration is expected to take as long again.
 constexpr double kOverdueFactor = 2;
-// What a solve loses by running elsewhere: a worker's start, and the transfer of two states. Both
-// are above the measured values, so that a marginal solve stays where it is.
-constexpr Duration kDelegationLatency = std::chrono::milliseconds(30);
-constexpr double kDelegationBytesPerS = 16e6;
+// A delegated solve transfers two states, and takes at least the start of a worker. The margin
+// keeps a marginal solve where it is.
+constexpr double kTransferTimeMargin = 3;
+constexpr Duration kMinDelegationCost = std::chrono::milliseconds(30);
 // A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
 // this many times the delegation cost.
 constexpr double kLongChainSolveFactor = 10;
@@ -23,19 +23,20 @@ constexpr size_t kMinPeerCount = 8;
 constexpr int kMaxPushCount = 3;
 
 // Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
-bool delays_solves(const ScheduledTask& task, Instant now) {
+bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
   return !task.is_chain() ||
          (task.is_chain_solve() &&
-          std::max(task.estimate_time(), task.get_active_time(now)) >
-              kLongChainSolveFactor * estimate_delegation_cost(task.job->problem()));
+          std::max(task.estimate_time(), task.get_active_time(context.runtime.get_time())) >
+              kLongChainSolveFactor * estimate_delegation_cost(context, task.job->problem()));
 }
 
 }  // namespace
 
-Duration estimate_delegation_cost(const pb::Problem& problem) {
-  const std::chrono::duration<double> transfer_time(problem.state_size_bytes() /
-                                                    kDelegationBytesPerS);
-  return kDelegationLatency + std::chrono::duration_cast<Duration>(transfer_time);
+Duration estimate_delegation_cost(const NodeContext& context, const pb::Problem& problem) {
+  const std::chrono::duration<double> transfer_time(estimate_transfer_time_s(
+      problem.state_size_bytes(), context.transfer_rate.get_bytes_per_s()));
+  return std::max(kMinDelegationCost,
+                  std::chrono::duration_cast<Duration>(2 * kTransferTimeMargin * transfer_time));
 }
 
 TaskDelegator::TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
@@ -116,8 +117,9 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
   std::vector<std::string> names = choose_peers();
   std::erase_if(names, [&](const std::string& name) {
     const auto remote_time = get_neighbour_solve_time_ratio(name) * solve_time;
-    return local_time <= std::max(kHedgeMargin * remote_time,
-                                  remote_time + estimate_delegation_cost(task.job->problem())) ||
+    return local_time <=
+               std::max(kHedgeMargin * remote_time,
+                        remote_time + estimate_delegation_cost(context_, task.job->problem())) ||
            !context_.membership.can_compute(name, offer.model_id()) ||
            demands_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
@@ -146,7 +148,7 @@ void TaskDelegator::handle_tick() {
 TaskDelegator::Candidate TaskDelegator::find_surplus_solve() const {
   std::vector<std::pair<PriorityKey, TaskId>> solves;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (delays_solves(task, context_.runtime.get_time()) && task.state != State::kDelegated)
+    if (delays_solves(context_, task) && task.state != State::kDelegated)
       solves.emplace_back(scheduler_.get_key(task), task_id);
   }
   std::ranges::sort(solves);

@@ -18,7 +18,7 @@ inline constexpr double kHedgeMargin = 1.25;
 inline constexpr double kStealMargin = 1.1;
 
 // What a solve loses by running on another node than its input's.
-Duration estimate_delegation_cost(const pb::Problem& problem);
+Duration estimate_delegation_cost(const NodeContext& context, const pb::Problem& problem);
 
 class TaskDelegator {
  public:

@@ -8,6 +8,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "common/cost_model.h"
 #include "scheme/machines/slice_machine.h"
 
 namespace parareal {
@@ -57,8 +58,9 @@ class Replayer final : private TaskSource {
            static_cast<double>(problem_.state_size_bytes());
   }
 
-  double compute_duration(const pb::Task& task, const pb::TaskResult& result) const {
-    double duration_s = timing_.task_overhead_s + result.work() * timing_.step_s;
+  double compute_duration(const pb::Task& task, const pb::TaskResult& result,
+                          double speedup) const {
+    double duration_s = timing_.task_overhead_s + result.work() * timing_.step_s / speedup;
     for (const pb::Blob& blob : task.inputs()) {
       duration_s += count_states(blob) * timing_.read_s_per_state;
     }
@@ -68,7 +70,14 @@ class Replayer final : private TaskSource {
     return duration_s;
   }
 
-  const pb::TaskResult* request_task(const pb::Task& task) override {
+  const pb::TaskResult* request_task(const pb::Task& task) override { return start_task(task, 1); }
+
+  const pb::TaskResult* request_sweep_task(const pb::Task& task, int /*sweep_end_index*/) override {
+    return start_task(task, task.kind() == pb::TASK_KIND_FINE ? timing_.fine_sweep_speedup
+                                                              : timing_.coarse_sweep_speedup);
+  }
+
+  const pb::TaskResult* start_task(const pb::Task& task, double speedup) {
     Node& node = nodes_[task.slice_index()];
     const std::string key = task.SerializeAsString();
     const pb::TaskResult& result = run_.task_results.at(key);
@@ -78,7 +87,7 @@ class Replayer final : private TaskSource {
     for (const pb::Blob& input : task.inputs()) {
       ready_time_s = std::max(ready_time_s, node.blob_arrival_times_s.at(input.digest()));
     }
-    const ActiveTask active{task, time_s_, compute_duration(task, result)};
+    const ActiveTask active{task, time_s_, compute_duration(task, result, speedup)};
     events_.emplace(ready_time_s, [this, active] { enqueue_task(active); });
     return nullptr;
   }
@@ -160,6 +169,16 @@ class Replayer final : private TaskSource {
 };
 
 }  // namespace
+
+ClusterTiming make_cluster_timing(int64_t state_size_bytes, double step_s) {
+  const double latency_s = estimate_transfer_time_s(0);
+  return {.step_s = step_s,
+          .task_overhead_s = kTaskOverheadS,
+          .read_s_per_state = static_cast<double>(state_size_bytes) / kTaskInputBytesPerS,
+          .write_s_per_state = static_cast<double>(state_size_bytes) / kTaskOutputBytesPerS,
+          .message_delay_s = latency_s,
+          .transfer_s_per_state = estimate_transfer_time_s(state_size_bytes) - latency_s};
+}
 
 Replay replay_on_idle_cluster(const pb::Problem& problem, const InProcessRun& run,
                               const ClusterTiming& timing) {

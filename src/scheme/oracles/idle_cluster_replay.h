@@ -10,15 +10,20 @@
 namespace parareal {
 
 // Costs "per state" apply to a blob of the full state's size, and in proportion to smaller ones.
-// The defaults describe 16 MB states on a 1 Gbit/s network.
 struct ClusterTiming {
-  double step_s = 0.54;
-  double task_overhead_s = 0.002;
-  double read_s_per_state = 0.015;  // Verifying a task's input.
-  double write_s_per_state = 0.05;  // Hashing and storing a task's output.
-  double message_delay_s = 0.002;
-  double transfer_s_per_state = 0.2;  // A link carries one blob at a time, and none twice.
+  double step_s = 1;
+  double task_overhead_s = 0;
+  double read_s_per_state = 0;   // Verifying a task's input.
+  double write_s_per_state = 0;  // Hashing and storing a task's output.
+  double message_delay_s = 0;
+  double transfer_s_per_state = 0;  // A link carries one blob at a time, and none twice.
+  // Of a sweep's tasks, which a gang splits.
+  double fine_sweep_speedup = 1;
+  double coarse_sweep_speedup = 1;
 };
+
+// What the cost model assumes of a cluster that has measured no transfer. No task is split.
+ClusterTiming make_cluster_timing(int64_t state_size_bytes, double step_s);
 
 struct TaskInterval {
   pb::Task task;

@@ -1,0 +1,100 @@
+#include "api/plan.h"
+
+#include <algorithm>
+
+#include "job/scheme_json.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/scheme_description.h"
+
+namespace parareal::api {
+namespace {
+
+using nlohmann::json;
+using Samples = SolverSampler::Samples;
+
+// The time of a solve at the peers' mean speed, relative to this node's.
+double compute_peer_time_ratio(const pb::Job& job, const Result<SolverSample>& sample,
+                               std::span<const double> peer_durations_s) {
+  if (!sample || peer_durations_s.empty()) return 1;
+  const double own_duration_s = sample->fine_step_s * job.problem().step_count();
+  double total_speed = 0;
+  for (const double duration_s : peer_durations_s) total_speed += own_duration_s / duration_s;
+  return peer_durations_s.size() / total_speed;
+}
+
+std::vector<ForecastInput> make_inputs(std::span<const pb::Job> jobs, const Samples& samples,
+                                       const PlanOptions& options) {
+  std::vector<ForecastInput> inputs;
+  for (const pb::Job& job : jobs) inputs.push_back({job});
+  if (samples.empty()) return inputs;
+  const double ratio =
+      compute_peer_time_ratio(jobs[0], samples[0], options.peer_serial_durations_s);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (const Result<SolverSample>& sample = samples[index])
+      inputs[index].sample = {ratio * sample->fine_step_s, ratio * sample->coarse_work_s};
+  }
+  return inputs;
+}
+
+json format_duration(double duration_s) {
+  return {{"duration_s", duration_s},
+          {"expected_finish_at_ms", add_seconds(get_unix_time_ms(), duration_s)}};
+}
+
+json format_planned_job(const pb::Job& job, const RunForecast& run) {
+  return {{"name", job.name()},
+          {"problem_sha256", format_hex(compute_problem_digest(job.problem()))},
+          {"scheme", format_scheme(job.problem())},
+          {"work_ratio", run.work_ratio},
+          {"result_bytes", run.result_size_bytes},
+          {"storage_bytes", run.storage_size_bytes},
+          {"warnings", get_problem_warnings(job.problem())}};
+}
+
+// `samples` is empty if none was requested.
+json format_plan(std::span<const ForecastInput> inputs, const Samples& samples,
+                 const WorkloadForecast& forecast) {
+  // Each job's finish depends on the work of all.
+  const bool is_measured = std::ranges::all_of(forecast.additional_runs, &RunForecast::is_measured);
+  json planned_jobs = json::array();
+  int64_t storage_bytes = 0;
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const RunForecast& run = forecast.additional_runs[index];
+    storage_bytes += run.storage_size_bytes;
+    json& job = planned_jobs.emplace_back(format_planned_job(inputs[index].job, run));
+    if (is_measured) job.update(format_duration(run.remaining_s));
+    if (run.is_measured) {
+      job["serial_duration_s"] = run.serial_s;
+      job["idle_duration_s"] = get_makespan_s(
+          compute_forecast(inputs.subspan(index, 1), forecast.solve_slot_count, forecast.costs));
+    } else if (!samples.empty() && !samples[index]) {
+      job["warnings"].push_back("the solvers could not be timed, so no finish is predicted: " +
+                                samples[index].error().message);
+    }
+  }
+  json plan{{"jobs", std::move(planned_jobs)},
+            {"storage_bytes", storage_bytes},
+            {"free_disk_bytes", forecast.free_disk_bytes},
+            {"solve_slots", forecast.solve_slot_count},
+            {"active_run_count", forecast.active_run_count}};
+  if (is_measured) plan.update(format_duration(get_makespan_s(forecast.additional_runs)));
+  return plan;
+}
+
+}  // namespace
+
+void respond_with_plan(Workload& workload, const std::vector<pb::Job>& jobs,
+                       const PlanOptions& options, const Responder& respond) {
+  const auto handle_samples = [&workload, jobs, options, respond](const Samples& samples) {
+    const auto handle_list = [&workload, inputs = make_inputs(jobs, samples, options), samples,
+                              respond](const pb::ClientResponse&) {
+      respond(
+          make_json_response(format_plan(inputs, samples, workload.predict_finish_times(inputs))));
+    };
+    workload.list_runs("", forward_errors<pb::ClientResponse>(respond, handle_list));
+  };
+  if (!options.samples_solvers) return handle_samples({});
+  workload.get_sampler().sample_jobs(jobs, handle_samples);
+}
+
+}  // namespace parareal::api

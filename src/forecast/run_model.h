@@ -1,0 +1,58 @@
+// One run's remaining work, and the rate at which a share of the slots reduces it.
+#pragma once
+
+#include "forecast/forecast.h"
+#include "protocol/demands/slot_allocation.h"
+
+namespace parareal {
+
+// One fine solve at the slots' mean speed; 0 if it has been neither timed nor sampled.
+double estimate_fine_solve_s(const ForecastInput& input, const CostSnapshot& costs);
+
+// W of the unaccepted slices: the scheme's prediction, corrected by the accepted ones.
+double estimate_remaining_work_ratio(const ForecastInput& input);
+
+class RunModel {
+ public:
+  // `fine_solve_s` is positive.
+  RunModel(const ForecastInput& input, const CostSnapshot& costs, double fine_solve_s);
+
+  bool has_work() const { return chain_work_ > 0 || task_work_ > 0; }
+  // For allocate_slots. Its work includes the slot time that is lost at the present share.
+  pb::RunDemand make_demand() const;
+  void set_share(const SlotShare& share) { share_ = share; }
+  // Until the chain or the ordinary tasks end at the present share; infinite without a share.
+  double get_time_to_next_event_s() const;
+  // Works at the present share from `start_time_s` on.
+  void advance(double start_time_s, double interval_s);
+  // Requires !has_work().
+  double get_finish_time_s() const { return finish_time_s_; }
+
+ private:
+  double estimate_efficiency(double gang_size) const;
+  // The slot time that one fine solve's worth of chain work takes at the present share.
+  double get_chain_cost_s() const;
+  double get_chain_time_s() const;
+  double get_task_time_s() const;
+
+  pb::RunDemand demand_;
+  double fine_solve_s_;
+  double fine_step_s_;
+  int slots_per_solve_;
+  bool is_chain_coarse_ = false;
+  bool is_chain_split_ = false;
+  // In fine solves.
+  double chain_work_ = 0;
+  double task_work_ = 0;
+  // Per fine solve's worth of work: on one slot, and the transfers that no gang shortens.
+  double unsplit_chain_cost_s_;
+  double chain_transfer_s_ = 0;
+  double task_cost_s_ = 0;
+  // How long the run lasts after either kind of work has ended.
+  double chain_tail_s_ = 0;
+  double task_tail_s_ = 0;
+  SlotShare share_;
+  double finish_time_s_ = 0;
+};
+
+}  // namespace parareal
