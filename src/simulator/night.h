@@ -23,6 +23,7 @@ struct NightOptions {
   int64_t step_count = 200000;
   int slice_count = 512;
   double tolerance = 1e-3;
+  bool is_splitting_disabled = false;
   int first_model_seed = 1;
   double step_cost_us = 540000;
 

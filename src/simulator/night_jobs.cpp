@@ -34,6 +34,7 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
   pb::Problem& problem = *job.mutable_problem();
   problem.set_step_count(options.step_count);
   problem.set_slice_count(options.slice_count);
+  problem.set_is_splitting_disabled(options.is_splitting_disabled);
   problem.set_tolerance(options.tolerance);
   problem.set_schedule(schedule == "latency" ? pb::SCHEDULE_LATENCY : pb::SCHEDULE_THROUGHPUT);
   for (const std::string& option : options.scheme_options) {

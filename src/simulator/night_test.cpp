@@ -46,6 +46,7 @@ TEST_F(NightTest, FaultsAndUnequalSpeedsDoNotChangeTheCertifiedWork) {
 TEST_F(NightTest, SlowNodesDoNotLengthenAChain) {
   options_.node_count = 64;
   options_.run_count = 1;
+  options_.is_splitting_disabled = true;
   const double equal_speeds_s = run_night(options_)->makespan_s;
   options_.speed_spread = 2;
   EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);

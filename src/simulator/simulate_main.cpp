@@ -90,6 +90,7 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
   command.add_option("--steps", options.step_count);
   command.add_option("--slices", options.slice_count);
   command.add_option("--tolerance", options.tolerance);
+  command.add_flag("--no-splitting", options.is_splitting_disabled, "Time parallelism alone");
   command.add_option("--first-model-seed", options.first_model_seed);
   command.add_option("--step-cost-us", options.step_cost_us)->check(CLI::PositiveNumber);
   command.add_option("--urgent", options.added_schedule, "Add an urgent run with this schedule")
