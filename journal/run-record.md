@@ -202,3 +202,45 @@ the least recently used message connections above 64, once they have been idle f
 
 The peak memory did not change. A seed still holds every node that joined in the last 2 s, since closing
 a connection before its request is answered would make an overloaded start slower.
+
+## One group of sixteen
+
+With five holders, losing 10 of 40 real nodes left 4 or 5 of 40 runs unavailable, and two of 12 nodes in
+four domains blocked request IDs. The chance that a loss of 51 of 512 machines stops one of 40 runs, computed
+from the hypergeometric distribution:
+
+| Group | Nights | Verdict |
+|---|---|---|
+| 5 holders | 28% | The old design. |
+| A majority of three domains, each with a majority of five | 0.9% | Not built. Monotonic in the roster, which is convenient, but twice as bad with four domains. |
+| 15 | 0.1% | Not built. An odd group needs one more answer after a restart, so it would tolerate six losses where creation tolerated seven. |
+| **16** | 0.16% | Chosen. |
+
+Filling the group regardless of domains would let one large domain hold a majority. The group is therefore
+the longest round-robin prefix that tolerates as many lost domains as before. Its size is not monotonic in
+the roster, since a new small domain can shrink it, so the single count for unsettled rosters no longer
+worked. It is monotonic for a fixed number of domains, and `Quorum` bounds each such number separately.
+`QuorumTest` compares that with an enumeration of rosters and answers.
+
+We expected two things to disappear, and both stayed. An interrupted creation names the group of an earlier
+roster, so holders and voters can still differ. Clients still avoid blocked request IDs: 8 of 18 lost nodes
+block 29% of them.
+
+| What went wrong | Fix |
+|---|---|
+| A record of three holders grew to seven, onto nodes that had just been cut off, and lost its majority. `HandoverCarriesARunThatIsInNoCatalog` found it. | An unforced change must leave the holders that have caught up a majority. |
+| By argument, a proposal that waits for all live holders lets one paused node delay every submission. | It waits only for the quorum. |
+| By argument, one node cannot send large inputs 16 times within the timeout. | Holders that have them serve the others. |
+
+Several scripted tests had "three of five" built in. They now take a bare majority of the group, or first
+make voters and holders differ by growing the cluster. 6,000 random seeds and 1,200 of `CreationSearchTest`
+found no violation.
+
+**Traffic.** Each reported slice was one round, which is 30 messages and 16 fsyncs now, against 8 and 5. At
+30 slices a second that would be 900 messages, and a watching client adds up to ten rounds a second. With
+reports and long polls in two shared rounds a second it is 60 messages and 32 fsyncs, against 240 and 150 for
+five holders. These are counts; `FastRunCostsTwoRoundsPerSecond` checks the rounds. A slow run, a plain status
+request and a record's memory and inputs cost about three to four times what they did.
+
+[simulator.md](../docs/simulator.md#large-losses) has the simulated nights. The one that failed lost 8 of one
+run's 16 holders among its 13 machines.
