@@ -27,6 +27,8 @@ constexpr double kWeatherMixedDefectK = 2e-5;
 constexpr double kWeatherConvectionDefectKM = 1e-3;  // Divided by the level thickness.
 constexpr double kSeasonalDeepDefectK = 4e-7;
 constexpr double kWeatherDeepDefectK = 4e-6;
+// Seasonal convection entrains thinner levels more often, in proportion.
+constexpr double kEntrainmentThicknessM = 55;
 // The deep term doubles if the fastest current crosses a cell in this time.
 constexpr double kCellCrossingTimeS = 1e4;
 
@@ -127,6 +129,9 @@ SolveEstimate estimate_multirate_solve(const Basin& basin,
   if (mixed_level_count < basin.grid.nz) {
     defect_k +=
         estimate_deep_defect_k(basin, static_cast<double>(macro_count), mixed_rates.advection);
+  }
+  if (basin.mixing.has_convection() && !basin.forcing.has_weather) {
+    defect_k *= std::max(1.0, kEntrainmentThicknessM / get_thermocline_thickness_m(basin.grid.z));
   }
   return {kStartWork + kEvaluationCost * work, defect_k};
 }

@@ -10,12 +10,12 @@
 namespace parareal {
 namespace {
 
-// A measurement's weight decays over this fraction of the run, and the model's prediction weighs
-// as much as the measurements of this fraction.
-constexpr double kMemoryFraction = 1.0 / 3;
+// The model's prediction weighs as much as the measurements of this fraction of the run.
 constexpr double kPredictionWeightFraction = 1.0 / 32;
-// Its weight against smaller jumps, which may come from a calm season or from short first steps.
-constexpr double kCautiousPredictionWeightFraction = 1.0 / 6;
+// Jumps below the prediction may come from a calm season or from short first steps. They count from
+// the first fraction of the run on, and in full from the second.
+constexpr double kFirstTrustedFraction = 0.2;
+constexpr double kFullyTrustedFraction = 0.6;
 // The budget that is reserved for unmeasured jumps, relative to their estimate.
 constexpr double kSafetyFactor = 1.4;
 // Each accepted slice widens the window by this many slices.
@@ -23,18 +23,25 @@ constexpr int kWindowGrowthFactor = 1;
 // An extension crosses every link of the window, so the window moves in few steps.
 constexpr int kExtensionsPerWindow = 8;
 
+// Measurement k has the weight 2 k - 1, so the first n weigh n^2 together. Later ones weigh more,
+// because the start of a run is not typical.
+double count_measurements(const pb::SweepControl& control) {
+  double total_weight = 0;
+  for (const auto& level : control.levels()) total_weight += level.weight();
+  return std::sqrt(total_weight);
+}
+
 // The predicted levels, corrected by the measurements. Nearer levels have a larger weight.
 std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
                                         const pb::SweepControl& control) {
   const auto& predictions = problem.scheme().single_sweep().levels();
   std::vector<SweepLevel> levels(predictions.begin(), predictions.end());
-  double total_weight = 0;
-  for (const auto& measured : control.levels()) total_weight += measured.weight();
-  if (total_weight == 0) return levels;
-  const auto blend_ratio = [&](double ratio, double prediction_weight_fraction) {
-    return 1 + (ratio - 1) * total_weight /
-                   (total_weight + prediction_weight_fraction * problem.slice_count());
-  };
+  if (count_measurements(control) == 0) return levels;
+  const double fraction = count_measurements(control) / problem.slice_count();
+  const double confidence = fraction / (fraction + kPredictionWeightFraction);
+  const double trust = std::clamp(
+      (fraction - kFirstTrustedFraction) / (kFullyTrustedFraction - kFirstTrustedFraction), 0.0,
+      1.0);
   for (int level_index = 0; level_index < predictions.size(); ++level_index) {
     double weight = 0;
     double defect_ratio_sum = 0;
@@ -49,10 +56,9 @@ std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
     SweepLevel& level = levels[level_index];
     const double defect_ratio = defect_ratio_sum / weight;
     level.set_defect(level.defect() *
-                     blend_ratio(defect_ratio, defect_ratio < 1 ? kCautiousPredictionWeightFraction
-                                                                : kPredictionWeightFraction));
+                     (1 + (defect_ratio < 1 ? trust : 1) * confidence * (defect_ratio - 1)));
     level.set_relative_cost(level.relative_cost() *
-                            blend_ratio(cost_ratio_sum / weight, kPredictionWeightFraction));
+                            (1 + confidence * (cost_ratio_sum / weight - 1)));
   }
   return levels;
 }
@@ -72,7 +78,8 @@ std::optional<int> choose_extension_level(const pb::Problem& problem,
   if (!level_index) return std::nullopt;
   // The budget that this level would leave unused pays for some slices at the next one.
   const std::optional<int> cheaper_index = find_cheaper_level(levels, *level_index, max_defect);
-  if (!cheaper_index || control.window_end() == control.opening_index()) return level_index;
+  if (!cheaper_index || count_measurements(control) < kFirstTrustedFraction * problem.slice_count())
+    return level_index;
   const double jump_sum = (end - control.window_end()) * levels[*cheaper_index].defect() +
                           (problem.slice_count() - end) * levels[*level_index].defect();
   return kSafetyFactor * jump_sum <= remaining_budget ? cheaper_index : level_index;
@@ -88,16 +95,11 @@ void add_missing_levels(const pb::Problem& problem, pb::SweepControl& control) {
 void record_measurement(const pb::Problem& problem, int level_index, double jump,
                         double relative_cost, pb::SweepControl& control) {
   add_missing_levels(problem, control);
-  const double decay = 1 - 1 / (1 + kMemoryFraction * problem.slice_count());
-  for (pb::SweepControl::Level& level : *control.mutable_levels()) {
-    level.set_weight(decay * level.weight());
-    level.set_jump_sum(decay * level.jump_sum());
-    level.set_relative_cost_sum(decay * level.relative_cost_sum());
-  }
+  const double weight = 2 * count_measurements(control) + 1;
   pb::SweepControl::Level& level = *control.mutable_levels(level_index);
-  level.set_weight(level.weight() + 1);
-  level.set_jump_sum(level.jump_sum() + jump);
-  level.set_relative_cost_sum(level.relative_cost_sum() + relative_cost);
+  level.set_weight(level.weight() + weight);
+  level.set_jump_sum(level.jump_sum() + weight * jump);
+  level.set_relative_cost_sum(level.relative_cost_sum() + weight * relative_cost);
   level.set_pending_count(level.pending_count() - 1);
 }
 

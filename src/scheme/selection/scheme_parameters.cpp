@@ -112,7 +112,7 @@ int read_window(ParameterReader& reader, const std::string& key, int default_val
 void read_single_sweep_window(int slice_count, ParameterReader& reader,
                               pb::SchemeParameters& scheme) {
   scheme.set_initial_window(read_window(reader, "initial_window", std::max(16, slice_count / 16)));
-  scheme.set_max_window(read_window(reader, "window", std::max(32, slice_count * 2 / 5)));
+  scheme.set_max_window(read_window(reader, "window", std::max(32, slice_count / 3)));
   scheme.set_upfront_budget(1);
 }
 
