@@ -148,7 +148,9 @@ TEST_F(SingleSweepTest, LargerDefectsSelectMoreAccurateLevel) {
 
 TEST_F(SingleSweepTest, SmallerDefectsSelectCheaperLevel) {
   run_job([](int64_t) { return 0.01; });
-  EXPECT_LT(get_work_ratio(), problem_.scheme().predicted_work_ratio() - 0.02);
+  record_sweep_requests();
+  EXPECT_EQ(sweep_requests_.at(kSliceCount - 2).first.solver_index(), kFirstLevelSolverIndex + 4);
+  EXPECT_LT(get_work_ratio(), problem_.scheme().predicted_work_ratio());
 }
 
 TEST_F(SingleSweepTest, WrongPredictionWastesOnlyFirstWindow) {
