@@ -122,9 +122,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;
   run_.record_work_time(result.work(), busy_time);
-  // A coarse solver's time per counted work differs from slice to slice.
-  sizers_[task.kind()].record_task(
-      timing, task.kind() == pb::TASK_KIND_FINE ? result.work() : busy_time.count());
+  sizers_[task.kind()].record_task(timing, result.work());
   context_.runtime.write_log(
       LogLevel::kDebug,
       "gang task: run_id={} slice_index={} kind={} size={} work={:.1f} solve_us={} busy_us={}",

@@ -35,6 +35,12 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
   sample.time_per_work_us =
       std::min(time_per_work_us, std::lerp(sample.time_per_work_us, time_per_work_us, 0.25));
   sample.task_index = task_count_;
+  is_slot_time_reliable_ |= size == 1 || get_efficiency(sample) > kHighEfficiency;
+  if (!is_slot_time_reliable_ && get_efficiency(sample) < 2 * kLowEfficiency &&
+      (!is_new || samples_.size() > 1)) {
+    max_size_ = std::max(size / 4, 1);
+    return;
+  }
   // The first task of a size also opens its links.
   if (!is_new || get_efficiency(sample) > kHighEfficiency) max_size_ = choose_max_size(sample);
 }

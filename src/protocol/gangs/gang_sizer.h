@@ -10,7 +10,7 @@ namespace parareal {
 // One instance covers one solver of one run.
 class GangSizer {
  public:
-  // `work` is any measure of the task's size, which makes the times of different slices comparable.
+  // `work` is the task's counted work, which makes the times of different slices comparable.
   void record_task(const GangTiming& timing, double work);
   int get_max_size() const { return max_size_; }
 
@@ -29,6 +29,8 @@ class GangSizer {
   std::map<int, Sample> samples_;  // By size.
   // The lowest sum of the members' busy times, which approaches the time of one slot.
   double slot_time_per_work_us_ = 0;
+  // Whether that sum came from an efficient gang. Heavy traffic inflates the busy times too.
+  bool is_slot_time_reliable_ = false;
   int task_count_ = 0;
 };
 
