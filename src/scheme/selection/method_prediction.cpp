@@ -13,6 +13,8 @@ namespace {
 // A correction divides the jumps by about 2 to this power.
 constexpr double kBitsPerCorrection = 6;
 constexpr double kBitsPerReducedCorrection = 4.5;
+// Without a middle solver, each defect well above the mean makes the whole window solve again.
+constexpr double kPeakDefectFactor = 8;
 constexpr double kDefaultCorrectionCount = 1;
 constexpr double kUsedBudgetShare = 0.85;
 constexpr double kRelaxationsPerCycle = 12;
@@ -60,7 +62,10 @@ MethodPrediction predict_single_sweep(const pb::Problem& problem,
 
 MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemeParameters& scheme,
                                   std::span<const SolverEstimate> estimates) {
-  const SolverEstimate& chain = estimates[scheme.coarse_solver_index()];
+  SolverEstimate chain = estimates[scheme.coarse_solver_index()];
+  if (chain.defect && !chain.has_reduced_state && !scheme.has_first_visit_solver_index()) {
+    *chain.defect *= kPeakDefectFactor;
+  }
   double sweep_count = 1 + count_corrections(problem, chain, kDefaultCorrectionCount);
   double parallel_cost = sweep_count;
   if (scheme.has_first_visit_solver_index()) {
