@@ -6,13 +6,21 @@ from harness import TEST_MODEL_ENVIRONMENT, assert_within_bounds, compute_digest
 GRID = [16, 12, 6]
 
 
-@pytest.mark.parametrize("schedule", ["throughput", "latency"])
+@pytest.mark.parametrize(
+    "scheme",
+    [
+        {"method": "multilevel"},
+        {"method": "reduced-chain"},
+        {"method": "single-sweep", "max_work_ratio": 3, "window": 6},
+    ],
+    ids=lambda scheme: scheme["method"],
+)
 @pytest.mark.parametrize("tolerance", [1e-2, 1e-5])
 def test_true_error_is_within_bound_and_bound_within_tolerance(
-    cluster, make_job, tmp_path, schedule, tolerance
+    cluster, make_job, tmp_path, scheme, tolerance
 ):
     model = {"grid": GRID, "weather": True, "seed": 3}
-    job = make_job(steps=6001, slices=23, tolerance=tolerance, schedule=schedule, model=model)
+    job = make_job(steps=6001, slices=23, tolerance=tolerance, scheme=scheme, model=model)
     assert_within_bounds(cluster, job, cluster.complete_run(job), tmp_path, tolerance)
 
 

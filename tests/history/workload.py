@@ -41,6 +41,12 @@ _VARIANTS = (
     "largest",
     "large_latency",
 )
+# These jobs are so short that their default method is the sequential one.
+_SCHEMES: tuple[JsonObject, ...] = (
+    {},
+    {"scheme": {"method": "multilevel"}},
+    {"scheme": {"method": "single-sweep", "max_work_ratio": 3, "window": 8}},
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,7 +61,8 @@ class Workload:
         generator = random.Random(seed)
         for index in itertools.count(first_index):
             variant = _VARIANTS[index % len(_VARIANTS)]
-            yield self._make_job(f"{name_prefix}-{index}", variant, generator)
+            job = self._make_job(f"{name_prefix}-{index}", variant, generator)
+            yield job | _SCHEMES[index % len(_SCHEMES)]
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
         large_grids = {
