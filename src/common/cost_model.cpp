@@ -11,14 +11,16 @@ constexpr double kTransferOverheadBytes = 625e3;
 constexpr size_t kMinTransferSampleCount = 3;
 constexpr size_t kMaxTransferSampleCount = 15;
 
-constexpr double kFineSerialFraction = 1.0 / 220;
-constexpr double kCoarseSerialFraction = 1.0 / 35;
-constexpr double kExchangeTimePerStepS = 20e-6;
-constexpr double kMinUsefulEfficiency = 0.25;
+// With halos as deep as suits a latency of a few milliseconds.
+constexpr double kExchangeTimePerStepS = 1.1e-3;
+// A coarse solver computes less between its exchanges, and less evenly.
+constexpr double kCoarseSerialFraction = 0.01;
+// A gang grows until the serial part takes this many times as long as the parallel part.
+constexpr double kMaxSerialToParallelRatio = 4;
 
 // Amdahl's law: the part of a solve that more members do not shorten.
 double estimate_serial_fraction(double fine_step_s, bool is_coarse) {
-  return std::min(1.0, (is_coarse ? kCoarseSerialFraction : kFineSerialFraction) +
+  return std::min(1.0, (is_coarse ? kCoarseSerialFraction : 0) +
                            kExchangeTimePerStepS / std::max(fine_step_s, kExchangeTimePerStepS));
 }
 
@@ -43,8 +45,8 @@ double estimate_gang_efficiency(double gang_size, double fine_step_s, bool is_co
 }
 
 int estimate_useful_gang_size(int max_size, double fine_step_s, bool is_coarse) {
-  const double size =
-      1 + (1 / kMinUsefulEfficiency - 1) / estimate_serial_fraction(fine_step_s, is_coarse);
+  const double fraction = estimate_serial_fraction(fine_step_s, is_coarse);
+  const double size = std::max(1.0, kMaxSerialToParallelRatio * (1 - fraction) / fraction);
   return static_cast<int>(std::clamp<double>(max_size, 1, size));
 }
 

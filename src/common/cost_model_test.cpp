@@ -25,7 +25,7 @@ TEST(CostModelTest, TransferThatSpansAnOutageIsIgnored) {
 
 TEST(CostModelTest, ShortStepsLimitTheGang) {
   EXPECT_EQ(estimate_gang_efficiency(1, 1e-6, /*is_coarse=*/false), 1);
-  EXPECT_LE(estimate_useful_gang_size(256, 1e-6, /*is_coarse=*/false), 4);
+  EXPECT_EQ(estimate_useful_gang_size(256, 1e-6, /*is_coarse=*/false), 1);
   EXPECT_EQ(estimate_useful_gang_size(256, 1, /*is_coarse=*/false), 256);
   EXPECT_EQ(estimate_useful_gang_size(0, 1, /*is_coarse=*/false), 1);
 }

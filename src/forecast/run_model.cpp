@@ -13,8 +13,8 @@ namespace {
 
 // The scheme's prediction of W weighs as much as this many accepted slices.
 constexpr double kPriorSliceCount = 8;
-// The slots end their last solves at different times, the last one this long after the mean.
-constexpr double kDrainSolveCount = 0.5;
+// A solve cannot be divided, so the last one may start when divisible work would have ended.
+constexpr double kDrainSolveCount = 1;
 // A run keeps at least this share of its unsaved tasks' work.
 constexpr double kMinRemainingShare = 0.1;
 
@@ -100,9 +100,11 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
   const bool has_reached_limit = published && published->gang_usage().task_count() > 0 &&
                                  published->max_gang_size() > 0 &&
                                  published->member_node_hashes_size() >= published->max_gang_size();
-  if (!has_reached_limit)
+  if (!has_reached_limit) {
     demand_.set_max_gang_size(
-        estimate_useful_gang_size(split_count, fine_step_s_, is_chain_coarse_));
+        std::max(demand_.max_gang_size(),
+                 estimate_useful_gang_size(split_count, fine_step_s_, is_chain_coarse_)));
+  }
   is_chain_split_ = split_count > 1;
   if (!is_chain_split_) demand_.set_max_gang_size(slots_per_solve_);
 
@@ -111,7 +113,8 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
   task_cost_s_ = fine_solve_s + transfer_s;
   if (chain_work_ > 0) chain_transfer_s_ = transfer_s * unsaved_count / chain_work_;
   const pb::GangUsage& usage = demand_.gang_usage();
-  if (usage.slot_us_per_work() > 0) {
+  // The first task includes the start of the workers.
+  if (usage.task_count() > 1 && usage.slot_us_per_work() > 0) {
     unsplit_chain_cost_s_ =
         1e-6 * usage.slot_us_per_work() * estimate_efficiency(usage.mean_size());
   } else if (input.sample && is_chain_coarse_) {
