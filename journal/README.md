@@ -56,3 +56,4 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [test-time](test-time.md) | Where does the time of `scripts/test` go? |
 | [library-audit](library-audit.md) | Does the code agree with its libraries' documentation? |
 | [stored-runs](stored-runs.md) | How do stored runs stay usable when the scheme and the coarse solvers change? |
+| [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
