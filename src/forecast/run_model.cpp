@@ -15,6 +15,8 @@ namespace {
 constexpr double kPriorSliceCount = 8;
 // A solve cannot be divided, so the last one may start when divisible work would have ended.
 constexpr double kDrainSolveCount = 1;
+// On a full cluster, a slot passes to another gang or run only when its solve has ended.
+constexpr double kContentionSolveCount = 1;
 // A run keeps at least this share of its unsaved tasks' work.
 constexpr double kMinRemainingShare = 0.1;
 
@@ -144,7 +146,9 @@ void RunModel::advance(double start_time_s, double interval_s) {
       finish_time_s_ = std::max(finish_time_s_, start_time_s + time_s + tail_s);
   };
   reduce_work(chain_work_, get_chain_time_s(), chain_tail_s_);
-  reduce_work(task_work_, get_task_time_s(), task_tail_s_);
+  const bool is_contended = share_.task_slot_count + 1 < demand_.open_slice_count();
+  reduce_work(task_work_, get_task_time_s(),
+              task_tail_s_ + (is_contended ? kContentionSolveCount * task_cost_s_ : 0));
 }
 
 double RunModel::estimate_efficiency(double gang_size) const {
