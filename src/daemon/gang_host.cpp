@@ -93,7 +93,7 @@ void GangHost::handle_task_finished(GangAttemptId attempt_id, const pb::TaskResu
   attempt.tasks.pop_front();
   if (!attempt.tasks.empty()) {
     pb::Task& next_task = attempt.tasks.front();
-    if (next_task.inputs().empty()) *next_task.mutable_inputs() = result.outputs();
+    if (next_task.inputs().empty()) *next_task.add_inputs() = result.outputs(0);
     start_collector_span(attempt);
   }
   if (Node* node = get_node_()) node->handle_gang_task_finished(attempt_id, result, timing);

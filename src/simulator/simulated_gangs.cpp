@@ -217,7 +217,8 @@ void SimulatedGangs::gather_output(const AttemptPointer& attempt, const pb::Task
     return node_.post(node_.config_.heartbeat_interval,
                       [=, this] { gather_output(attempt, result, timing); });
   }
-  const int64_t size_bytes = result.outputs(0).size_bytes();
+  int64_t size_bytes = 0;
+  for (const pb::Blob& output : result.outputs()) size_bytes += output.size_bytes();
   node_.processor_.add_overhead(size_bytes * node_.properties_.blob_byte_cost_s);
   // Results arrive in order, also if the network's conditions change.
   const Instant now = node_.loop_.get_time();
@@ -226,7 +227,9 @@ void SimulatedGangs::gather_output(const AttemptPointer& attempt, const pb::Task
       from_seconds(size_bytes * node_.context_.network.get_conditions().blob_byte_duration_s);
   node_.post(attempt->gathered_at - now, [=, this] {
     if (!attempts_.contains(attempt->attempt_id) || attempt->has_lost_result) return;
-    attempt->has_lost_result = !node_.disk_.write_blob(result.outputs(0));
+    attempt->has_lost_result = !std::ranges::all_of(
+        result.outputs(),
+        [this](const pb::Blob& output) { return node_.disk_.write_blob(output); });
     if (attempt->has_lost_result)
       return fail_attempt(attempt, {GangFailure::Cause::kLeader, -1, "the disk is full"});
     node_.node_->handle_gang_task_finished(attempt->attempt_id, result, timing);

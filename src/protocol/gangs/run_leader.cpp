@@ -102,7 +102,9 @@ void RunLeader::handle_result(const pb::TaskResult& result, const GangTiming& ti
   // The owner will ask for the output, but possibly only after its predecessor's transfer.
   if (const pb::Member* owner =
           context_.membership.find(run_->get_owner_name(task.slice_index()))) {
-    services_.exchange.send_blob(owner->process().address(), result.outputs(0).digest());
+    for (const pb::Blob& output : result.outputs()) {
+      services_.exchange.send_blob(owner->process().address(), output.digest());
+    }
   }
 }
 
@@ -167,17 +169,19 @@ void RunLeader::maintain_sweeps() {
   std::erase_if(requests_, [&](const auto& entry) {
     return runtime.has_elapsed(entry.second.received_at, kCallTimeout);
   });
+  const auto is_stored = [&](const pb::Blob& blob) { return blobs.contains(blob.digest()); };
   const auto is_obsolete = [&](const SweepQueue::Sweep& sweep) {
     return runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
            !std::ranges::all_of(sweep.results, [&](const pb::TaskRecord& record) {
-             return blobs.contains(record.result().outputs(0).digest());
+             return std::ranges::all_of(record.result().outputs(), is_stored);
            });
   };
   if (queue_.remove_sweeps(is_obsolete)) gang_.end_attempt();
   for (const SweepQueue::Sweep& sweep : queue_.get_sweeps()) {
     blobs.touch(sweep.task.inputs(0).digest());
-    for (const pb::TaskRecord& record : sweep.results)
-      blobs.touch(record.result().outputs(0).digest());
+    for (const pb::TaskRecord& record : sweep.results) {
+      for (const pb::Blob& output : record.result().outputs()) blobs.touch(output.digest());
+    }
   }
   for (const auto& [key, entry] : requests_) {
     const pb::Task& task = entry.request.task();

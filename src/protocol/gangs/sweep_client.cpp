@@ -56,8 +56,11 @@ SweepAnswer SweepClient::request_task(const std::shared_ptr<Run>& run, pb::Sweep
   entry.notify = call.make_requester();
   entry.needed_at = context_.runtime.get_time();
   if (entry.answer.result) {
-    const FetchState state =
-        exchange_.fetch(entry.answer.result->outputs(0).digest(), {entry.leader_name}, call);
+    FetchState state = FetchState::kPresent;
+    for (const pb::Blob& output : entry.answer.result->outputs()) {
+      const FetchState output_state = exchange_.fetch(output.digest(), {entry.leader_name}, call);
+      if (state == FetchState::kPresent) state = output_state;
+    }
     if (state == FetchState::kPresent) return requests_.extract(key).mapped().answer;
     if (state == FetchState::kExhausted) entry.answer = {};
   }
@@ -97,7 +100,7 @@ void SweepClient::handle_reply(const pb::Envelope& message) {
   if (entry == requests_.end() || entry->second.leader_name != message.sender().name()) return;
   Request& request = entry->second;
   request.unanswered_count = 0;
-  if (reply.result().outputs_size() == 1) {
+  if (!reply.result().outputs().empty()) {
     request.answer = {reply.result(), std::max(reply.gang_size(), 1)};
   } else if (!request.answer.result) {
     request.answer.gang_size = reply.gang_size();

@@ -104,7 +104,7 @@ std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
 }
 
 const pb::TaskRecord& SweepQueue::add_result(const pb::TaskResult& result, Instant now) {
-  CHECK(!submitted_.empty() && result.outputs_size() == 1,
+  CHECK(!submitted_.empty() && !result.outputs().empty(),
         "a gang's result has {} outputs, with submitted_count={}", result.outputs_size(),
         submitted_.size());
   Sweep& sweep = *submitted_.front();
