@@ -6,12 +6,12 @@ import math
 import os
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from itertools import islice
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 from urllib.parse import quote
 
 from parareal._certificates import CertificateChecker, check_problem
@@ -25,6 +25,16 @@ if TYPE_CHECKING:
 
 _LONG_POLL_S = 10.0
 _PREFETCH_COUNT = 4
+
+Series = Literal["means", "snapshots", "states"]
+Region = Mapping[str, float | Sequence[float]]
+
+
+def _format_region(region: Region) -> str:
+    return ",".join(
+        f"{name}={':'.join(map(str, limits)) if isinstance(limits, Sequence) else limits}"
+        for name, limits in region.items()
+    )
 
 
 class Run:
@@ -105,17 +115,31 @@ class Run:
         step: int | None = None,
         every: int | None = None,
         partial: bool = False,
+        series: Series | None = None,
+        region: Region | None = None,
+        variables: str | Sequence[str] = (),
     ) -> Path:
-        """Writes the result as CF NetCDF, by default with each slice's end state.
+        """Writes the result as CF NetCDF: the job's [output], or else each slice's end state.
 
         Args:
             path: The file to create or replace.
             step: Only the state after this many steps.
             every: The state at every multiple of this many steps.
             partial: Permits a run that is not complete. The file is then labelled as partial.
+            series: Only this series. By default, snapshots beside means go to NAME.snapshots.nc.
+            region: Inclusive ranges, such as {"latitude": (30, 45), "depth_index": 0}.
+            variables: Only these state variables and integrals.
         """
         output_path = Path(path).absolute()
-        options = {"output": output_path, "step": step, "every": every, "partial": partial}
+        options = {
+            "output": output_path,
+            "step": step,
+            "every": every,
+            "partial": partial,
+            "series": series,
+            "region": _format_region(region) if region else None,
+            "variables": (variables if isinstance(variables, str) else ",".join(variables)) or None,
+        }
         self._executable.run_command("fetch", self.run_id, options)
         return output_path
 
@@ -126,11 +150,24 @@ class Run:
         step: int | None = None,
         every: int | None = None,
         partial: bool = False,
+        series: Series | None = None,
+        region: Region | None = None,
+        variables: str | Sequence[str] = (),
     ) -> xarray.Dataset:
         """Calls `fetch_netcdf`, and opens the file with xarray, which reads it lazily."""
         import xarray  # Optional, and checked before the download.
 
-        return xarray.open_dataset(self.fetch_netcdf(path, step=step, every=every, partial=partial))
+        return xarray.open_dataset(
+            self.fetch_netcdf(
+                path,
+                step=step,
+                every=every,
+                partial=partial,
+                series=series,
+                region=region,
+                variables=variables,
+            )
+        )
 
     def cancel(self) -> RunStatus:
         """Returns the outcome, which is not "cancelled" if the run had already ended."""

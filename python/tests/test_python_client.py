@@ -89,6 +89,16 @@ def test_dataset_holds_the_accepted_states(python_client, make_job, tmp_path):
         assert list(dataset.step) == [0]
 
 
+def test_dataset_holds_the_selected_part_of_the_means(python_client, make_job, tmp_path):
+    run = python_client.submit_job(make_job(output={"means": "10 days", "sampling": "6 hours"}))
+    run.wait_until_complete()
+    region = {"depth_index": 0, "x": (0, 20000)}
+    with run.open_dataset(tmp_path / "a.nc", region=region, variables=["temperature"]) as dataset:
+        assert dataset.temperature.shape == (3, 1, 12, 4)
+        assert list(dataset.sample_count) == [40, 40, 31]
+        assert "ocean_heat_content" not in dataset
+
+
 def test_mapping_with_netcdf_inputs_is_the_same_job_as_its_file(
     python_client, tmp_path, monkeypatch
 ):

@@ -152,6 +152,9 @@ json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluste
     slice["saved_at_ms"] = saved_slice.saved_at_ms();
     add_holders(slice, "", saved_slice.output_copies(), live_urls);
     add_holders(slice, "start_", saved_slice.start_state_copies(), live_urls);
+    if (saved_slice.certificate().has_diagnostics()) {
+      add_holders(slice, "diagnostics_", saved_slice.diagnostics_copies(), live_urls);
+    }
   }
   return document;
 }

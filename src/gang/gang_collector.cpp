@@ -8,6 +8,7 @@
 #include "gang/hint_estimation.h"
 #include "gang/tile_balancer.h"
 #include "gang/tiling_description.h"
+#include "scheme/output/output_plan.h"
 #include "scheme/problem/task.h"
 #include "scheme/tiling/tile.h"
 #include "storage/blob_file.h"
@@ -215,8 +216,12 @@ class Collector {
       }
     }
     resident_layout_ = request.has_output() ? std::optional(layout) : std::nullopt;
+    const pb::Problem& problem = settings_.problem();
+    const int64_t diagnostic_value_count =
+        request.is_probe ? 0 : count_diagnostic_values(problem, task);
     running_solves_.push_back(
-        {request, tag, scatter_time, GatheredSolve(tiling_, layout, take_buffer())});
+        {request, tag, scatter_time,
+         GatheredSolve(problem, tiling_, layout, take_buffer(), diagnostic_value_count)});
   }
 
   Result<void> finish_solve(RunningSolve& solve) {
@@ -234,10 +239,14 @@ class Collector {
     *output.mutable_result() = solve.output.compute_result(last_output_);
     check_split(solve, output.result());
     if (has_failed_) return {};
-    const auto checksum = write_blob_file(solve.request.submission.output_path(),
-                                          std::as_bytes(std::span(last_output_)));
-    RETURN_IF_ERROR(checksum);
-    output.set_checksum(*checksum);
+    for (int index = 0; index < output.result().outputs_size(); ++index) {
+      const std::vector<double>& values =
+          index == 0 ? last_output_ : solve.output.get_diagnostics();
+      const auto checksum = write_blob_file(solve.request.submission.output_paths().at(index),
+                                            std::as_bytes(std::span(values)));
+      RETURN_IF_ERROR(checksum);
+      output.add_checksums(*checksum);
+    }
     send_packet(session_socket_, packet);
     return {};
   }

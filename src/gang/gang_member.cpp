@@ -37,6 +37,7 @@ struct MemberHistory {
 
 pb::Problem make_probe_problem(pb::Problem problem) {
   problem.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
+  problem.clear_output_plan();
   return problem;
 }
 
@@ -152,8 +153,8 @@ class AttemptSolver final : private GangChannel {
                           pb::GangControl::Report& report) {
     gang_->set_hints(history_.hints);
     *report.mutable_hints() = describe_hints(history_.hints);
-    const Result<double> work =
-        execute_tile_task(model_, get_problem(command), command.task(), *gang_, state_);
+    const Result<double> work = execute_tile_task(model_, get_problem(command), command.task(),
+                                                  *gang_, state_, &diagnostics_);
     RETURN_IF_ERROR(work);
     report.set_work(*work);
     return {};
@@ -164,10 +165,11 @@ class AttemptSolver final : private GangChannel {
     const std::span<const double> input = state_;
     TaskOutput output =
         execute_task(model_, get_problem(command), command.task(), std::span(&input, 1));
-    if (output.arrays.size() != 1) return Error{ErrorCode::kModelFailure, output.result.failure()};
+    if (output.arrays.empty()) return Error{ErrorCode::kModelFailure, output.result.failure()};
     state_ = std::move(output.arrays[0]);
+    if (output.arrays.size() > 1) diagnostics_ = std::move(output.arrays[1]);
     report.set_work(output.result.work());
-    report.set_output_digest(output.result.outputs(0).digest());
+    for (const pb::Blob& blob : output.result.outputs()) report.add_output_digests(blob.digest());
     return report_work(output.result.work());
   }
 
@@ -178,7 +180,10 @@ class AttemptSolver final : private GangChannel {
     RETURN_IF_ERROR(attempt_.send_frame(kCollectorIndex, {FrameKind::kTile, tag_, bytes}));
     const std::chrono::duration<double> duration = Clock::now() - start_time;
     byte_time_s_ = duration.count() / static_cast<double>(bytes.size());
-    return {};
+    const std::vector<double> diagnostics = std::exchange(diagnostics_, {});
+    if (diagnostics.empty()) return {};
+    return attempt_.send_frame(kCollectorIndex,
+                               {FrameKind::kTile, tag_, std::as_bytes(std::span(diagnostics))});
   }
 
   Result<void> send(int member_index, std::span<const std::byte> data) override {
@@ -224,6 +229,7 @@ class AttemptSolver final : private GangChannel {
   FrameTag tag_;
   std::optional<TileGang> gang_;  // Absent if `state_` is the whole state.
   std::vector<double> state_;
+  std::vector<double> diagnostics_;  // From a solve until they are sent.
   double byte_time_s_ = 0;
 };
 

@@ -9,15 +9,21 @@
 namespace parareal {
 
 nlohmann::json format_certificate(const pb::Certificate& certificate) {
-  return {{"slice_index", certificate.slice_index()},
-          {"sha256", format_hex(certificate.output().digest())},
-          {"size_bytes", certificate.output().size_bytes()},
-          {"start_sha256", format_hex(certificate.start_state().digest())},
-          {"predecessor_sha256", format_hex(certificate.predecessor_output_digest())},
-          {"jump", certificate.jump()},
-          {"error_bound", certificate.error_bound()},
-          {"work", certificate.work()},
-          {"fine_solve_count", certificate.fine_solve_count()}};
+  nlohmann::json document{
+      {"slice_index", certificate.slice_index()},
+      {"sha256", format_hex(certificate.output().digest())},
+      {"size_bytes", certificate.output().size_bytes()},
+      {"start_sha256", format_hex(certificate.start_state().digest())},
+      {"predecessor_sha256", format_hex(certificate.predecessor_output_digest())},
+      {"jump", certificate.jump()},
+      {"error_bound", certificate.error_bound()},
+      {"work", certificate.work()},
+      {"fine_solve_count", certificate.fine_solve_count()}};
+  if (certificate.has_diagnostics()) {
+    document["diagnostics_sha256"] = format_hex(certificate.diagnostics().digest());
+    document["diagnostics_size_bytes"] = certificate.diagnostics().size_bytes();
+  }
+  return document;
 }
 
 Result<pb::Certificate> parse_certificate(const nlohmann::json& document) {
@@ -37,6 +43,11 @@ Result<pb::Certificate> parse_certificate(const nlohmann::json& document) {
   certificate.set_work(reader.get_number("work", 0, kMaxNumber));
   certificate.set_fine_solve_count(
       static_cast<int>(reader.get_integer("fine_solve_count", 0, std::numeric_limits<int>::max())));
+  if (document.contains("diagnostics_sha256")) {
+    pb::Blob& diagnostics = *certificate.mutable_diagnostics();
+    diagnostics.set_digest(reader.get_digest("diagnostics_sha256"));
+    diagnostics.set_size_bytes(reader.get_integer("diagnostics_size_bytes", 1, kMaxBlobSizeBytes));
+  }
   RETURN_IF_ERROR(reader.get_result());
   return certificate;
 }

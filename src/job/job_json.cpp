@@ -7,6 +7,7 @@
 #include "common/digest.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
+#include "job/output_json.h"
 #include "parareal/model.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/problem.h"
@@ -134,6 +135,9 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   read_model(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
+  if (job.get_value("output") != nullptr) {
+    *problem.mutable_output_request() = read_output_request(job.get_object("output"));
+  }
 }
 
 void read_cost(JsonReader table, pb::Job& job) {
@@ -217,6 +221,9 @@ json format_job(const pb::Job& job) {
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());
+  if (problem.has_output_request()) {
+    document["output"] = format_output_request(problem.output_request());
+  }
   if (!problem.scheme_options().empty()) {
     document["scheme"] = format_parameters(problem.scheme_options());
   }

@@ -71,7 +71,7 @@ int OutputFile::define_dimension(const std::string& name, size_t length) {
 
 int OutputFile::define_variable(const std::string& name, ValueType type,
                                 const std::vector<int>& dimensions, TextAttributes attributes) {
-  constexpr nc_type kTypes[] = {NC_DOUBLE, NC_INT64, NC_BYTE, NC_CHAR};
+  constexpr nc_type kTypes[] = {NC_DOUBLE, NC_INT64, NC_BYTE, NC_CHAR, NC_FLOAT};
   int variable = -1;
   call_library(fmt::format("variable \"{}\"", name), [&] {
     return nc_def_var(file_id_, name.c_str(), kTypes[static_cast<int>(type)],
@@ -93,6 +93,21 @@ void OutputFile::define_record_storage(int variable, std::span<const int64_t> re
                [&] { return nc_def_var_fill(file_id_, variable, NC_NOFILL, nullptr); });
   call_library("the cache size",
                [&] { return nc_set_var_chunk_cache(file_id_, variable, 1, 1, 1); });
+}
+
+void OutputFile::enable_compression(int variable) {
+  call_library("the compression filter", [&] {
+    return nc_def_var_deflate(file_id_, variable, /*shuffle=*/1, /*deflate=*/1,
+                              /*deflate_level=*/1);
+  });
+}
+
+void OutputFile::set_fill_value(int variable, double value) {
+  nc_type type = NC_NAT;
+  call_library("_FillValue", [&] { return nc_inq_vartype(file_id_, variable, &type); });
+  call_library("_FillValue", [&] {
+    return nc_put_att_double(file_id_, variable, "_FillValue", type, 1, &value);
+  });
 }
 
 void OutputFile::set_text_attributes(int variable, TextAttributes attributes) {

@@ -18,7 +18,7 @@ namespace parareal::netcdf {
 inline constexpr int kGlobalAttributes = -1;  // In place of a variable ID.
 inline constexpr size_t kUnlimitedLength = 0;
 
-enum class ValueType { kFloat64, kInt64, kInt8, kCharacter };
+enum class ValueType { kFloat64, kInt64, kInt8, kCharacter, kFloat32 };
 
 // Empty values are not written.
 using TextAttributes = std::initializer_list<std::pair<const char*, std::string>>;
@@ -38,8 +38,12 @@ class OutputFile {
   int define_dimension(const std::string& name, size_t length);
   int define_variable(const std::string& name, ValueType type, const std::vector<int>& dimensions,
                       TextAttributes attributes);
-  // Makes each record of a float64 variable one chunk that is written without an extra copy.
+  // Makes each record of a variable one chunk that is written without an extra copy.
   void define_record_storage(int variable, std::span<const int64_t> record_shape);
+  // Shuffle and deflate, which every NetCDF-4 reader supports.
+  void enable_compression(int variable);
+  // Converts `value` to the variable's type.
+  void set_fill_value(int variable, double value);
   void set_text_attributes(int variable, TextAttributes attributes);
   void set_float_attribute(int variable, const char* name, double value);
   void set_integer_attribute(int variable, const char* name, int64_t value);

@@ -1,57 +1,112 @@
 #include "netcdf/result_writer.h"
 
+#include <fmt/ranges.h>
 #include <netcdf.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <numeric>
 
+#include "netcdf/grid_variables.h"
 #include "netcdf/output_file.h"
 #include "netcdf/result_metadata.h"
+#include "scheme/output/interval.h"
+#include "scheme/output/region.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::netcdf {
 namespace {
 
 constexpr double kFillValue = NC_FILL_DOUBLE;
+static_assert(kFillValue == NC_FILL_FLOAT);
 
-// The CF axis of a coordinate, by its standard name.
-std::string get_axis_letter(const std::string& standard_name) {
-  if (standard_name == "longitude" || standard_name == "projection_x_coordinate") return "X";
-  if (standard_name == "latitude" || standard_name == "projection_y_coordinate") return "Y";
-  return standard_name == "depth" || standard_name == "height" ? "Z" : "";
+double round_up(double nearest) { return std::nextafter(nearest, HUGE_VAL); }
+
+double add_bounds(double first, double second) {
+  return first == 0 || second == 0 ? first + second : round_up(first + second);
 }
 
-int64_t count_field_values(const ModelField& field) {
-  return std::reduce(field.shape.begin(), field.shape.end(), int64_t{1}, std::multiplies());
+double compute_magnitude_sum(std::span<const double> weights) {
+  const double sum = std::transform_reduce(weights.begin(), weights.end(), 0.0, std::plus(),
+                                           [](double weight) { return std::abs(weight); });
+  return add_bounds(sum, compute_summation_bound(std::ssize(weights), sum));
+}
+
+double compute_integral_rounding_bound(std::span<const double> values,
+                                       std::span<const double> weights) {
+  return compute_summation_bound(
+      std::ssize(values),
+      std::transform_reduce(values.begin(), values.end(), weights.begin(), 0.0, std::plus(),
+                            [](double value, double weight) { return std::abs(value * weight); }));
+}
+
+// Each difference is exact.
+double measure_float32_error(std::span<const double> values) {
+  double error = 0;
+  for (const double value : values)
+    error = std::max(error, std::abs(value - static_cast<float>(value)));
+  return error;
+}
+
+Result<void> check_variable_names(const ResultDescription& description) {
+  std::vector<std::string> known_names;
+  for (const ModelField& field : description.fields) {
+    if (field.role == PARAREAL_FIELD_STATE || field.role == PARAREAL_FIELD_INTEGRAL) {
+      known_names.push_back(field.name);
+    }
+  }
+  for (const std::string& name : description.variable_names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument, "unknown variable {:?}; expected one of [{}]",
+                      name, fmt::join(known_names, ", "));
+  }
+  return {};
+}
+
+std::string format_cell_methods(const ResultDescription& description) {
+  if (description.series != Series::kMeans)
+    return description.series == Series::kStates ? "" : "time: point";
+  const pb::OutputInterval& sampling = description.problem.output_request().sampling();
+  // UDUNITS has no step, and its month and year are not those of the calendar.
+  const bool has_cf_unit = sampling.unit() == pb::OutputInterval::UNIT_HOUR ||
+                           sampling.unit() == pb::OutputInterval::UNIT_DAY;
+  return fmt::format("time: mean ({} {})", has_cf_unit ? "interval:" : "sampled every",
+                     format_interval(sampling));
 }
 
 }  // namespace
 
 struct ResultWriter::State {
+  struct StateVariable {
+    const ModelField* field;
+    int64_t offset;  // In a record's values.
+    int variable;    // -1 unless it is selected.
+    std::span<const double> mask{};
+  };
   struct Integral {
-    int variable;
+    int64_t offset;
     std::span<const double> weights;
+    int variable;
+    int bound_variable = -1;
+    double weight_magnitude_sum = 0;
   };
 
   State(const std::filesystem::path& path, ResultDescription result_description)
       : description(std::move(result_description)), file(path) {}
 
-  const ModelField& get_state_field() const { return description.fields.front(); }
-
-  int define_field(const ModelField& field, ValueType type, const std::vector<int>& dimensions) {
-    std::string long_name = field.name;
-    std::ranges::replace(long_name, '_', ' ');
-    return file.define_variable(
-        field.name, type, dimensions,
-        {{"standard_name", field.standard_name}, {"long_name", long_name}, {"units", field.units}});
+  bool is_output_series() const { return description.series != Series::kStates; }
+  bool is_float32() const {
+    return is_output_series() && description.problem.output_request().is_float32();
+  }
+  bool is_selected(const ModelField& field) const {
+    return description.variable_names.empty() ||
+           std::ranges::count(description.variable_names, field.name) > 0;
   }
 
-  std::vector<int> define_dimensions(const ModelField& field) {
-    std::vector<int> dimensions(field.shape.size());
-    std::ranges::transform(field.dimension_names, field.shape, dimensions.begin(),
-                           [&](const std::string& name, int64_t length) {
-                             return file.define_dimension(name, length);
-                           });
-    return dimensions;
+  const ModelField* find_field(PararealFieldRole role) const {
+    const auto field = std::ranges::find(description.fields, role, &ModelField::role);
+    return field == description.fields.end() ? nullptr : &*field;
   }
 
   void define_time_axis() {
@@ -59,69 +114,86 @@ struct ResultWriter::State {
     time_variable =
         file.define_variable("time", ValueType::kFloat64, {time_dimension}, {{"axis", "T"}});
     if (description.step_duration_s > 0) {
-      file.set_text_attributes(time_variable, {{"standard_name", "time"},
-                                               {"units", "seconds since 0001-01-01 00:00:00"},
-                                               {"calendar", "noleap"}});
+      const ModelField* start_time = find_field(PARAREAL_FIELD_START_TIME);
+      const bool has_start_time = start_time != nullptr && !start_time->values.empty();
+      if (has_start_time) start_time_s = start_time->values.front();
+      file.set_text_attributes(
+          time_variable,
+          {{"standard_name", "time"},
+           {"units", has_start_time ? start_time->units : "seconds since 0001-01-01 00:00:00"},
+           {"calendar", "noleap"}});
     } else {
       file.set_text_attributes(time_variable, {{"long_name", "step index"}, {"units", "1"}});
     }
+    if (description.series != Series::kMeans) return;
+    file.set_text_attributes(time_variable, {{"bounds", "time_bounds"}});
+    time_bounds_variable =
+        file.define_variable("time_bounds", ValueType::kFloat64,
+                             {time_dimension, file.define_dimension("bound", 2)}, {});
   }
 
-  void define_state() {
-    std::vector<int> dimensions = define_dimensions(get_state_field());
+  int define_state_variable(const ModelField& field) {
+    std::vector<int> dimensions = define_dimensions(file, field);
     dimensions.insert(dimensions.begin(), time_dimension);
-    state_variable = define_field(get_state_field(), ValueType::kFloat64, dimensions);
-    file.define_record_storage(state_variable, get_state_field().shape);
-    file.set_float_attribute(state_variable, "_FillValue", kFillValue);
-    file.set_text_attributes(state_variable, {{"ancillary_variables", "error_bound"}});
+    const int variable = define_field(
+        file, field, is_float32() ? ValueType::kFloat32 : ValueType::kFloat64, dimensions);
+    file.define_record_storage(variable, field.shape);
+    if (is_output_series() && description.problem.output_request().is_compressed()) {
+      file.enable_compression(variable);
+    }
+    file.set_fill_value(variable, kFillValue);
+    const ModelField* area = find_field(PARAREAL_FIELD_CELL_AREA);
+    file.set_text_attributes(variable, {{"ancillary_variables", "error_bound"},
+                                        {"cell_measures", area ? "area: " + area->name : ""},
+                                        {"cell_methods", format_cell_methods(description)}});
+    return variable;
+  }
+
+  void define_state_variables() {
+    for (const ModelField& field : description.fields) {
+      if (field.role != PARAREAL_FIELD_STATE) continue;
+      variables.push_back(
+          {&field, value_count, is_selected(field) ? define_state_variable(field) : -1});
+      value_count += field.count_values();
+    }
     step_variable = file.define_variable("step", ValueType::kInt64, {time_dimension},
                                          {{"long_name", "fine steps since the start"}});
     error_bound_variable = file.define_variable(
         "error_bound", ValueType::kFloat64, {time_dimension},
         {{"long_name", "bound on the max-norm difference from the serial fine solve"},
-         {"units", get_state_field().units}});
+         {"units", description.fields.front().units}});
+    if (description.series != Series::kMeans) return;
+    sample_count_variable =
+        file.define_variable("sample_count", ValueType::kInt64, {time_dimension},
+                             {{"long_name", "samples in the mean"}});
   }
 
-  void add_bounds(const ModelField& field) {
-    // CF 1.9 section 7.1: bounds inherit the attributes of their coordinate.
-    file.write_values(
-        file.define_variable(field.name, ValueType::kFloat64, define_dimensions(field), {}),
-        field.values);
+  void define_integral(const ModelField& field, int64_t offset) {
+    integrals.push_back(
+        {offset, field.values, define_field(file, field, ValueType::kFloat64, {time_dimension})});
+    if (!is_output_series()) return;
+    Integral& integral = integrals.back();
+    const std::string bound_name = field.name + "_error_bound";
+    file.set_text_attributes(
+        integral.variable,
+        {{"ancillary_variables", bound_name}, {"cell_methods", format_cell_methods(description)}});
+    integral.bound_variable =
+        file.define_variable(bound_name, ValueType::kFloat64, {time_dimension},
+                             {{"long_name", "bound on the difference from the serial fine solve"},
+                              {"units", field.units}});
+    integral.weight_magnitude_sum = compute_magnitude_sum(field.values);
   }
 
-  std::string find_bounds_name(const std::string& coordinate_name) const {
-    const auto bounds = std::ranges::find_if(description.fields, [&](const ModelField& field) {
-      return field.role == PARAREAL_FIELD_BOUNDS && field.dimension_names[0] == coordinate_name;
-    });
-    return bounds == description.fields.end() ? "" : bounds->name;
-  }
-
-  void set_start_time(const ModelField& field) {
-    if (description.step_duration_s <= 0 || field.values.empty()) return;
-    start_time_s = field.values.front();
-    file.set_text_attributes(time_variable, {{"units", field.units}});
-  }
-
-  void add_field(const ModelField& field) {
-    if (field.role == PARAREAL_FIELD_BOUNDS) return add_bounds(field);
-    if (field.role == PARAREAL_FIELD_START_TIME) return set_start_time(field);
-    if (field.role == PARAREAL_FIELD_INTEGRAL) {
-      integrals.push_back(
-          {define_field(field, ValueType::kFloat64, {time_dimension}), field.values});
-      return;
-    }
-    const bool is_mask = field.role == PARAREAL_FIELD_MASK;
-    const int variable = define_field(field, is_mask ? ValueType::kInt8 : ValueType::kFloat64,
-                                      define_dimensions(field));
-    const std::string axis = get_axis_letter(field.standard_name);
-    const char* direction = field.standard_name == "depth" ? "down" : "up";
-    file.set_text_attributes(variable, {{"axis", axis},
-                                        {"positive", axis == "Z" ? direction : ""},
-                                        {"bounds", find_bounds_name(field.name)}});
-    file.write_values(variable, field.values);
-    if (is_mask) mask = field.values;
-    if (field.role == PARAREAL_FIELD_CELL_AREA) {
-      file.set_text_attributes(state_variable, {{"cell_measures", "area: " + field.name}});
+  void add_masks_and_integrals() {
+    for (StateVariable& variable : variables) {
+      for (const ModelField& field : description.fields) {
+        if (find_state_field(description.fields, field) != variable.field) continue;
+        if (field.role == PARAREAL_FIELD_MASK) {
+          variable.mask = field.values;
+        } else if (is_selected(field)) {
+          define_integral(field, variable.offset);
+        }
+      }
     }
   }
 
@@ -129,20 +201,55 @@ struct ResultWriter::State {
     file.write_record(variable, record_index, {}, std::span(&value, 1));
   }
 
+  double get_time(int64_t step_index) const {
+    const auto step = static_cast<double>(step_index);
+    return description.step_duration_s > 0 ? start_time_s + step * description.step_duration_s
+                                           : step;
+  }
+
+  void write_period(size_t record_index, const PlannedRecord& period) {
+    const std::array times{get_time(period.begin_step_index), get_time(period.end_step_index)};
+    write_scalar(time_variable, record_index, std::midpoint(times[0], times[1]));
+    write_scalar(step_variable, record_index, static_cast<double>(period.end_step_index));
+    if (description.series != Series::kMeans) return;
+    file.write_record(time_bounds_variable, record_index, std::array{std::ssize(times)}, times);
+    write_scalar(sample_count_variable, record_index, static_cast<double>(period.sample_count));
+  }
+
   // A step at the boundary of two slices is the output of the earlier one.
-  Result<void> write_error_bounds(std::span<const pb::Certificate> certificates) {
-    auto certificate = certificates.begin();
-    for (size_t record_index = 0; record_index < step_indexes.size(); ++record_index) {
-      const int64_t step_index = step_indexes[record_index];
-      certificate = std::find_if(certificate, certificates.end(), [&](const auto& candidate) {
-        return step_index <= get_end_step_index(description.problem, candidate.slice_index());
+  Result<double> find_trajectory_bound(const PlannedRecord& period,
+                                       std::span<const pb::Certificate> certificates) const {
+    if (description.run_id.empty() && certificates.empty()) return 0.0;
+    const auto find_certificate = [&](int64_t step_index) {
+      return std::ranges::partition_point(certificates, [&](const pb::Certificate& certificate) {
+        return get_end_step_index(description.problem, certificate.slice_index()) < step_index;
       });
-      const bool is_serial = description.run_id.empty();
-      if (!is_serial && certificate == certificates.end()) {
-        return make_error(ErrorCode::kInvalidArgument, "step_index={} has no certificate",
-                          step_index);
+    };
+    const auto first =
+        find_certificate(std::min(period.begin_step_index + 1, period.end_step_index));
+    const auto last = find_certificate(period.end_step_index);
+    if (last == certificates.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "step_index={} has no certificate",
+                        period.end_step_index);
+    }
+    return std::ranges::max_element(first, last + 1, {}, &pb::Certificate::error_bound)
+        ->error_bound();
+  }
+
+  Result<void> write_error_bounds(std::span<const pb::Certificate> certificates) {
+    for (size_t record_index = 0; record_index < summaries.size(); ++record_index) {
+      const RecordSummary& summary = summaries[record_index];
+      const Result<double> trajectory_bound = find_trajectory_bound(summary.period, certificates);
+      RETURN_IF_ERROR(trajectory_bound);
+      const double float64_bound = add_bounds(*trajectory_bound, summary.summation_bound);
+      const double bound = add_bounds(float64_bound, summary.float32_error);
+      write_scalar(error_bound_variable, record_index, bound);
+      max_error_bound = std::max(max_error_bound, bound);
+      for (size_t index = 0; index < summary.integral_rounding_bounds.size(); ++index) {
+        write_scalar(integrals[index].bound_variable, record_index,
+                     add_bounds(round_up(integrals[index].weight_magnitude_sum * float64_bound),
+                                summary.integral_rounding_bounds[index]));
       }
-      write_scalar(error_bound_variable, record_index, is_serial ? 0 : certificate->error_bound());
     }
     return {};
   }
@@ -152,12 +259,15 @@ struct ResultWriter::State {
   double start_time_s = 0;
   int time_dimension = -1;
   int time_variable = -1;
+  int time_bounds_variable = -1;
   int step_variable = -1;
-  int state_variable = -1;
+  int sample_count_variable = -1;
   int error_bound_variable = -1;
+  std::vector<StateVariable> variables;
+  int64_t value_count = 0;
   std::vector<Integral> integrals;
-  std::span<const double> mask;
-  std::vector<int64_t> step_indexes;
+  std::vector<RecordSummary> summaries;
+  double max_error_bound = 0;
 };
 
 ResultWriter::ResultWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -165,64 +275,78 @@ ResultWriter::~ResultWriter() = default;
 
 Result<std::unique_ptr<ResultWriter>> ResultWriter::create(const std::filesystem::path& path,
                                                            ResultDescription description) {
+  RETURN_IF_ERROR(check_variable_names(description));
   auto state = std::make_unique<State>(path, std::move(description));
   write_provenance(state->file, state->description);
   state->define_time_axis();
-  state->define_state();
-  for (const ModelField& field : std::span(state->description.fields).subspan(1)) {
-    state->add_field(field);
-  }
+  state->define_state_variables();
+  write_grid_variables(state->file, state->description.fields);
+  state->add_masks_and_integrals();
   RETURN_IF_ERROR(state->file.get_status());
   return std::unique_ptr<ResultWriter>(new ResultWriter(std::move(state)));
 }
 
-Record ResultWriter::prepare_record(int64_t step_index, std::vector<double> state) const {
-  Record record{step_index, std::move(state), {}};
-  std::vector<double>& values = record.values;
+Record ResultWriter::prepare_record(OutputRecord source) const {
+  Record record{{source.period, source.rounding_bound}, std::move(source.values), {}};
   // append_record refuses such a state.
-  if (std::ssize(values) != count_field_values(state_->get_state_field())) return record;
+  if (std::ssize(record.values) != state_->value_count) return record;
   for (const State::Integral& integral : state_->integrals) {
+    const std::span values =
+        std::span(record.values).subspan(integral.offset, integral.weights.size());
     record.integrals.push_back(
         std::transform_reduce(values.begin(), values.end(), integral.weights.begin(), 0.0));
+    if (!state_->is_output_series()) continue;
+    record.summary.integral_rounding_bounds.push_back(
+        compute_integral_rounding_bound(values, integral.weights));
   }
-  if (state_->mask.empty()) return record;
-  std::ranges::transform(values, state_->mask, values.begin(), [](double value, double is_defined) {
-    return is_defined != 0 ? value : kFillValue;
-  });
+  for (const State::StateVariable& variable : state_->variables) {
+    const std::span values =
+        std::span(record.values).subspan(variable.offset, variable.mask.size());
+    std::ranges::transform(
+        values, variable.mask, values.begin(),
+        [](double value, double is_defined) { return is_defined != 0 ? value : kFillValue; });
+  }
+  if (state_->is_float32()) record.summary.float32_error = measure_float32_error(record.values);
   return record;
 }
 
 Result<void> ResultWriter::append_record(const Record& record) {
-  const ModelField& field = state_->get_state_field();
-  if (std::ssize(record.values) != count_field_values(field)) {
+  if (std::ssize(record.values) != state_->value_count) {
     return make_error(ErrorCode::kInvalidArgument, "the state has {} values; expected {}",
-                      record.values.size(), count_field_values(field));
+                      record.values.size(), state_->value_count);
   }
-  const int64_t step_index = record.step_index;
-  std::vector<int64_t>& step_indexes = state_->step_indexes;
-  if (!step_indexes.empty() && step_index <= step_indexes.back()) {
+  const int64_t step_index = record.summary.period.end_step_index;
+  std::vector<RecordSummary>& summaries = state_->summaries;
+  if (!summaries.empty() && step_index <= summaries.back().period.end_step_index) {
     return make_error(ErrorCode::kInvalidArgument, "step_index={}; expected more than {}",
-                      step_index, step_indexes.back());
+                      step_index, summaries.back().period.end_step_index);
   }
-  const size_t record_index = step_indexes.size();
-  step_indexes.push_back(step_index);
+  const size_t record_index = summaries.size();
+  summaries.push_back(record.summary);
 
-  const auto step = static_cast<double>(step_index);
-  const double duration_s = state_->description.step_duration_s;
-  state_->write_scalar(state_->time_variable, record_index,
-                       duration_s > 0 ? state_->start_time_s + step * duration_s : step);
-  state_->write_scalar(state_->step_variable, record_index, step);
+  state_->write_period(record_index, record.summary.period);
   for (size_t index = 0; index < record.integrals.size(); ++index) {
     state_->write_scalar(state_->integrals[index].variable, record_index, record.integrals[index]);
   }
-  state_->file.write_record(state_->state_variable, record_index, field.shape, record.values);
+  for (const State::StateVariable& variable : state_->variables) {
+    if (variable.variable < 0) continue;
+    state_->file.write_record(
+        variable.variable, record_index, variable.field->shape,
+        std::span(record.values).subspan(variable.offset, variable.field->count_values()));
+  }
   return state_->file.get_status();
 }
 
 Result<void> ResultWriter::finish(std::span<const pb::Certificate> certificates) {
   RETURN_IF_ERROR(state_->write_error_bounds(certificates));
   write_certificates(state_->file, state_->description, certificates);
+  if (state_->is_output_series()) {
+    state_->file.set_float_attribute(kGlobalAttributes, "error_bound", state_->max_error_bound);
+  }
   return state_->file.commit();
 }
+
+int64_t ResultWriter::get_record_count() const { return std::ssize(state_->summaries); }
+double ResultWriter::get_max_error_bound() const { return state_->max_error_bound; }
 
 }  // namespace parareal::netcdf

@@ -10,23 +10,37 @@
 
 #include "common/result.h"
 #include "scheme/model/model_instance.h"
+#include "scheme/output/record_assembler.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal::netcdf {
 
+// Means and snapshots are those of the job's [output] table, which also sets their encoding.
+enum class Series { kStates, kMeans, kSnapshots };
+
 struct ResultDescription {
   pb::Problem problem;             // Complete, as after complete_problem.
-  std::vector<ModelField> fields;  // From ModelInstance::describe_fields.
+  std::vector<ModelField> fields;  // From ModelInstance::describe_fields or select_region.
   double step_duration_s = 0;      // From PararealModelInfo.
   std::string title;               // The job's name.
   std::string job_json;            // The job, as the API formats it.
   std::string run_id;              // Empty for a serial solve.
   bool is_partial = false;         // The run is not complete.
+  Series series = Series::kStates;
+  std::vector<std::string> variable_names{};  // Of state variables and integrals; empty for all.
 };
 
-// A state as the file stores it.
+// What the error bounds of a record need besides the certificates.
+struct RecordSummary {
+  PlannedRecord period{};
+  double summation_bound = 0;
+  double float32_error = 0;
+  std::vector<double> integral_rounding_bounds{};  // Empty for Series::kStates.
+};
+
+// A state or a mean as the file stores it.
 struct Record {
-  int64_t step_index = 0;
+  RecordSummary summary;
   std::vector<double> values;  // With the fill value where the mask is 0.
   std::vector<double> integrals;
 };
@@ -39,14 +53,18 @@ class ResultWriter {
                                                       ResultDescription description);
   ~ResultWriter();
 
-  // Converts the state after `step_index` fine steps. Thread-safe, also beside `append_record`.
-  Record prepare_record(int64_t step_index, std::vector<double> state) const;
+  // Thread-safe, also beside `append_record`.
+  Record prepare_record(OutputRecord source) const;
   // Any steps may be written, in ascending order.
   Result<void> append_record(const Record& record);
 
   // Writes the certificates, fsyncs the file and renames it to `path`. `certificates` are in slice
   // order and include the slice of every appended step; a serial solve has none.
   Result<void> finish(std::span<const pb::Certificate> certificates);
+
+  int64_t get_record_count() const;
+  // Of all records, with their rounding. Valid after `finish`.
+  double get_max_error_bound() const;
 
  private:
   struct State;

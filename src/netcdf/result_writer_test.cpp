@@ -40,7 +40,7 @@ class ResultWriterTest : public TemporaryDirectoryTest {
     RETURN_IF_ERROR(writer);
     for (const int step_index : step_indexes) {
       RETURN_IF_ERROR((*writer)->append_record(
-          (*writer)->prepare_record(step_index, {1.0 * step_index, 0.0, 1.0})));
+          (*writer)->prepare_record(make_snapshot(step_index, {1.0 * step_index, 0.0, 1.0}))));
     }
     return (*writer)->finish(certificates);
   }

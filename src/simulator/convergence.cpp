@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -32,6 +33,9 @@ std::string find_missing_copy(SimulatedCluster& cluster, const pb::RunStatus& st
   std::vector<Digest> digests;
   for (const pb::SavedSlice& slice : status.slices()) {
     digests.push_back(slice.certificate().output().digest());
+    if (slice.certificate().has_diagnostics()) {
+      digests.push_back(slice.certificate().diagnostics().digest());
+    }
   }
   for (const pb::ModelInput& input : status.job().problem().model().inputs()) {
     digests.push_back(input.blob().digest());
@@ -110,7 +114,9 @@ std::set<Digest> get_saved_digests(const HistoryChecker& checker) {
   for (const auto& [run_id, run] : checker.get_runs()) {
     if (run.reference == nullptr || run.knowledge.is_deleted) continue;
     for (const pb::Certificate& certificate : run.reference->get_certificates()) {
-      digests.insert({certificate.output().digest(), certificate.start_state().digest()});
+      for (const BlobRole role : list_blob_roles(certificate)) {
+        digests.insert(get_blob(certificate, role).digest());
+      }
     }
   }
   return digests;

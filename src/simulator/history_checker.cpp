@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/node.h"
+#include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -189,9 +190,12 @@ void HistoryChecker::check_progress(const pb::RunStatus& status, const RunKnowle
   for (; knowledge.accepted_count < status.accepted_count(); ++knowledge.accepted_count) {
     const pb::Certificate& certificate =
         run.reference->get_certificates()[knowledge.accepted_count];
-    saved_outputs_.emplace(certificate.output().digest(),
-                           std::pair(run_id, knowledge.accepted_count));
-    check_copies(run_id, certificate);
+    for (const BlobRole role : list_blob_roles(certificate)) {
+      if (!is_solve_output(role)) continue;
+      const Digest& digest = get_blob(certificate, role).digest();
+      saved_outputs_.emplace(digest, std::pair(run_id, knowledge.accepted_count));
+      check_copies(run_id, knowledge.accepted_count, digest);
+    }
   }
 }
 
@@ -218,14 +222,14 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
   for (auto entry = begin; entry != end; ++entry) {
     const auto& [run_id, slice_index] = entry->second;
     if (is_record_loss_allowed_) break;
-    check_copies(run_id, runs_[run_id].reference->get_certificates()[slice_index]);
+    check_copies(run_id, slice_index, digest);
   }
 }
 
 // Only a fault may leave a saved output with fewer than two fsynced copies.
-void HistoryChecker::check_copies(const std::string& run_id, const pb::Certificate& certificate) {
+void HistoryChecker::check_copies(const std::string& run_id, int slice_index,
+                                  const Digest& digest) {
   if (runs_[run_id].may_be_deleted || is_record_loss_allowed_) return;
-  const Digest& digest = certificate.output().digest();
   std::set<std::string_view> failure_domains;
   for (const auto& [node_name, entry] : disks_) {
     if (entry.disk->has_durable_blob(digest) || entry.disk->get_destroyed_copy_count(digest) > 0) {
@@ -234,7 +238,7 @@ void HistoryChecker::check_copies(const std::string& run_id, const pb::Certifica
   }
   loop_.require(failure_domains.size() >= kRequiredCopyCount,
                 "guarantee 2: output {} of saved slice {} of run {} is fsynced in {} domains",
-                ShortDigest{digest}, certificate.slice_index(), run_id, failure_domains.size());
+                ShortDigest{digest}, slice_index, run_id, failure_domains.size());
 }
 
 }  // namespace parareal::simulator

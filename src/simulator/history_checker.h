@@ -74,7 +74,7 @@ class HistoryChecker {
   void check_outcome(const pb::RunStatus& status, const RunHistory& run);
   void check_progress(const pb::RunStatus& status, const RunKnowledge& earlier, RunHistory& run);
   void check_slices(const pb::RunStatus& status, int first_slice_index);
-  void check_copies(const std::string& run_id, const pb::Certificate& certificate);
+  void check_copies(const std::string& run_id, int slice_index, const Digest& digest);
 
   EventLoop& loop_;
   const ReferenceSet& references_;

@@ -108,7 +108,8 @@ const ProblemCatalog& get_problem_catalog() {
     ProblemCatalog catalog;
     Random random(1);
     while (catalog.problems.size() < kCatalogSize) {
-      const TestProblemOptions options = draw_problem_options(random);
+      TestProblemOptions options = draw_problem_options(random);
+      options.has_output = catalog.problems.size() % 3 == 0;
       const int max_tile_count = catalog.problems.size() % 2 == 0 ? 0 : 8;
       catalog.problems.push_back(
           &add_test_problem(catalog.references, options, random.draw_boolean(0.3), max_tile_count));

@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
+#include "scheme/output/output_plan.h"
+
 namespace parareal {
 namespace {
 
@@ -39,6 +41,21 @@ GangFailure make_failure(const pb::GangFailureReport& report,
   return failure;
 }
 
+// Consumes every file, also after a failure. Blocks.
+Result<std::vector<BlobHandle>> commit_files(BlobStore& store, const std::vector<BlobFile>& files) {
+  std::vector<BlobHandle> blobs;
+  Result<void> status;
+  for (const BlobFile& file : files) {
+    if (const Result<BlobHandle> blob = store.commit(file)) {
+      blobs.push_back(*blob);
+    } else {
+      status = blob.error();
+    }
+  }
+  RETURN_IF_ERROR(status);
+  return blobs;
+}
+
 }  // namespace
 
 GangAttemptHost::~GangAttemptHost() {
@@ -47,8 +64,7 @@ GangAttemptHost::~GangAttemptHost() {
 
 void GangAttemptHost::start_attempt(GangAttemptId attempt_id, const pb::Job& job,
                                     const std::vector<GangMemberAddress>& members) {
-  const auto [entry, is_new] =
-      attempts_.try_emplace(attempt_id, Attempt{members, job.problem().state_size_bytes()});
+  const auto [entry, is_new] = attempts_.try_emplace(attempt_id, Attempt{members, job.problem()});
   CHECK(is_new && !members.empty(), "attempt_id={} was started twice or has no members",
         attempt_id);
   if (const Result<void> status = start_session(attempt_id, job, entry->second); !status) {
@@ -93,8 +109,13 @@ void GangAttemptHost::submit_task(GangAttemptId attempt_id, const pb::Task& task
 Result<void> GangAttemptHost::send_task(Attempt& attempt, const pb::Task& task,
                                         bool must_check_split) const {
   BlobStore& store = services_.store;
-  RETURN_IF_ERROR(store.check_free_space(attempt.state_size_bytes));
-  SubmittedTask submitted_task{nullptr, store.make_temporary_path()};
+  const int64_t diagnostics_size_bytes =
+      count_diagnostic_values(attempt.problem, task) * int64_t{sizeof(double)};
+  RETURN_IF_ERROR(
+      store.check_free_space(attempt.problem.state_size_bytes() + diagnostics_size_bytes));
+  SubmittedTask submitted_task{nullptr, {store.make_temporary_path()}};
+  if (diagnostics_size_bytes > 0)
+    submitted_task.output_paths.push_back(store.make_temporary_path());
   SessionPacket packet;
   pb::GangSessionMessage::Submission& submission = *packet.message.mutable_submission();
   if (!task.inputs().empty()) {
@@ -106,7 +127,7 @@ Result<void> GangAttemptHost::send_task(Attempt& attempt, const pb::Task& task,
     submission.set_input_checksum(file.checksum);
   }
   *submission.mutable_task() = task;
-  submission.set_output_path(submitted_task.output_path);
+  for (const auto& path : submitted_task.output_paths) submission.add_output_paths(path);
   submission.set_must_check_split(must_check_split);
   attempt.tasks.push_back(std::move(submitted_task));
   attempt.session->queue_packet(std::move(packet));
@@ -128,30 +149,34 @@ void GangAttemptHost::handle_message(GangAttemptId attempt_id,
 void GangAttemptHost::commit_output(GangAttemptId attempt_id,
                                     const pb::GangSessionMessage::Output& output) {
   std::deque<SubmittedTask>& tasks = attempts_.at(attempt_id).tasks;
-  const pb::Blob& blob = output.result().outputs().at(0);
-  if (blob.digest().size() != kDigestSizeBytes || !std::isfinite(output.result().work())) {
-    return fail_attempt(attempt_id, {.cause = GangFailure::Cause::kSolve,
-                                     .message = "the model corrupted its member's report"});
+  std::vector<BlobFile> files;
+  for (const pb::Blob& blob : output.result().outputs()) {
+    if (blob.digest().size() != kDigestSizeBytes || !std::isfinite(output.result().work())) {
+      return fail_attempt(attempt_id, {.cause = GangFailure::Cause::kSolve,
+                                       .message = "the model corrupted its member's report"});
+    }
+    const int index = static_cast<int>(files.size());
+    files.push_back({tasks.at(0).output_paths.at(index), blob.digest(), blob.size_bytes(),
+                     output.checksums().at(index)});
   }
-  const BlobFile file{tasks.at(0).output_path, blob.digest(), blob.size_bytes(), output.checksum()};
   tasks.pop_front();
-  asio::post(services_.file_executor, [this, attempt_id, output, file] {
+  asio::post(services_.file_executor, [this, attempt_id, output, files] {
     asio::post(services_.event_loop,
-               [this, attempt_id, output, blob = services_.store.commit(file)] {
-                 publish_output(attempt_id, output, blob);
+               [this, attempt_id, output, blobs = commit_files(services_.store, files)] {
+                 publish_output(attempt_id, output, blobs);
                });
   });
 }
 
 void GangAttemptHost::publish_output(GangAttemptId attempt_id,
                                      const pb::GangSessionMessage::Output& output,
-                                     const Result<BlobHandle>& blob) {
+                                     const Result<std::vector<BlobHandle>>& blobs) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end()) return;
-  if (!blob || !services_.store.publish({*blob})) {
-    return report_failure(
-        attempt_id, {.cause = GangFailure::Cause::kLeader,
-                     .message = blob ? "an output was lost from the store" : blob.error().message});
+  if (!blobs || !services_.store.publish(*blobs)) {
+    return report_failure(attempt_id, {.cause = GangFailure::Cause::kLeader,
+                                       .message = blobs ? "an output was lost from the store"
+                                                        : blobs.error().message});
   }
   handlers_.handle_task_finished(attempt_id, output.result(),
                                  make_timing(output, entry->second.members.size()));
@@ -191,7 +216,9 @@ void GangAttemptHost::end_session(Attempt& attempt) const {
   std::exchange(attempt.session, nullptr)
       ->end_session([executor = services_.file_executor, tasks = std::exchange(attempt.tasks, {})] {
         asio::post(executor, [tasks] {
-          for (const SubmittedTask& task : tasks) unlink(task.output_path.c_str());
+          for (const SubmittedTask& task : tasks) {
+            for (const auto& path : task.output_paths) unlink(path.c_str());
+          }
         });
       });
 }

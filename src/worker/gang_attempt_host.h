@@ -32,11 +32,11 @@ class GangAttemptHost {
  private:
   struct SubmittedTask {
     BlobHandle input;  // Null if it continues from the previous task.
-    std::filesystem::path output_path;
+    std::vector<std::filesystem::path> output_paths;
   };
   struct Attempt {
     std::vector<GangMemberAddress> members;
-    int64_t state_size_bytes = 0;
+    pb::Problem problem;
     std::shared_ptr<GangSession> session{};  // Null once the attempt has failed.
     std::deque<SubmittedTask> tasks{};       // Those whose output is not written yet.
   };
@@ -46,7 +46,7 @@ class GangAttemptHost {
   void handle_message(GangAttemptId attempt_id, const pb::GangSessionMessage& message);
   void commit_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output);
   void publish_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output,
-                      const Result<BlobHandle>& blob);
+                      const Result<std::vector<BlobHandle>>& blobs);
   // Reports the failure after the outputs that are being committed.
   void fail_attempt(GangAttemptId attempt_id, const GangFailure& failure);
   void fail_locally(GangAttemptId attempt_id, const Error& error);

@@ -144,9 +144,11 @@ class GangAttemptTest : public testing::Test {
     for (size_t index = 0; index < expected_results_.size(); ++index) {
       const pb::TaskResult& result = leader.results[index];
       EXPECT_EQ(result.SerializeAsString(), expected_results_[index].SerializeAsString()) << index;
-      const Digest& digest = result.outputs().at(0).digest();
-      EXPECT_EQ(compute_digest(std::string_view(leader.read_blob(digest))), digest);
-      EXPECT_TRUE(leader.store->verify(*leader.store->find_expected(digest)));
+      for (const pb::Blob& output : result.outputs()) {
+        const Digest& digest = output.digest();
+        EXPECT_EQ(compute_digest(std::string_view(leader.read_blob(digest))), digest);
+        EXPECT_TRUE(leader.store->verify(*leader.store->find_expected(digest)));
+      }
     }
   }
 
@@ -186,6 +188,23 @@ class GangAttemptTest : public testing::Test {
   std::vector<double> expected_state_;
   std::vector<pb::TaskResult> expected_results_;
 };
+
+TEST_F(GangAttemptTest, DiagnosticsOfSplitSolvesEqualTheUnsplitOnes) {
+  pb::OutputRequest& request = *job_.mutable_problem()->mutable_output_request();
+  request.mutable_means()->set_count(16);
+  request.mutable_sampling()->set_count(8);
+  request.mutable_snapshots()->set_count(13);
+  add_node(2);
+  add_node(2);
+  start_attempt();
+  submit_tasks(1, pb::TASK_KIND_FINE, /*must_check_split=*/true);
+  submit_tasks(4);
+  submit_tasks(1, pb::TASK_KIND_COARSE);
+  expect_unsplit_results();
+  std::vector<int> output_counts(expected_results_.size());
+  std::ranges::transform(expected_results_, output_counts.begin(), &pb::TaskResult::outputs_size);
+  EXPECT_THAT(output_counts, ElementsAre(2, 1, 2, 2, 1, 1));
+}
 
 TEST_F(GangAttemptTest, MembersOnSeveralNodesGiveTheUnsplitResults) {
   for (const int member_count : {2, 3, 1}) add_node(member_count);

@@ -41,7 +41,8 @@ Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) c
     Result<pb::Certificate> certificate = parse_certificate(slice);
     RETURN_IF_ERROR(certificate);
     list.slices.push_back({*std::move(certificate), slice.at("holders"), slice.at("holder_urls"),
-                           slice.at("start_holder_urls")});
+                           slice.at("start_holder_urls"),
+                           slice.value("diagnostics_holder_urls", std::vector<std::string>())});
   }
   return list;
 }

@@ -14,6 +14,7 @@ struct SavedSlice {
   std::vector<std::string> holder_names;
   std::vector<std::string> holder_urls;
   std::vector<std::string> start_holder_urls;
+  std::vector<std::string> diagnostics_holder_urls;
 };
 
 struct SliceList {

@@ -5,6 +5,7 @@
 #include "job/job_json.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
+#include "scheme/output/output_plan.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -44,6 +45,9 @@ const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certif
   if (certificate.error_bound() > problem.tolerance()) return "error_bound";
   if (!problem.has_scheme()) return nullptr;
   if (certificate.output().size_bytes() != problem.state_size_bytes()) return "size_bytes";
+  if (certificate.diagnostics().size_bytes() != get_diagnostics_size_bytes(problem, slice_index)) {
+    return "diagnostics_size_bytes";
+  }
   const double error_bound = compute_error_bound(get_growth_bound(problem, slice_index),
                                                  predecessor.error_bound(), certificate.jump());
   return certificate.error_bound() == error_bound ? nullptr : "error_bound";

@@ -54,6 +54,19 @@ Result<void> write_states(const SavedResult& result, const StepSelection& select
                        [&](const PreparedState& state) { return output.append(state); });
 }
 
+Result<void> write_diagnostics(const SavedResult& result, int thread_count, ResultOutput& output) {
+  using DiagnosticsPipeline = OrderedPipeline<std::vector<double>>;
+  const auto produce = [&](int slice_index, const DiagnosticsPipeline::Sink& emit) -> Result<void> {
+    Result<std::vector<double>> diagnostics = result.download_diagnostics(slice_index);
+    RETURN_IF_ERROR(diagnostics);
+    return emit(*std::move(diagnostics));
+  };
+  return DiagnosticsPipeline::run(static_cast<int>(result.get_slices().size()), thread_count,
+                                  produce, [&](const std::vector<double>& diagnostics) {
+                                    return output.append_diagnostics(diagnostics);
+                                  });
+}
+
 }  // namespace
 
 Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& read_options,
@@ -73,7 +86,12 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
       output_options, {result->get_job(), result->get_model(), run.get_id(),
                        static_cast<int>(certificates.size()), result->is_partial()});
   RETURN_IF_ERROR(output);
-  RETURN_IF_ERROR(write_states(*result, selection, thread_count, **output));
+  if ((*output)->needs_states()) {
+    RETURN_IF_ERROR(write_states(*result, selection, thread_count, **output));
+  }
+  if ((*output)->needs_diagnostics()) {
+    RETURN_IF_ERROR(write_diagnostics(*result, thread_count, **output));
+  }
   Result<nlohmann::json> summary = (*output)->finish(certificates);
   if (summary) summary->update({{"run_id", run.get_id()}, {"slice_count", certificates.size()}});
   return summary;

@@ -7,11 +7,19 @@
 #include "cli/support/parallel.h"
 #include "job/certificate_json.h"
 #include "scheme/oracles/in_process_executor.h"
+#include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/state_algebra.h"
 #include "scheme/selection/scheme_description.h"
 
 namespace parareal::cli {
 namespace {
+
+Result<void> check_finite_state(std::span<const double> state, int64_t step_index) {
+  if (is_within_range(state)) return {};
+  return make_error(ErrorCode::kModelFailure, "the state at step_index={} is not finite",
+                    step_index);
+}
 
 // Hashes and writes one state on another thread while the caller computes the next.
 class BackgroundWriter {
@@ -19,6 +27,7 @@ class BackgroundWriter {
   explicit BackgroundWriter(ResultOutput& output) : output_(output) {}
 
   Result<void> write(int slice_index, int64_t step_index, std::span<const double> state) {
+    if (!output_.needs_states()) return {};
     RETURN_IF_ERROR(flush());
     record_.slice_index = slice_index;
     record_.step_index = step_index;
@@ -27,14 +36,19 @@ class BackgroundWriter {
     return {};
   }
 
+  Result<void> write_diagnostics(std::vector<double> diagnostics) {
+    RETURN_IF_ERROR(flush());
+    pending_write_ = std::async(std::launch::async, [this, values = std::move(diagnostics)] {
+      return output_.append_diagnostics(values);
+    });
+    return {};
+  }
+
   Result<void> flush() { return pending_write_.valid() ? pending_write_.get() : Result<void>{}; }
 
  private:
   Result<void> write_record() {
-    if (!std::ranges::all_of(record_.values, [](double value) { return std::isfinite(value); })) {
-      return make_error(ErrorCode::kModelFailure, "the state at step_index={} is not finite",
-                        record_.step_index);
-    }
+    RETURN_IF_ERROR(check_finite_state(record_.values, record_.step_index));
     record_.digest = compute_digest(record_.values);
     const Result<PreparedState> state = output_.prepare(std::exchange(record_, {}));
     RETURN_IF_ERROR(state);
@@ -53,6 +67,14 @@ Result<void> write_serial_states(ModelInstance& model, const pb::Problem& proble
   BackgroundWriter writer(output);
   int64_t state_step = problem.first_step_index();
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
+    if (output.needs_diagnostics()) {  // `selection` is then the default one.
+      Result<std::vector<double>> diagnostics = advance_and_sample(
+          problem, slice_index, state, std::bind_front(&ModelInstance::advance_fine, &model));
+      RETURN_IF_ERROR(diagnostics);
+      state_step = get_end_step_index(problem, slice_index);
+      RETURN_IF_ERROR(check_finite_state(state, state_step));
+      RETURN_IF_ERROR(writer.write_diagnostics(*std::move(diagnostics)));
+    }
     for (const int64_t step : selection.list_steps(problem, slice_index)) {
       if (step > state_step) {
         RETURN_IF_ERROR(model.advance_fine(state, state_step, step - state_step));
@@ -113,10 +135,15 @@ Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& 
   BackgroundWriter writer(**output);
   const InProcessOptions executor_options{
       .thread_count = is_model_reentrant(job) ? get_core_count() : 1,
-      .on_accepted = [&](const pb::Certificate& certificate, std::span<const double> /*start*/,
-                         std::span<const double> state) {
-        const int slice_index = certificate.slice_index();
-        return writer.write(slice_index, get_end_step_index(problem, slice_index), state);
+      .on_accepted =
+          [&](const pb::Certificate& certificate, std::span<const double> /*start*/,
+              std::span<const double> state) {
+            const int slice_index = certificate.slice_index();
+            return writer.write(slice_index, get_end_step_index(problem, slice_index), state);
+          },
+      .on_diagnostics = [&](std::span<const double> diagnostics) -> Result<void> {
+        if (!(*output)->needs_diagnostics()) return {};
+        return writer.write_diagnostics({diagnostics.begin(), diagnostics.end()});
       }};
   const Result<InProcessRun> run =
       run_in_process(model, problem, job.get_inputs(), executor_options);

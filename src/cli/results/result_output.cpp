@@ -1,5 +1,7 @@
 #include "cli/results/result_output.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -8,8 +10,45 @@
 #include "job/job_json.h"
 
 namespace parareal::cli {
+namespace {
 
 namespace fs = std::filesystem;
+
+// Snapshots beside means get their own file, because cdo reads only one time axis.
+fs::path get_second_path(fs::path path) {
+  const std::string extension = path.extension();
+  return path.replace_extension(".snapshots" + extension);
+}
+
+Result<void> check_not_input(const LoadedJob& job, const fs::path& path) {
+  for (const fs::path& input_path : job.input_paths) {
+    if (std::error_code error; fs::equivalent(input_path, path, error)) {
+      return make_error(ErrorCode::kConflict, "the output {} would replace an input of {}",
+                        path.string(), job.source);
+    }
+  }
+  return {};
+}
+
+std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_states) {
+  const int64_t state_count = summary.at("state_count");
+  std::string text = state_count == 1 ? fmt::format("the state at step {} (sha256 {})",
+                                                    summary.at("step_index").get<int64_t>(),
+                                                    summary.at("sha256").get<std::string>())
+                                      : fmt::format("{} states", state_count);
+  if (summary.contains("error_bound")) {
+    text += fmt::format(", error bound {:.3g}", summary.at("error_bound").get<double>());
+  }
+  if (has_netcdf_states && summary.contains("output")) {
+    text += ", written to " + summary.at("output").get<std::string>();
+  }
+  if (summary.contains("raw_directory")) {
+    text += ", written to " + summary.at("raw_directory").get<std::string>();
+  }
+  return text;
+}
+
+}  // namespace
 
 void OutputOptions::add_options(Command& command) {
   command.add_option("--output", netcdf_path, "Write this CF NetCDF file")
@@ -18,21 +57,23 @@ void OutputOptions::add_options(Command& command) {
                   "Only the state after this many steps, instead of each slice's end state")
       .add_number("--every", steps.step_interval, 1, kMaxStepCount,
                   "The state at every multiple of this many steps, and at the last step");
+  netcdf_selection.add_options(command);
 }
 
 Result<void> OutputOptions::require_destination() const {
+  if (netcdf_path.empty() && !netcdf_selection.is_default()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--series, --region and --variables require --output FILE.nc");
+  }
   if (steps.step_index || !raw_directory.empty() || !netcdf_path.empty()) return {};
   return make_error(ErrorCode::kInvalidArgument, "expected --output FILE.nc or --raw DIRECTORY");
 }
 
 Result<void> OutputOptions::protect_inputs(const LoadedJob& job) const {
-  for (const fs::path& input_path : job.input_paths) {
-    if (std::error_code error; fs::equivalent(input_path, netcdf_path, error)) {
-      return make_error(ErrorCode::kConflict, "the output {} would replace an input of {}",
-                        netcdf_path, job.source);
-    }
-  }
-  return {};
+  RETURN_IF_ERROR(check_not_input(job, netcdf_path));
+  const auto series = netcdf_selection.list_series(job.get_problem(), !steps.is_default());
+  RETURN_IF_ERROR(series);
+  return series->size() > 1 ? check_not_input(job, get_second_path(netcdf_path)) : Result<void>();
 }
 
 Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& options,
@@ -50,7 +91,9 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
                                          source.run_id, source.slice_count, problem.slice_count());
   }
   if (!options.raw_directory.empty()) RETURN_IF_ERROR(output->open_raw_directory(source));
-  if (!options.netcdf_path.empty()) RETURN_IF_ERROR(output->open_netcdf_file(source));
+  if (!options.netcdf_path.empty()) RETURN_IF_ERROR(output->open_netcdf_files(source));
+  if (!output->needs_states()) output->state_count_ = 0;
+  output->slice_count_ = source.slice_count;
   return output;
 }
 
@@ -60,16 +103,18 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
                                                record.values));
   }
   PreparedState state{record.slice_index, record.step_index, std::move(record.digest), {}};
-  if (netcdf_writer_) {
+  if (const auto file = netcdf_files_.find(netcdf::Series::kStates); file != netcdf_files_.end()) {
     state.netcdf_record =
-        netcdf_writer_->prepare_record(record.step_index, std::move(record.values));
+        file->second.prepare_record(make_snapshot(record.step_index, std::move(record.values)));
   }
   return state;
 }
 
 Result<void> ResultOutput::append(const PreparedState& state) {
   RETURN_IF_ERROR(check_interrupt());
-  if (netcdf_writer_) RETURN_IF_ERROR(netcdf_writer_->append_record(state.netcdf_record));
+  if (const auto file = netcdf_files_.find(netcdf::Series::kStates); file != netcdf_files_.end()) {
+    RETURN_IF_ERROR(file->second.writer->append_record(state.netcdf_record));
+  }
   progress_->update("states", ++appended_count_, state_count_);
   last_slice_index_ = state.slice_index;
   summary_["step_index"] = state.step_index;
@@ -81,14 +126,24 @@ Result<void> ResultOutput::append(const PreparedState& state) {
   return {};
 }
 
+Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostics) {
+  RETURN_IF_ERROR(check_interrupt());
+  for (OutputRecord& record : assembler_->add_slice(diagnostics)) {
+    const auto entry = netcdf_files_.find(record.period.is_mean ? netcdf::Series::kMeans
+                                                                : netcdf::Series::kSnapshots);
+    if (entry == netcdf_files_.end()) continue;
+    const SeriesFile& file = entry->second;
+    RETURN_IF_ERROR(file.writer->append_record(file.prepare_record(std::move(record))));
+  }
+  progress_->update("slices", ++assembled_count_, slice_count_);
+  return {};
+}
+
 Result<nlohmann::json> ResultOutput::finish(std::span<const pb::Certificate> certificates) {
   CHECK(appended_count_ == state_count_, "appended_count={} but state_count={}", appended_count_,
         state_count_);
   progress_.reset();
-  if (netcdf_writer_) {
-    RETURN_IF_ERROR(netcdf_writer_->finish(certificates));
-    summary_["output"] = options_.netcdf_path;
-  }
+  RETURN_IF_ERROR(finish_netcdf_files(certificates));
   if (raw_directory_) {
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
@@ -96,9 +151,9 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const pb::Certificate> cer
   summary_["state_count"] = state_count_;
   summary_["partial"] = !partial_label_.empty();
   if (!certificates.empty()) {
-    summary_["error_bound"] = std::ranges::max(certificates.first(last_slice_index_ + 1), {},
-                                               &pb::Certificate::error_bound)
-                                  .error_bound();
+    if (needs_states()) certificates = certificates.first(last_slice_index_ + 1);
+    summary_["error_bound"] =
+        std::ranges::max(certificates, {}, &pb::Certificate::error_bound).error_bound();
   }
   return summary_;
 }
@@ -117,20 +172,43 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   return {};
 }
 
-Result<void> ResultOutput::open_netcdf_file(const ResultSource& source) {
+Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
+  const pb::Problem& problem = source.job.get_problem();
   RETURN_IF_ERROR(options_.protect_inputs(source.job));
-  Result<std::vector<ModelField>> fields = source.model->describe_fields();
-  RETURN_IF_ERROR(fields);
-  Result<std::unique_ptr<netcdf::ResultWriter>> writer = netcdf::ResultWriter::create(
-      options_.netcdf_path, {.problem = source.job.get_problem(),
-                             .fields = *std::move(fields),
-                             .step_duration_s = source.model->get_info().step_duration_s,
-                             .title = source.job.job.name(),
-                             .job_json = format_job(source.job.job).dump(),
-                             .run_id = source.run_id,
-                             .is_partial = source.is_partial});
-  RETURN_IF_ERROR(writer);
-  netcdf_writer_ = *std::move(writer);
+  const auto series_list =
+      options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
+  RETURN_IF_ERROR(series_list);
+  for (const netcdf::Series series : *series_list) {
+    Result<std::vector<ModelField>> fields = source.model->describe_fields();
+    RETURN_IF_ERROR(fields);
+    const fs::path path = options_.netcdf_path;
+    Result<SeriesFile> file =
+        SeriesFile::create(netcdf_files_.empty() ? path : get_second_path(path),
+                           {.problem = problem,
+                            .fields = *std::move(fields),
+                            .step_duration_s = source.model->get_info().step_duration_s,
+                            .title = source.job.job.name(),
+                            .job_json = format_job(source.job.job).dump(),
+                            .run_id = source.run_id,
+                            .is_partial = source.is_partial,
+                            .series = series},
+                           options_.netcdf_selection);
+    RETURN_IF_ERROR(file);
+    netcdf_files_.emplace(series, *std::move(file));
+  }
+  if (!netcdf_files_.contains(netcdf::Series::kStates)) assembler_.emplace(problem);
+  return {};
+}
+
+Result<void> ResultOutput::finish_netcdf_files(std::span<const pb::Certificate> certificates) {
+  for (const auto& [series, file] : netcdf_files_) {
+    RETURN_IF_ERROR(file.writer->finish(certificates));
+    summary_["output"] = options_.netcdf_path;
+    if (series == netcdf::Series::kStates) continue;
+    summary_[get_series_name(series)] = {{"output", file.path},
+                                         {"record_count", file.writer->get_record_count()},
+                                         {"error_bound", file.writer->get_max_error_bound()}};
+  }
   return {};
 }
 
@@ -140,19 +218,19 @@ std::string ResultOutput::get_file_name(int slice_index, int64_t step_index) con
 }
 
 std::string format_output_summary(const nlohmann::json& summary) {
-  const int64_t state_count = summary.at("state_count");
-  std::string text = summary.at("partial") ? "PARTIAL result: " : "";
-  text += state_count == 1 ? fmt::format("the state at step {} (sha256 {})",
-                                         summary.at("step_index").get<int64_t>(),
-                                         summary.at("sha256").get<std::string>())
-                           : fmt::format("{} states", state_count);
-  if (summary.contains("error_bound")) {
-    text += fmt::format(", error bound {:.3g}", summary.at("error_bound").get<double>());
+  std::vector<std::string> lines;
+  for (const char* name : {"means", "snapshots"}) {
+    if (!summary.contains(name)) continue;
+    const nlohmann::json& series = summary.at(name);
+    lines.push_back(fmt::format(
+        "{} {}, error bound {:.3g}, written to {}", series.at("record_count").dump(), name,
+        series.at("error_bound").get<double>(), series.at("output").get<std::string>()));
   }
-  for (const char* key : {"output", "raw_directory"}) {
-    if (summary.contains(key)) text += ", written to " + summary.at(key).get<std::string>();
+  if (lines.empty() || summary.contains("raw_directory")) {
+    lines.push_back(format_state_summary(summary, /*has_netcdf_states=*/lines.empty()));
   }
-  return text;
+  return fmt::format("{}{}", summary.at("partial") ? "PARTIAL result: " : "",
+                     fmt::join(lines, "; "));
 }
 
 }  // namespace parareal::cli

@@ -1,6 +1,7 @@
-// Where a command writes a trajectory: raw files, a NetCDF file, or both.
+// Where a command writes a trajectory: raw files, NetCDF files, or both.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "cli/jobs/loaded_job.h"
 #include "cli/results/raw_directory.h"
+#include "cli/results/series_file.h"
 #include "cli/results/step_selection.h"
 #include "cli/support/command_line.h"
 #include "cli/support/progress_bars.h"
@@ -19,8 +21,9 @@ struct OutputOptions {
   std::string raw_directory;
   std::string netcdf_path;
   StepSelection steps;
+  NetcdfSelection netcdf_selection{};
 
-  // Adds --raw, --output, --step and --every.
+  // Adds --raw, --output, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);
   // Only a single step is useful without a destination.
   Result<void> require_destination() const;
@@ -56,10 +59,16 @@ class ResultOutput {
   static Result<std::unique_ptr<ResultOutput>> create(const OutputOptions& options,
                                                       const ResultSource& source);
 
+  // A destination may need the states, the diagnostics of the job's [output], or both.
+  bool needs_states() const { return raw_directory_ || !assembler_; }
+  bool needs_diagnostics() const { return assembler_.has_value(); }
+
   // Each selected state is passed to `prepare`, on any thread and in any order, and then to
   // `append`, one at a time and in step order.
   Result<PreparedState> prepare(StateRecord record) const;
   Result<void> append(const PreparedState& state);
+  // Call it for every available slice in order, with no values for a slice that has none.
+  Result<void> append_diagnostics(std::span<const double> diagnostics);
 
   // `certificates` are those of the available slices; a serial solve has none. Returns a summary.
   Result<nlohmann::json> finish(std::span<const pb::Certificate> certificates);
@@ -68,12 +77,16 @@ class ResultOutput {
   explicit ResultOutput(OutputOptions options) : options_(std::move(options)) {}
 
   Result<void> open_raw_directory(const ResultSource& source);
-  Result<void> open_netcdf_file(const ResultSource& source);
+  Result<void> open_netcdf_files(const ResultSource& source);
+  Result<void> finish_netcdf_files(std::span<const pb::Certificate> certificates);
   std::string get_file_name(int slice_index, int64_t step_index) const;
 
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
-  std::unique_ptr<netcdf::ResultWriter> netcdf_writer_;
+  std::map<netcdf::Series, SeriesFile> netcdf_files_;
+  std::optional<RecordAssembler> assembler_;
+  int slice_count_ = 0;
+  int assembled_count_ = 0;
   std::string partial_label_;
   int64_t state_count_ = 0;
   int64_t appended_count_ = 0;

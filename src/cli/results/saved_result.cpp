@@ -64,8 +64,11 @@ Result<void> SavedResult::load_model(int solver_count) {
 }
 
 int SavedResult::get_thread_count(bool is_solving) const {
-  const int64_t memory_limit =
-      kMaxConcurrentStateBytes / status_.at("state_size_bytes").get<int64_t>();
+  int64_t size_bytes = status_.at("state_size_bytes");
+  for (const SavedSlice& slice : slices_) {
+    size_bytes = std::max(size_bytes, slice.certificate.diagnostics().size_bytes());
+  }
+  const int64_t memory_limit = kMaxConcurrentStateBytes / size_bytes;
   const int64_t useful_count = is_solving ? get_core_count() : kDownloadThreadCount;
   return options_.parallelism.value_or(
       std::max<int64_t>(1, std::min({useful_count, memory_limit, std::ssize(slices_)})));
@@ -79,6 +82,12 @@ Result<std::vector<double>> SavedResult::download_output(int slice_index) const 
 Result<std::vector<double>> SavedResult::download_start_state(int slice_index) const {
   const SavedSlice& slice = slices_[slice_index];
   return run_.download_blob(slice.certificate.start_state(), slice.start_holder_urls);
+}
+
+Result<std::vector<double>> SavedResult::download_diagnostics(int slice_index) const {
+  const SavedSlice& slice = slices_[slice_index];
+  if (!slice.certificate.has_diagnostics()) return std::vector<double>();
+  return run_.download_blob(slice.certificate.diagnostics(), slice.diagnostics_holder_urls);
 }
 
 }  // namespace parareal::cli

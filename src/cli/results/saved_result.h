@@ -44,6 +44,8 @@ class SavedResult {
   // Thread-safe.
   Result<std::vector<double>> download_output(int slice_index) const;
   Result<std::vector<double>> download_start_state(int slice_index) const;
+  // Empty for a slice without diagnostics.
+  Result<std::vector<double>> download_diagnostics(int slice_index) const;
 
  private:
   SavedResult(RemoteRun run, ReadOptions options)

@@ -4,6 +4,8 @@
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
 #include "scheme/certificate/certificate_chain.h"
+#include "scheme/output/record_assembler.h"
+#include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 
@@ -14,20 +16,33 @@ struct SliceStates {
   const pb::Certificate* certificate;
   std::vector<double> start_state;
   std::vector<double> output;
+  std::vector<double> diagnostics;
 };
 
 using Pipeline = OrderedPipeline<SliceStates>;
 
+bool are_certified_diagnostics(const SliceStates& slice, std::span<const double> diagnostics) {
+  return diagnostics.empty() ||
+         compute_digest(diagnostics) == slice.certificate->diagnostics().digest();
+}
+
 Result<void> recompute_output(const SavedResult& result, const SliceStates& slice) {
   const int slice_index = slice.certificate->slice_index();
-  const StepRange range = get_step_range(result.get_job().get_problem(), slice_index);
   std::vector<double> state = slice.start_state;
-  RETURN_IF_ERROR(
-      result.get_solvers().advance_fine(state, range.first_step_index, range.step_count));
-  if (compute_digest(state) == slice.certificate->output().digest()) return {};
-  return make_error(ErrorCode::kDataLoss,
-                    "slice_index={}: the output is not the fine solve of the start state",
-                    slice_index);
+  const Result<std::vector<double>> diagnostics =
+      advance_and_sample(result.get_job().get_problem(), slice_index, state,
+                         std::bind_front(&SolverPool::advance_fine, &result.get_solvers()));
+  RETURN_IF_ERROR(diagnostics);
+  if (compute_digest(state) != slice.certificate->output().digest()) {
+    return make_error(ErrorCode::kDataLoss,
+                      "slice_index={}: the output is not the fine solve of the start state",
+                      slice_index);
+  }
+  if (are_certified_diagnostics(slice, *diagnostics)) return {};
+  return make_error(
+      ErrorCode::kDataLoss,
+      "slice_index={}: the diagnostics are not those of the fine solve of the start state",
+      slice_index);
 }
 
 Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
@@ -35,8 +50,10 @@ Result<SliceStates> download_slice(const SavedResult& result, int slice_index) {
   RETURN_IF_ERROR(start_state);
   Result<std::vector<double>> output = result.download_output(slice_index);
   RETURN_IF_ERROR(output);
+  Result<std::vector<double>> diagnostics = result.download_diagnostics(slice_index);
+  RETURN_IF_ERROR(diagnostics);
   return SliceStates{&result.get_slices()[slice_index].certificate, *std::move(start_state),
-                     *std::move(output)};
+                     *std::move(output), *std::move(diagnostics)};
 }
 
 // The certificates rest on the run's stored constants, which must cover those of this host's model.
@@ -64,14 +81,40 @@ Result<void> check_growth_bound(const SavedResult& result, const pb::Certificate
       derived->lipschitz_bound, derived->rounding_bound);
 }
 
+Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& slice,
+                                 std::span<const double> serial_diagnostics) {
+  if (are_certified_diagnostics(slice, serial_diagnostics)) return {};
+  const pb::Certificate& certificate = *slice.certificate;
+  const int64_t record_size = count_region_values(problem.output_plan().boxes());
+  const double magnitude_sum = slice.diagnostics.back() + serial_diagnostics.back();
+  int64_t offset = 0;
+  for (const PlannedRecord& record : list_planned_records(problem, certificate.slice_index())) {
+    const double error = compute_distance(std::span(slice.diagnostics).subspan(offset, record_size),
+                                          serial_diagnostics.subspan(offset, record_size)) /
+                         static_cast<double>(record.sample_count);
+    offset += record_size;
+    const double bound = certificate.error_bound();
+    if (bound > 0 && error <= bound + compute_summation_bound(record.sample_count, magnitude_sum))
+      continue;
+    return make_error(
+        ErrorCode::kDataLoss,
+        "slice_index={}: the diagnostics differ from the serial solve's, by {} in the "
+        "record that ends at step_index={}, which contradicts error_bound={}",
+        certificate.slice_index(), error, record.end_step_index, bound);
+  }
+  return {};
+}
+
 // Advances `serial_state` over the slice and returns the larger true error of its start and end.
 Result<double> compare_with_serial(const SavedResult& result, const SliceStates& slice,
                                    std::vector<double>& serial_state) {
   const pb::Certificate& certificate = *slice.certificate;
-  const StepRange range = get_step_range(result.get_job().get_problem(), certificate.slice_index());
   const double start_error = compute_distance(slice.start_state, serial_state);
-  RETURN_IF_ERROR(
-      result.get_model()->advance_fine(serial_state, range.first_step_index, range.step_count));
+  const pb::Problem& problem = result.get_job().get_problem();
+  const Result<std::vector<double>> serial_diagnostics =
+      advance_and_sample(problem, certificate.slice_index(), serial_state,
+                         std::bind_front(&ModelInstance::advance_fine, result.get_model()));
+  RETURN_IF_ERROR(serial_diagnostics);
   const double end_error = compute_distance(slice.output, serial_state);
   const double bound = certificate.error_bound();
   if (!(start_error <= bound && end_error <= bound)) {
@@ -85,6 +128,7 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
                       "slice_index={}: error_bound=0, but the bytes differ from the serial solve",
                       certificate.slice_index());
   }
+  RETURN_IF_ERROR(compare_diagnostics(problem, slice, *serial_diagnostics));
   return std::max(start_error, end_error);
 }
 

@@ -11,12 +11,10 @@ namespace parareal {
 namespace {
 
 std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const Digest& digest) {
-  for (const bool is_output : {true, false}) {
+  for (const BlobRole role : kBlobRoles) {
     for (const pb::SavedSlice& slice : run.slices()) {
-      const pb::Certificate& certificate = slice.certificate();
-      if ((is_output ? certificate.output() : certificate.start_state()).digest() != digest)
-        continue;
-      pb::CopyRequest request = make_copy_request(slice, is_output);
+      if (digest.empty() || get_blob(slice.certificate(), role).digest() != digest) continue;
+      pb::CopyRequest request = make_copy_request(slice, role);
       request.set_may_replay(true);
       return request;
     }

@@ -26,6 +26,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   problem.set_tolerance(original.tolerance());
   problem.set_schedule(original.schedule());
   *problem.mutable_scheme_options() = original.scheme_options();
+  if (original.has_output_request()) *problem.mutable_output_request() = original.output_request();
   pb::ModelSpecification& model = *problem.mutable_model();
   model.set_name(original.model().name());
   for (const pb::ModelInput& input : original.model().inputs()) {

@@ -34,10 +34,13 @@ void order_copies(const Membership& membership, Copies& copies) {
 }
 
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
-  const size_t count = std::ranges::count_if(slice.output_copies(), [&](const auto& copy) {
+  const auto is_confirmed = [&](const pb::NodeReference& copy) {
     return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
+  };
+  return std::ranges::any_of(list_blob_roles(slice.certificate()), [&](BlobRole role) {
+    const size_t count = std::ranges::count_if(get_copies(slice, role), is_confirmed);
+    return is_solve_output(role) && count < kRequiredCopyCount;
   });
-  return count < kRequiredCopyCount;
 }
 
 // Empty if the run is not stalled.
@@ -115,8 +118,9 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   int64_t step_count = 0;
   for (int index = 0; index < std::ssize(state.get_slices()); ++index) {
     const pb::SavedSlice& slice = state.get_slices()[index];
-    reference_count += count_references(slice.output_copies(), node_name) +
-                       count_references(slice.start_state_copies(), node_name);
+    for (const BlobRole role : kBlobRoles) {
+      reference_count += count_references(get_copies(slice, role), node_name);
+    }
     if (index >= saved_count) continue;
     work += slice.certificate().work();
     step_count += get_step_range(state.get_job().problem(), index).step_count;
@@ -125,8 +129,9 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
     status.set_degraded_slice_count(status.degraded_slice_count() + is_degraded(membership, slice));
     if (request.include_slices() && index >= request.first_slice_index()) {
       pb::SavedSlice& listed = *status.add_slices() = slice;
-      order_copies(membership, *listed.mutable_output_copies());
-      order_copies(membership, *listed.mutable_start_state_copies());
+      for (const BlobRole role : kBlobRoles) {
+        order_copies(membership, get_mutable_copies(listed, role));
+      }
     }
   }
   status.set_node_reference_count(reference_count);

@@ -9,6 +9,7 @@ namespace {
 constexpr int64_t kSavedStateCountPerSlice = 4;
 // In the links' logs and the solvers, while all slices of a latency run iterate at once.
 constexpr int64_t kTransientStateCountPerSlice = 32;
+constexpr int64_t kDiagnosticsCopyCount = 2;
 
 }  // namespace
 
@@ -24,7 +25,8 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
   if (problem.scheme().has_latency()) {
     state_count += kTransientStateCountPerSlice * count_iterated_slices(problem);
   }
-  return state_count * problem.state_size_bytes();
+  return state_count * problem.state_size_bytes() +
+         kDiagnosticsCopyCount * problem.output_plan().size_bytes();
 }
 
 }  // namespace parareal

@@ -249,8 +249,11 @@ void Slice::save(const pb::Certificate& certificate) {
   if (is_saved() && !(is_prompted && context_.runtime.has_elapsed(recorded_at_, kCallTimeout)))
     return;
 
-  const bool has_output = computation_->require_blob(certificate.output().digest());
-  if (!computation_->require_blob(certificate.start_state().digest()) || !has_output) return;
+  bool has_blobs = true;
+  for (const BlobRole role : list_blob_roles(certificate)) {
+    has_blobs &= computation_->require_blob(get_blob(certificate, role).digest());
+  }
+  if (!has_blobs) return;
   if (!replicator_) {
     pb::SavedSlice slice;
     *slice.mutable_certificate() = certificate;

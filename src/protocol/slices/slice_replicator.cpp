@@ -41,30 +41,30 @@ void erase_copies(Copies& copies, Predicate predicate) {
 }
 
 // A start state without a copy is regenerated only when a client asks, since that takes a replay.
-bool needs_copies(const Membership& membership, const Copies& copies, bool is_output) {
+bool needs_copies(const Membership& membership, const Copies& copies, bool can_regenerate) {
   return get_trusted_domains(membership, copies).size() < kRequiredCopyCount &&
-         (is_output || has_live_copy(membership, copies));
+         (can_regenerate || has_live_copy(membership, copies));
 }
 
 }  // namespace
 
 bool needs_repair(const Membership& membership, const pb::SavedSlice& slice) {
-  const auto check = [&](const Copies& copies, bool is_output) {
-    return needs_copies(membership, copies, is_output) ||
+  return std::ranges::any_of(list_blob_roles(slice.certificate()), [&](BlobRole role) {
+    const Copies& copies = get_copies(slice, role);
+    return needs_copies(membership, copies, is_solve_output(role)) ||
            std::ranges::any_of(copies, std::bind_front(is_obsolete, std::cref(membership)));
-  };
-  return check(slice.output_copies(), true) || check(slice.start_state_copies(), false);
+  });
 }
 
-pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, bool is_output) {
+pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
   const pb::Certificate& certificate = slice.certificate();
   pb::CopyRequest request;
   request.set_slice_index(certificate.slice_index());
-  request.set_digest((is_output ? certificate.output() : certificate.start_state()).digest());
-  for (const auto& copy : is_output ? slice.output_copies() : slice.start_state_copies()) {
+  request.set_digest(get_blob(certificate, role).digest());
+  for (const auto& copy : get_copies(slice, role)) {
     request.add_source_names(copy.name());
   }
-  if (is_output) {
+  if (is_solve_output(role)) {
     request.set_may_replay(true);
     *request.mutable_start_state() = certificate.start_state();
     for (const auto& copy : slice.start_state_copies()) {
@@ -82,21 +82,20 @@ SliceReplicator::SliceReplicator(NodeContext& context, std::string run_id, pb::S
       change_call_(change_call) {}
 
 bool SliceReplicator::advance(const Preferences& preferences) {
-  const bool has_output = replicate(true, preferences.output_names);
-  const bool has_start_state = replicate(false, preferences.start_state_names);
-  return has_output && has_start_state;
+  bool is_complete = true;
+  for (const BlobRole role : list_blob_roles(slice_.certificate())) {
+    is_complete &= replicate(
+        role, is_solve_output(role) ? preferences.output_names : preferences.start_state_names);
+  }
+  return is_complete;
 }
 
-Copies& SliceReplicator::get_copies(bool is_output) {
-  return is_output ? *slice_.mutable_output_copies() : *slice_.mutable_start_state_copies();
-}
-
-bool SliceReplicator::replicate(bool is_output, const std::vector<std::string>& preferred_names) {
+bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& preferred_names) {
   const Membership& membership = context_.membership;
   const bool is_first_save = !preferred_names.empty();
-  Copies& copies = get_copies(is_output);
+  Copies& copies = get_mutable_copies(slice_, role);
   erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });
-  if (!needs_copies(membership, copies, is_output || is_first_save)) {
+  if (!needs_copies(membership, copies, is_solve_output(role) || is_first_save)) {
     int surplus_count = copies.size() - kMaxListedCopyCount;
     erase_copies(copies, [&](const auto& copy) {
       return is_obsolete(membership, copy) ||
@@ -105,10 +104,10 @@ bool SliceReplicator::replicate(bool is_output, const std::vector<std::string>& 
     return true;
   }
 
-  const Progress& progress = is_output ? output_progress_ : start_state_progress_;
+  const Progress& progress = progress_[role];
   if (!context_.runtime.has_elapsed(progress.refused_at, kRetryPeriod)) return false;
   std::set<std::string> domains = get_trusted_domains(membership, copies);
-  std::vector<std::string> names = list_candidates(is_output, preferred_names);
+  std::vector<std::string> names = list_candidates(role, preferred_names);
   std::erase_if(names, [&](const auto& name) {
     return domains.contains(membership.get_failure_domain(name));
   });
@@ -120,7 +119,7 @@ bool SliceReplicator::replicate(bool is_output, const std::vector<std::string>& 
   std::ranges::rotate(names, names.begin() + skipped_count % names.size());
   for (const std::string& name : names) {
     if (!domains.insert(membership.get_failure_domain(name)).second) continue;
-    request_copy(is_output, name, is_first_save);
+    request_copy(role, name, is_first_save);
     // Without a source, one node recomputes the blob and the next copies it.
     if (domains.size() >= kRequiredCopyCount || !has_source) break;
   }
@@ -128,10 +127,10 @@ bool SliceReplicator::replicate(bool is_output, const std::vector<std::string>& 
 }
 
 std::vector<std::string> SliceReplicator::list_candidates(
-    bool is_output, const std::vector<std::string>& preferred_names) {
+    BlobRole role, const std::vector<std::string>& preferred_names) {
   const Membership& membership = context_.membership;
   std::vector<std::string> names;
-  for (const pb::NodeReference& copy : get_copies(is_output)) {
+  for (const pb::NodeReference& copy : get_copies(slice_, role)) {
     if (membership.is_alive(copy) && !is_obsolete(membership, copy)) names.push_back(copy.name());
   }
   std::ranges::copy_if(preferred_names, std::back_inserter(names),
@@ -139,11 +138,12 @@ std::vector<std::string> SliceReplicator::list_candidates(
 
   // With output and start state in three failure domains, a double loss costs one fine solve.
   const std::string key =
-      fmt::format("{}/{}/{}", run_id_, slice_.certificate().slice_index(), is_output);
+      fmt::format("{}/{}/{}", run_id_, slice_.certificate().slice_index(), is_solve_output(role));
   std::vector<std::string> others = rank_eligible_nodes(membership, key, {});
   std::erase_if(others, [&](const auto& name) { return std::ranges::count(names, name) > 0; });
-  const std::set<std::string> used_domains =
-      get_trusted_domains(membership, get_copies(!is_output));
+  const std::set<std::string> used_domains = get_trusted_domains(
+      membership,
+      get_copies(slice_, is_solve_output(role) ? BlobRole::kStartState : BlobRole::kOutput));
   std::ranges::stable_partition(others, [&](const auto& name) {
     return !used_domains.contains(membership.get_failure_domain(name));
   });
@@ -151,30 +151,30 @@ std::vector<std::string> SliceReplicator::list_candidates(
   return names;
 }
 
-void SliceReplicator::request_copy(bool is_output, const std::string& name, bool is_first_save) {
-  Progress& progress = is_output ? output_progress_ : start_state_progress_;
+void SliceReplicator::request_copy(BlobRole role, const std::string& name, bool is_first_save) {
+  Progress& progress = progress_[role];
   if (!progress.called_names.insert(name).second) return;
   pb::Envelope message = make_envelope(run_id_);
   pb::CopyRequest& request = *message.mutable_copy_request();
-  request = make_copy_request(slice_, is_output);
+  request = make_copy_request(slice_, role);
   if (is_first_save) {
     // The slice itself regenerates what it has lost.
     request.clear_start_state();
     request.set_may_replay(false);
     request.add_source_names(context_.runtime.get_name());
   }
-  const auto handle_reply = [this, is_output, name, &progress](const pb::Envelope* reply) {
+  const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     change_call_.request();
     const bool is_stored = reply && reply->copy_result().is_stored();
     progress.failure_count += !is_stored;
     if (!reply) return;
-    Copies& copies = get_copies(is_output);
+    Copies& copies = get_mutable_copies(slice_, role);
     erase_copies(copies, [&](const auto& copy) { return copy.name() == reply->sender().name(); });
     if (is_stored) *copies.Add() = reply->sender();
     // No source had the start state. A copy that is not trusted may never be asked for again, and
     // would then stay listed and keep the repair going.
-    if (!is_stored && !is_output) {
+    if (!is_stored && role == BlobRole::kStartState) {
       erase_copies(copies, [&](const auto& copy) {
         return context_.membership.is_alive(copy) && !is_trusted(context_.membership, copy);
       });

@@ -1,28 +1,28 @@
-// Gives an accepted slice's output, and its start state, copies in two failure domains each. It
-// serves both the first save and every later repair.
+// Gives an accepted slice's output, start state and diagnostics copies in two failure domains each.
+// It serves both the first save and every later repair.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/context/node_context.h"
+#include "protocol/slices/saved_blobs.h"
 
 namespace parareal {
-
-using Copies = google::protobuf::RepeatedPtrField<pb::NodeReference>;
 
 inline constexpr size_t kRequiredCopyCount = 2;
 
 bool needs_repair(const Membership& membership, const pb::SavedSlice& slice);
-// The request that brings the slice's output, or its start state, from its listed copies.
-pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, bool is_output);
+// The request that brings one of the slice's blobs from its listed copies.
+pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role);
 
 class SliceReplicator {
  public:
   // The nodes that probably have each blob already, and are therefore tried first.
   struct Preferences {
-    std::vector<std::string> output_names;
+    std::vector<std::string> output_names;  // Also for the diagnostics.
     std::vector<std::string> start_state_names;
   };
 
@@ -42,18 +42,16 @@ class SliceReplicator {
     Instant refused_at = kDistantPast;
   };
 
-  Copies& get_copies(bool is_output);
-  bool replicate(bool is_output, const std::vector<std::string>& preferred_names);
-  std::vector<std::string> list_candidates(bool is_output,
+  bool replicate(BlobRole role, const std::vector<std::string>& preferred_names);
+  std::vector<std::string> list_candidates(BlobRole role,
                                            const std::vector<std::string>& preferred_names);
-  void request_copy(bool is_output, const std::string& name, bool is_first_save);
+  void request_copy(BlobRole role, const std::string& name, bool is_first_save);
 
   NodeContext& context_;
   std::string run_id_;
   pb::SavedSlice slice_;
   DeferredCall& change_call_;
-  Progress output_progress_;
-  Progress start_state_progress_;
+  std::map<BlobRole, Progress> progress_;
   CallbackGuard guard_;
 };
 

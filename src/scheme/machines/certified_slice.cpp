@@ -137,6 +137,9 @@ bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump
   certificate.set_slice_index(slice_index_);
   *certificate.mutable_start_state() = iterate_->get_start_state();
   *certificate.mutable_output() = *iterate_->get_output();
+  if (const pb::Blob* diagnostics = iterate_->get_diagnostics()) {
+    *certificate.mutable_diagnostics() = *diagnostics;
+  }
   certificate.set_predecessor_output_digest(message.blobs(0).digest());
   certificate.set_jump(jump);
   certificate.set_error_bound(error_bound);

@@ -31,6 +31,8 @@ class FineIterate {
   // The remaining getters require that `poll` has returned true.
   // Null for a failed value.
   const pb::Blob* get_output() const { return solve_.get_output(); }
+  // Null also if the slice has no diagnostics.
+  const pb::Blob* get_diagnostics() const { return solve_.get_output(1); }
   std::string get_failure() const { return solve_.get_failure(); }
   // Describes the first contradiction of the growth bound up to this iterate, if there is one.
   const std::optional<std::string>& get_contradiction() const { return contradiction_; }

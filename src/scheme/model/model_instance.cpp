@@ -349,6 +349,11 @@ Result<std::vector<ModelField>> ModelInstance::describe_fields() {
     fields.insert(fields.begin(),
                   {PARAREAL_FIELD_STATE, "state", "", "", {"index"}, {info_.value_count}, {}});
   }
+  if (fields.size() > 1 && fields[1].role == PARAREAL_FIELD_STATE) {
+    return make_error(ErrorCode::kModelFailure,
+                      "fields {} and {} both describe the state; expected one", fields[1].name,
+                      fields[0].name);
+  }
   for (const ModelField& field : fields) {
     const bool has_state_shape = field.role == PARAREAL_FIELD_STATE ||
                                  field.role == PARAREAL_FIELD_MASK ||

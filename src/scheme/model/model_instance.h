@@ -12,6 +12,7 @@
 
 #include "common/result.h"
 #include "scheme/certificate/certificate.h"
+#include "scheme/problem/model_field.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/scheme.pb.h"
@@ -20,17 +21,6 @@ namespace parareal {
 
 // An input with this name replaces the model's initial state, to continue an earlier run.
 inline constexpr const char* kInitialStateInputName = "initial_state";
-
-// An owning copy of a PararealField.
-struct ModelField {
-  PararealFieldRole role;
-  std::string name;
-  std::string units;
-  std::string standard_name;
-  std::vector<std::string> dimension_names;
-  std::vector<int64_t> shape;
-  std::vector<double> values;
-};
 
 struct CoarseEstimate {
   double work;  // In fine steps.

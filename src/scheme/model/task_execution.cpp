@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "scheme/model/growth_probe.h"
+#include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 
@@ -76,8 +77,13 @@ class TaskExecution {
     const StepRange steps = get_step_range(problem_, task_.slice_index());
     State state = copy_state(inputs_[0]);
     add_work(static_cast<double>(steps.step_count));
-    RETURN_IF_ERROR(model_.advance_fine(state, steps.first_step_index, steps.step_count));
-    return add_output(std::move(state), "the output of advance_fine");
+    Result<State> diagnostics =
+        advance_and_sample(problem_, task_.slice_index(), state,
+                           std::bind_front(&ModelInstance::advance_fine, &model_));
+    RETURN_IF_ERROR(diagnostics);
+    RETURN_IF_ERROR(add_output(std::move(state), "the output of advance_fine"));
+    if (!diagnostics->empty()) output_.arrays.push_back(*std::move(diagnostics));
+    return {};
   }
 
   Result<void> solve_coarse() {

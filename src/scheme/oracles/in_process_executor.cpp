@@ -160,11 +160,19 @@ class Executor final : private TaskSource {
     const std::optional<pb::Certificate>& certificate = slice.machine->get_output().certificate;
     if (!certificate || index != run_.certificates.size()) return;
     run_.certificates.push_back(*certificate);
-    if (!options_.on_accepted) return;
-    const Result<void> status =
-        options_.on_accepted(*certificate, *slice.get_array(certificate->start_state()),
-                             *slice.get_array(certificate->output()));
-    if (!status) error_ = status.error();
+    if (const Result<void> status = report_slice(slice, *certificate); !status)
+      error_ = status.error();
+  }
+
+  Result<void> report_slice(const Slice& slice, const pb::Certificate& certificate) const {
+    if (options_.on_diagnostics) {
+      std::span<const double> diagnostics;
+      if (certificate.has_diagnostics()) diagnostics = *slice.get_array(certificate.diagnostics());
+      RETURN_IF_ERROR(options_.on_diagnostics(diagnostics));
+    }
+    if (!options_.on_accepted) return {};
+    return options_.on_accepted(certificate, *slice.get_array(certificate.start_state()),
+                                *slice.get_array(certificate.output()));
   }
 
   const pb::Problem& problem_;

@@ -26,6 +26,8 @@ struct InProcessOptions {
   std::function<Result<void>(const pb::Certificate& certificate,
                              std::span<const double> start_state, std::span<const double> output)>
       on_accepted;
+  // The same, before `on_accepted`. A slice without diagnostics has no values.
+  std::function<Result<void>(std::span<const double> diagnostics)> on_diagnostics{};
 };
 
 struct InProcessRun {

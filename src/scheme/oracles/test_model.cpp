@@ -180,6 +180,10 @@ pb::Problem make_incomplete_test_problem(const TestProblemOptions& options) {
                                                      options.model_parameters.end());
   problem.mutable_scheme_options()->Add(options.scheme_options.begin(),
                                         options.scheme_options.end());
+  if (options.has_output) {
+    problem.mutable_output_request()->mutable_means()->set_count(250);
+    problem.mutable_output_request()->mutable_sampling()->set_count(125);
+  }
   return problem;
 }
 

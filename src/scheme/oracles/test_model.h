@@ -37,6 +37,7 @@ struct TestProblemOptions {
   pb::Schedule schedule = pb::SCHEDULE_THROUGHPUT;
   std::vector<pb::ModelParameter> model_parameters = {};
   std::vector<pb::ModelParameter> scheme_options = {};
+  bool has_output = false;  // Means of 250 steps, with samples that skip some slices.
 };
 
 // A problem of the test model as a client submits it.

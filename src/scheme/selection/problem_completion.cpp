@@ -4,6 +4,7 @@
 
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
+#include "scheme/output/output_plan.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/method_choice.h"
 #include "scheme/selection/model_id.h"
@@ -75,6 +76,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   RETURN_IF_ERROR(fields);
   problem.mutable_state_shape()->Assign(fields->front().shape.begin(), fields->front().shape.end());
   problem.set_state_units(fields->front().units);
+  RETURN_IF_ERROR(complete_output_plan(*fields, model.get_info().step_duration_s, problem));
   set_budgets(problem.scheme().upfront_budget(), problem);
   return {};
 }

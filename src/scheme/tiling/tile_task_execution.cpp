@@ -1,14 +1,48 @@
 #include "scheme/tiling/tile_task_execution.h"
 
 #include "scheme/model/task_execution.h"
+#include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/tiling/tile.h"
 
 namespace parareal {
+namespace {
+
+constexpr std::string_view kOutputDescription = "the output of advance_tile";
+
+Result<double> advance_tile(ModelInstance& model, TileGang& gang, int solver_index,
+                            std::span<double> tile_state, StepRange steps) {
+  Result<double> work = model.advance_tile(gang.get_interface(), solver_index, tile_state,
+                                           steps.first_step_index, steps.step_count);
+  RETURN_IF_ERROR(gang.get_status());
+  RETURN_IF_ERROR(work);
+  RETURN_IF_ERROR(gang.check_no_pending_exchange("returned"));
+  return work;
+}
+
+Result<double> solve_fine_tile(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                               TileGang& gang, std::span<double> tile_state,
+                               std::vector<double>* diagnostics) {
+  RETURN_IF_ERROR(check_start_state(model, tile_state));
+  const auto advance_state = [&](std::span<double> state, int64_t first_step_index,
+                                 int64_t step_count) -> Result<void> {
+    RETURN_IF_ERROR(advance_tile(model, gang, PARAREAL_FINE_SOLVER_INDEX, state,
+                                 {first_step_index, step_count}));
+    return {};
+  };
+  Result<std::vector<double>> values = advance_and_sample_tile(
+      problem, slice_index, model.get_info().tiling, gang.get_tile(), tile_state, advance_state);
+  RETURN_IF_ERROR(values);
+  RETURN_IF_ERROR(check_finite(tile_state, kOutputDescription));
+  if (diagnostics != nullptr) *diagnostics = *std::move(values);
+  return static_cast<double>(get_step_range(problem, slice_index).step_count);
+}
+
+}  // namespace
 
 Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& problem,
-                                 const pb::Task& task, TileGang& gang,
-                                 std::span<double> tile_state) {
+                                 const pb::Task& task, TileGang& gang, std::span<double> tile_state,
+                                 std::vector<double>* diagnostics) {
   RETURN_IF_ERROR(check_slice_index(problem, task));
   const bool is_fine = task.kind() == pb::TASK_KIND_FINE;
   const int solver_index = is_fine ? PARAREAL_FINE_SOLVER_INDEX : task.solver_index();
@@ -23,17 +57,13 @@ Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& proble
     return make_error(ErrorCode::kInvalidArgument, "tile_state has {} values; expected {}",
                       tile_state.size(), value_count);
   }
-  if (is_fine) RETURN_IF_ERROR(check_start_state(model, tile_state));
+  if (is_fine)
+    return solve_fine_tile(model, problem, task.slice_index(), gang, tile_state, diagnostics);
 
-  const StepRange steps = get_step_range(problem, task.slice_index());
-  const Result<double> work = model.advance_tile(gang.get_interface(), solver_index, tile_state,
-                                                 steps.first_step_index, steps.step_count);
-  RETURN_IF_ERROR(gang.get_status());
+  const Result<double> work = advance_tile(model, gang, solver_index, tile_state,
+                                           get_step_range(problem, task.slice_index()));
   RETURN_IF_ERROR(work);
-  RETURN_IF_ERROR(gang.check_no_pending_exchange("returned"));
-  RETURN_IF_ERROR(check_finite(tile_state, "the output of advance_tile"));
-  if (is_fine) return *work;
-
+  RETURN_IF_ERROR(check_finite(tile_state, kOutputDescription));
   clamp_state(tile_state, model.get_value_range());
   const PararealGang& interface = gang.get_interface();
   interface.report_work(interface.host, PARAREAL_ALGEBRA_PASS_WORK *

@@ -1,0 +1,108 @@
+#include "scheme/output/interval.h"
+
+#include <fmt/format.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+
+#include "common/calendar.h"
+#include "common/limits.h"
+
+namespace parareal {
+namespace {
+
+struct UnitProperties {
+  const char* name;
+  double mean_duration_s;
+  int month_count;
+};
+
+// Indexed by pb::OutputInterval::Unit.
+constexpr std::array<UnitProperties, 5> kUnits{{{"step", 0, 0},
+                                                {"hour", 3600, 0},
+                                                {"day", kSecondsPerDay, 0},
+                                                {"month", 365 * kSecondsPerDay / 12, 1},
+                                                {"year", 365 * kSecondsPerDay, 12}}};
+constexpr double kMinMonthDurationS = 28 * kSecondsPerDay;
+// A step that ends on a boundary, except for the rounding of step_duration_s, is that boundary.
+constexpr double kBoundaryToleranceSteps = 1e-6;
+
+}  // namespace
+
+std::optional<pb::OutputInterval> parse_interval(const std::string& text) {
+  int64_t count = 1;
+  auto [name, error] = std::from_chars(text.data(), text.data() + text.size(), count);
+  if (error == std::errc::result_out_of_range || count < 1 || count > kMaxStepCount) {
+    return std::nullopt;
+  }
+  while (*name == ' ') ++name;
+  const auto unit = std::ranges::find_if(kUnits, [text = name](const UnitProperties& candidate) {
+    return strcasecmp(text, candidate.name) == 0 ||
+           strcasecmp(text, fmt::format("{}s", candidate.name).c_str()) == 0;
+  });
+  if (unit == kUnits.end()) return std::nullopt;
+  pb::OutputInterval interval;
+  interval.set_unit(static_cast<pb::OutputInterval::Unit>(unit - kUnits.begin()));
+  interval.set_count(count);
+  return interval;
+}
+
+std::string format_interval(const pb::OutputInterval& interval) {
+  const bool is_known = pb::OutputInterval::Unit_IsValid(interval.unit());
+  return fmt::format("{} {}{}", interval.count(),
+                     is_known ? kUnits[interval.unit()].name : "unknown unit",
+                     interval.count() == 1 ? "" : "s");
+}
+
+double get_min_step_count(const pb::OutputInterval& interval, const pb::OutputClock& clock) {
+  const auto count = static_cast<double>(interval.count());
+  if (interval.unit() == pb::OutputInterval::UNIT_STEP) return count;
+  const double duration_s = interval.unit() == pb::OutputInterval::UNIT_MONTH
+                                ? kMinMonthDurationS
+                                : kUnits.at(interval.unit()).mean_duration_s;
+  return count * duration_s / clock.step_duration_s();
+}
+
+int64_t PeriodGrid::get_boundary(int64_t period_index) const {
+  const int64_t unit_index = period_index * interval_.count();
+  if (interval_.unit() == pb::OutputInterval::UNIT_STEP) return unit_index;
+  const UnitProperties& unit = kUnits.at(interval_.unit());
+  double time_s = static_cast<double>(unit_index) * unit.mean_duration_s;
+  if (unit.month_count > 0) {
+    const double day_number =
+        Calendar(Calendar::kNoLeap)
+            .convert_from_month_number(static_cast<double>(unit_index * unit.month_count));
+    time_s = (day_number - clock_.day_number()) * kSecondsPerDay;
+  }
+  return static_cast<int64_t>(std::ceil(
+      (time_s - clock_.start_time_s()) / clock_.step_duration_s() - kBoundaryToleranceSteps));
+}
+
+int64_t PeriodGrid::get_midpoint(int64_t period_index) const {
+  const int64_t end = get_boundary(period_index + 1);
+  return end - (end - get_boundary(period_index)) / 2;
+}
+
+int64_t PeriodGrid::find_period_index(int64_t step_index) const {
+  int64_t index = step_index / interval_.count();
+  if (interval_.unit() != pb::OutputInterval::UNIT_STEP) {
+    const UnitProperties& unit = kUnits.at(interval_.unit());
+    const double time_s = (unit.month_count > 0 ? clock_.day_number() * kSecondsPerDay : 0) +
+                          clock_.start_time_s() +
+                          static_cast<double>(step_index) * clock_.step_duration_s();
+    index = static_cast<int64_t>(time_s / unit.mean_duration_s) / interval_.count();
+  }
+  while (get_boundary(index) >= step_index) --index;
+  while (get_boundary(index + 1) < step_index) ++index;
+  return index;
+}
+
+int64_t PeriodGrid::find_next_midpoint_index(int64_t step_index) const {
+  const int64_t index = find_period_index(step_index);
+  return get_midpoint(index) > step_index ? index : index + 1;
+}
+
+}  // namespace parareal

@@ -1,0 +1,60 @@
+#include "scheme/output/record_assembler.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "scheme/output/region.h"
+#include "scheme/problem/problem.h"
+
+namespace parareal {
+
+// The error is at most n u / (1 - n u) times the magnitudes, with u = epsilon / 2 (Higham, Accuracy
+// and Stability of Numerical Algorithms, 3.1), plus half a subnormal for each underflow. Since
+// n u < 2^-13, twice n u also covers the rounding of this formula.
+double compute_summation_bound(int64_t term_count, double magnitude_sum) {
+  using Limits = std::numeric_limits<double>;
+  return static_cast<double>(term_count) *
+         (Limits::epsilon() * magnitude_sum + 2 * Limits::denorm_min());
+}
+
+std::vector<OutputRecord> RecordAssembler::add_slice(std::span<const double> diagnostics) {
+  CHECK(std::ssize(diagnostics) == count_diagnostic_values(problem_, slice_index_),
+        "slice_index={} has {} diagnostic values", slice_index_, diagnostics.size());
+  const int64_t record_size = count_region_values(problem_.output_plan().boxes());
+  std::vector<OutputRecord> records;
+  int64_t offset = 0;
+  for (const PlannedRecord& part : list_planned_records(problem_, slice_index_)) {
+    const std::span values = diagnostics.subspan(offset, record_size);
+    offset += record_size;
+    if (!part.is_mean) {
+      records.push_back({part, {values.begin(), values.end()}});
+      continue;
+    }
+    if (!sum_.values.empty() && sum_.period.end_step_index != part.end_step_index) {
+      records.push_back(finish_mean());
+    }
+    if (sum_.values.empty()) {
+      sum_ = {part, {values.begin(), values.end()}};
+    } else {
+      std::ranges::transform(sum_.values, values, sum_.values.begin(), std::plus());
+      sum_.period.sample_count += part.sample_count;
+    }
+    max_magnitude_ = std::max(max_magnitude_, diagnostics.back());
+  }
+  const StepRange steps = get_step_range(problem_, slice_index_++);
+  if (!sum_.values.empty() &&
+      sum_.period.end_step_index <= steps.first_step_index + steps.step_count) {
+    records.push_back(finish_mean());
+  }
+  return records;
+}
+
+OutputRecord RecordAssembler::finish_mean() {
+  OutputRecord mean = std::exchange(sum_, {});
+  const int64_t sample_count = mean.period.sample_count;
+  for (double& value : mean.values) value /= static_cast<double>(sample_count);
+  mean.rounding_bound = compute_summation_bound(sample_count, std::exchange(max_magnitude_, 0));
+  return mean;
+}
+
+}  // namespace parareal

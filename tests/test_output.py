@@ -1,0 +1,130 @@
+"""The [output] table: means and snapshots that the cluster computes."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import xarray
+from harness import Client, write_job
+
+# 70 days of 144 steps, in slices that end inside days and months.
+JOB = {"steps": 10080, "slices": 16, "model": {"grid": [24, 16, 6], "start_date": "2021-01-20"}}
+REGION = {"depth_index": [0, 3], "x": [10000, 90000]}
+OUTPUT = {"means": "month", "snapshots": "20 days", "region": REGION}
+SERIES_VARIABLES = ["temperature", "ocean_heat_content", "error_bound"]
+
+
+def write_output_job(directory, output=OUTPUT, **keys):
+    return write_job(directory / "job.toml", **(JOB | keys), output=output)
+
+
+def write_dataset(client, path, *arguments):
+    client.run(*arguments, "--output", path)
+    return xarray.load_dataset(path)
+
+
+def assert_same_series(directory, first_name, second_name):
+    for suffix in (".nc", ".snapshots.nc"):
+        first, second = (
+            xarray.load_dataset(directory / (name + suffix))[SERIES_VARIABLES]
+            for name in (first_name, second_name)
+        )
+        xarray.testing.assert_equal(first, second)
+
+
+def test_means_and_snapshots_are_within_their_bounds_of_the_serial_states(cluster, tmp_path):
+    output = OUTPUT | {"precision": "float32", "compression": True}
+    job_path = write_output_job(tmp_path, output, splitting=False)
+    run_id = cluster.complete_run(job_path)
+    assert cluster.read_json("verify", run_id, "--serial", "--recompute")["error_bound"] > 0
+    means = write_dataset(cluster, tmp_path / "run.nc", "fetch", run_id)
+    snapshots = xarray.load_dataset(tmp_path / "run.snapshots.nc")
+    selection = ("--every", 72, "--region", "depth_index=0:3,x=1e4:9e4")
+    states = write_dataset(cluster, tmp_path / "states.nc", "serial", job_path, *selection)
+
+    dates = [[time.strftime("%m-%d") for time in pair] for pair in means.time_bounds.values]
+    assert dates == [["01-20", "02-01"], ["02-01", "03-01"], ["03-01", "03-31"]]
+    assert means.sample_count.values.tolist() == [12, 28, 30]
+    assert snapshots.step.values.tolist() == [2880, 5760, 8640]
+    assert means.temperature.shape == (3, 4, 16, 16)
+    assert means.temperature.dtype == np.float32
+    assert means.temperature.encoding["zlib"]
+    for name, bound_name in [
+        ("temperature", "error_bound"),
+        ("ocean_heat_content", "ocean_heat_content_error_bound"),
+    ]:
+        noon_states = states[name][states.time.dt.hour == 12]
+        for series, expected in [
+            (means, noon_states.groupby("time.month").mean()),
+            (snapshots, states[name].sel(time=snapshots.time)),
+        ]:
+            errors = np.nanmax(np.abs(series[name].values - expected.values).reshape(3, -1), axis=1)
+            assert (errors <= series[bound_name].values).all()
+    assert means.attrs["error_bound"] == means.error_bound.max() <= 1.001e-3
+
+
+def test_float32_rounding_is_part_of_the_bound(tmp_path):
+    datasets = {}
+    for precision in ("float64", "float32"):
+        job_path = write_output_job(tmp_path, {"means": "month", "precision": precision})
+        datasets[precision] = write_dataset(Client(), tmp_path / "means.nc", "serial", job_path)
+    difference = abs(datasets["float64"].temperature - datasets["float32"].temperature)
+    errors = difference.max(["depth", "y", "x"])
+    assert (datasets["float64"].error_bound < 1e-12).all()
+    assert ((errors > 1e-7) & (errors <= datasets["float32"].error_bound)).all()
+
+
+def test_gang_and_in_process_runs_give_the_serial_files_at_zero_tolerance(cluster, tmp_path):
+    job_path = write_output_job(tmp_path, tolerance=0, cost={"step_cost_us": 400, "mode": "sleep"})
+    run_id = cluster.complete_run(job_path)
+    cluster.run("fetch", run_id, "--output", tmp_path / "run.nc")
+    cluster.run("serial", job_path, "--output", tmp_path / "serial.nc")
+    Client().run("run", job_path, "--in-process", "--output", tmp_path)
+    assert_same_series(tmp_path, "run", "serial")
+    assert_same_series(tmp_path, "job", "serial")
+
+
+def test_region_variables_and_series_can_be_selected(tmp_path):
+    def write_selection(*options):
+        return write_dataset(Client(), tmp_path / "part.nc", "serial", job_path, *options)
+
+    job_path = write_output_job(tmp_path)
+    means = write_selection()
+    part = write_selection("--region", "y=20000:50000, depth_index=1", "--variables", "temperature")
+    expected = means.temperature.sel(y=slice(20000, 50000)).isel(depth=[1])
+    xarray.testing.assert_identical(part.temperature, expected)
+    assert "ocean_heat_content" not in part
+    integrals = write_selection("--variables", "ocean_heat_content")
+    xarray.testing.assert_identical(integrals.ocean_heat_content, means.ocean_heat_content)
+    assert "temperature" not in integrals
+    assert write_selection("--series", "states").temperature.shape == (16, 6, 16, 24)
+
+
+def test_cdo_reads_the_dates_without_warnings(tmp_path):
+    Client().run("serial", write_output_job(tmp_path), "--output", tmp_path / "means.nc")
+    command = ["cdo", "-s", "showdate", tmp_path / "means.nc"]
+    process = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert process.stdout.split() == ["2021-01-26", "2021-02-15", "2021-03-16"]
+    assert process.stderr == ""
+
+
+@pytest.mark.parametrize(
+    ("output", "options", "message"),
+    [
+        ({"mean": "month"}, [], "output.mean"),
+        ({"means": "fortnight"}, [], "output.means"),
+        ({"means": "day"}, [], "output.sampling"),
+        ({"snapshots": "year"}, [], "selects none of steps=10080"),
+        (OUTPUT | {"region": {"latitude": [0, 1]}}, [], "each of [depth, x, y]"),
+        (OUTPUT | {"region": {"depth": [700, 0]}}, [], "minimum <= maximum"),
+        ({"means": "month"}, ["--series", "snapshots"], "one of [means, states]"),
+        (OUTPUT, ["--region", "x=0:5000"], "selects no value"),
+        (OUTPUT, ["--region", "x=5000:"], "NAME=MINIMUM:MAXIMUM"),
+        (OUTPUT, ["--variables", "salinity"], "one of [temperature, ocean_heat_content]"),
+    ],
+)
+def test_invalid_request_is_refused_without_a_file(tmp_path, output, options, message):
+    job_path = write_output_job(tmp_path, output)
+    process = Client().run("serial", job_path, "--output", tmp_path / "a.nc", *options, exit_code=2)
+    assert message in process.stderr
+    assert list(tmp_path.iterdir()) == [job_path]
