@@ -11,7 +11,7 @@
 namespace parareal {
 namespace {
 
-constexpr double kMinSampleTimeS = 0.04;
+constexpr double kMinSampleTimeS = 0.02;
 constexpr double kMaxCoarseSampleTimeS = 0.1;
 constexpr double kMinStepTimeS = 1e-12;
 
@@ -38,11 +38,13 @@ class ComputeTimer {
 };
 
 // Doubles the steps of a call until they outweigh its fixed cost, which a slice pays only once.
-Result<double> sample_fine_step_s(ModelInstance& model, std::span<double> state, StepRange slice) {
+Result<double> sample_fine_step_s(ModelInstance& model, const std::vector<double>& initial_state,
+                                  StepRange slice) {
+  std::vector<double> state;
   double shortest_time_s = 0;
   int64_t shortest_step_count = 0;
   for (int64_t step_count = 1;; step_count = std::min(2 * step_count, slice.step_count)) {
-    RETURN_IF_ERROR(model.write_initial_state(state));
+    state = initial_state;
     const ComputeTimer timer;
     RETURN_IF_ERROR(model.advance_fine(state, slice.first_step_index, step_count));
     double time_s = timer.get_elapsed_s();
@@ -65,6 +67,7 @@ Result<double> sample_fine_step_s(ModelInstance& model, std::span<double> state,
 Result<SolverSample> sample_solvers(ModelInstance& model, const pb::Problem& problem) {
   const StepRange slice = get_step_range(problem, 0);
   std::vector<double> state(model.get_info().value_count);
+  RETURN_IF_ERROR(model.write_initial_state(state));
   const Result<double> step_s = sample_fine_step_s(model, state, slice);
   RETURN_IF_ERROR(step_s);
   SolverSample sample{*step_s, *step_s};
@@ -76,7 +79,6 @@ Result<SolverSample> sample_solvers(ModelInstance& model, const pb::Problem& pro
       predicted_s > kMaxCoarseSampleTimeS) {
     return sample;
   }
-  RETURN_IF_ERROR(model.write_initial_state(state));
   const ComputeTimer timer;
   const Result<double> work =
       model.advance_coarse(solver_index, state, slice.first_step_index, slice.step_count);
