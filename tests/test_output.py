@@ -64,9 +64,12 @@ def test_means_and_snapshots_are_within_their_bounds_of_the_serial_states(cluste
 
 
 def test_float32_rounding_is_part_of_the_bound(tmp_path):
+    odd_region = {"depth_index": [0, 2], "y_index": [5, 9], "x_index": [8, 14]}
     datasets = {}
     for precision in ("float64", "float32"):
-        job_path = write_output_job(tmp_path, {"means": "month", "precision": precision})
+        job_path = write_output_job(
+            tmp_path, {"means": "month", "precision": precision, "region": odd_region}
+        )
         datasets[precision] = write_dataset(Client(), tmp_path / "means.nc", "serial", job_path)
     difference = abs(datasets["float64"].temperature - datasets["float32"].temperature)
     errors = difference.max(["depth", "y", "x"])
@@ -74,8 +77,11 @@ def test_float32_rounding_is_part_of_the_bound(tmp_path):
     assert ((errors > 1e-7) & (errors <= datasets["float32"].error_bound)).all()
 
 
-def test_gang_and_in_process_runs_give_the_serial_files_at_zero_tolerance(cluster, tmp_path):
-    job_path = write_output_job(tmp_path, tolerance=0, cost={"step_cost_us": 400, "mode": "sleep"})
+@pytest.mark.parametrize("precision", ["float64", "float32"])
+def test_runs_at_zero_tolerance_give_the_serial_files(cluster, tmp_path, precision):
+    cost = {"step_cost_us": 400, "mode": "sleep"}  # Enough for a gang to gain.
+    output = OUTPUT | {"precision": precision}
+    job_path = write_output_job(tmp_path, output, tolerance=0, cost=cost)
     run_id = cluster.complete_run(job_path)
     cluster.run("fetch", run_id, "--output", tmp_path / "run.nc")
     cluster.run("serial", job_path, "--output", tmp_path / "serial.nc")

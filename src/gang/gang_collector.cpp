@@ -217,8 +217,11 @@ class Collector {
     }
     resident_layout_ = request.has_output() ? std::optional(layout) : std::nullopt;
     const pb::Problem& problem = settings_.problem();
-    const int64_t diagnostic_value_count =
-        request.is_probe ? 0 : count_diagnostic_values(problem, task);
+    int64_t diagnostic_value_count = request.is_probe ? 0 : count_diagnostic_values(problem, task);
+    // Tiles arrive unpacked.
+    if (layout && diagnostic_value_count > 0) {
+      diagnostic_value_count = count_unpacked_values(problem, task.slice_index());
+    }
     running_solves_.push_back(
         {request, tag, scatter_time,
          GatheredSolve(problem, tiling_, layout, take_buffer(), diagnostic_value_count)});

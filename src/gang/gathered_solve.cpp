@@ -1,6 +1,7 @@
 #include "gang/gathered_solve.h"
 
 #include "common/digest.h"
+#include "scheme/output/packing.h"
 #include "scheme/output/sampling.h"
 #include "scheme/tiling/tile.h"
 
@@ -59,6 +60,8 @@ Result<void> GatheredSolve::add_diagnostics(int member_index, std::span<const do
   if (layout_) {
     RETURN_IF_ERROR(insert_tile_diagnostics(*problem_, tiling_, layout_->tiles[member_index],
                                             values, diagnostics_));
+    if (missing_tile_count_ == 1)
+      diagnostics_ = pack_diagnostics(*problem_, std::move(diagnostics_));
   } else if (values.size() == diagnostics_.size()) {
     diagnostics_.assign(values.begin(), values.end());
   } else {

@@ -4,6 +4,7 @@
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
 #include "scheme/certificate/certificate_chain.h"
+#include "scheme/output/packing.h"
 #include "scheme/output/record_assembler.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
@@ -85,17 +86,18 @@ Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& 
                                  std::span<const double> serial_diagnostics) {
   if (are_certified_diagnostics(slice, serial_diagnostics)) return {};
   const pb::Certificate& certificate = *slice.certificate;
-  const int64_t record_size = count_region_values(problem.output_plan().boxes());
   const double magnitude_sum = slice.diagnostics.back() + serial_diagnostics.back();
-  int64_t offset = 0;
+  int64_t record_index = 0;
   for (const PlannedRecord& record : list_planned_records(problem, certificate.slice_index())) {
-    const double error = compute_distance(std::span(slice.diagnostics).subspan(offset, record_size),
-                                          serial_diagnostics.subspan(offset, record_size)) /
-                         static_cast<double>(record.sample_count);
-    offset += record_size;
+    const double error =
+        compute_distance(unpack_record(problem, slice.diagnostics, record_index),
+                         unpack_record(problem, serial_diagnostics, record_index)) /
+        static_cast<double>(record.sample_count);
+    ++record_index;
     const double bound = certificate.error_bound();
-    if (bound > 0 && error <= bound + compute_summation_bound(record.sample_count, magnitude_sum))
-      continue;
+    const double rounding_bound = compute_summation_bound(record.sample_count, magnitude_sum) +
+                                  compute_packing_bound(problem, magnitude_sum);
+    if (bound > 0 && error <= bound + rounding_bound) continue;
     return make_error(
         ErrorCode::kDataLoss,
         "slice_index={}: the diagnostics differ from the serial solve's, by {} in the "

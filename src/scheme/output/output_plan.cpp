@@ -168,6 +168,11 @@ std::vector<PlannedRecord> list_planned_records(const pb::Problem& problem, int 
 }
 
 int64_t count_diagnostic_values(const pb::Problem& problem, int slice_index) {
+  const int64_t count = count_unpacked_values(problem, slice_index);
+  return count > 0 && problem.output_request().is_float32() ? count / 2 + 1 : count;
+}
+
+int64_t count_unpacked_values(const pb::Problem& problem, int slice_index) {
   const int64_t record_count = std::ssize(list_planned_records(problem, slice_index));
   return record_count == 0 ? 0
                            : record_count * count_region_values(problem.output_plan().boxes()) + 1;

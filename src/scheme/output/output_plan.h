@@ -27,6 +27,8 @@ std::vector<PlannedRecord> list_planned_records(const pb::Problem& problem, int 
 
 // The length of the slice's diagnostics, or 0 if it has none. They hold the region's values for
 // each planned record, summed over its samples, and last the largest magnitude in any sample.
+int64_t count_unpacked_values(const pb::Problem& problem, int slice_index);
+// Their length after pack_diagnostics, as they are stored.
 int64_t count_diagnostic_values(const pb::Problem& problem, int slice_index);
 
 // Of the task's second output.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "scheme/output/region.h"
+#include "scheme/output/packing.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -20,23 +20,22 @@ double compute_summation_bound(int64_t term_count, double magnitude_sum) {
 std::vector<OutputRecord> RecordAssembler::add_slice(std::span<const double> diagnostics) {
   CHECK(std::ssize(diagnostics) == count_diagnostic_values(problem_, slice_index_),
         "slice_index={} has {} diagnostic values", slice_index_, diagnostics.size());
-  const int64_t record_size = count_region_values(problem_.output_plan().boxes());
   std::vector<OutputRecord> records;
-  int64_t offset = 0;
+  int64_t record_count = 0;
   for (const PlannedRecord& part : list_planned_records(problem_, slice_index_)) {
-    const std::span values = diagnostics.subspan(offset, record_size);
-    offset += record_size;
+    const int64_t record_index = record_count++;
     if (!part.is_mean) {
-      records.push_back({part, {values.begin(), values.end()}});
+      records.push_back({part, unpack_record(problem_, diagnostics, record_index),
+                         compute_packing_bound(problem_, diagnostics.back())});
       continue;
     }
     if (!sum_.values.empty() && sum_.period.end_step_index != part.end_step_index) {
       records.push_back(finish_mean());
     }
     if (sum_.values.empty()) {
-      sum_ = {part, {values.begin(), values.end()}};
+      sum_ = {part, unpack_record(problem_, diagnostics, record_index)};
     } else {
-      std::ranges::transform(sum_.values, values, sum_.values.begin(), std::plus());
+      add_packed_record(problem_, diagnostics, record_index, sum_.values);
       sum_.period.sample_count += part.sample_count;
     }
     max_magnitude_ = std::max(max_magnitude_, diagnostics.back());
@@ -53,7 +52,9 @@ OutputRecord RecordAssembler::finish_mean() {
   OutputRecord mean = std::exchange(sum_, {});
   const int64_t sample_count = mean.period.sample_count;
   for (double& value : mean.values) value /= static_cast<double>(sample_count);
-  mean.rounding_bound = compute_summation_bound(sample_count, std::exchange(max_magnitude_, 0));
+  mean.rounding_bound = compute_summation_bound(sample_count, max_magnitude_) +
+                        compute_packing_bound(problem_, max_magnitude_);
+  max_magnitude_ = 0;
   return mean;
 }
 

@@ -7,6 +7,7 @@
 
 #include "scheme/output/interval.h"
 #include "scheme/output/output_plan.h"
+#include "scheme/output/packing.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 
@@ -35,7 +36,9 @@ double add_values(const double* __restrict values, int64_t count, double* __rest
 class SliceSampler {
  public:
   SliceSampler(const pb::Problem& problem, int slice_index, std::vector<RegionSegment> segments)
-      : steps_(get_step_range(problem, slice_index)),
+      : max_value_(problem.output_request().is_float32() ? std::numeric_limits<float>::max()
+                                                         : std::numeric_limits<double>::max()),
+        steps_(get_step_range(problem, slice_index)),
         sampling_(problem.output_request().sampling(), problem.output_plan().clock()),
         segments_(std::move(segments)),
         record_size_(count_segment_values(segments_)),
@@ -61,8 +64,11 @@ class SliceSampler {
       if (step_index == get_snapshot_step_index()) add_sample(snapshot_index_++, state);
     }
     if (!diagnostics_.empty()) diagnostics_.back() = max_magnitude_;
-    if (is_within_range(diagnostics_)) return std::move(diagnostics_);
-    return make_error(ErrorCode::kModelFailure, "a sum or snapshot of [output] is not finite");
+    if (is_within_range(diagnostics_, {-max_value_, max_value_})) return std::move(diagnostics_);
+    return make_error(ErrorCode::kModelFailure,
+                      "a sum or snapshot of [output] is not finite or exceeds {:g}, the limit of "
+                      "output.precision",
+                      max_value_);
   }
 
  private:
@@ -85,6 +91,7 @@ class SliceSampler {
     }
   }
 
+  const double max_value_;
   const StepRange steps_;
   const PeriodGrid sampling_;
   const std::vector<RegionSegment> segments_;
@@ -102,8 +109,11 @@ class SliceSampler {
 Result<std::vector<double>> advance_and_sample(const pb::Problem& problem, int slice_index,
                                                std::span<double> state,
                                                const StepFunction& advance_state) {
-  return SliceSampler(problem, slice_index, list_segments(problem.output_plan().boxes()))
-      .run_slice(state, advance_state);
+  Result<std::vector<double>> values =
+      SliceSampler(problem, slice_index, list_segments(problem.output_plan().boxes()))
+          .run_slice(state, advance_state);
+  RETURN_IF_ERROR(values);
+  return pack_diagnostics(problem, *std::move(values));
 }
 
 Result<std::vector<double>> advance_and_sample_tile(const pb::Problem& problem, int slice_index,

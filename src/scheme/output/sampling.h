@@ -14,20 +14,20 @@ namespace parareal {
 using StepFunction = std::function<Result<void>(std::span<double> state, int64_t first_step_index,
                                                 int64_t step_count)>;
 
-// Advances `state` over the slice and returns the diagnostics that count_diagnostic_values
-// describes. A slice without any takes one call of `advance_state`.
+// Advances `state` over the slice and returns its packed diagnostics. A slice without any takes
+// one call of `advance_state`.
 Result<std::vector<double>> advance_and_sample(const pb::Problem& problem, int slice_index,
                                                std::span<double> state,
                                                const StepFunction& advance_state);
 
-// The same for one tile. Each record of the result holds only the tile's part of the region.
+// The same for one tile, without packing. Each record holds only the tile's part of the region.
 Result<std::vector<double>> advance_and_sample_tile(const pb::Problem& problem, int slice_index,
                                                     const PararealTiling& tiling,
                                                     const PararealTile& tile,
                                                     std::span<double> tile_state,
                                                     const StepFunction& advance_state);
 
-// Merges a tile's result into `diagnostics`, which start as count_diagnostic_values zeros.
+// Merges a tile's result into `diagnostics`, which start as count_unpacked_values zeros.
 Result<void> insert_tile_diagnostics(const pb::Problem& problem, const PararealTiling& tiling,
                                      const PararealTile& tile,
                                      std::span<const double> tile_diagnostics,
