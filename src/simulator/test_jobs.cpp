@@ -34,6 +34,10 @@ TestProblemOptions draw_problem_options(Random& random) {
   if (options.schedule == pb::SCHEDULE_THROUGHPUT && random.draw_boolean(0.4)) {
     options.scheme_options = {make_number_parameter("initial_window", 2),
                               make_number_parameter("window", 3)};
+    if (options.slice_count % 3 == 0) {
+      options.scheme_options.push_back(make_text_parameter("method", "single-sweep"));
+      options.scheme_options.push_back(make_number_parameter("max_work_ratio", 3));
+    }
   }
   return options;
 }
