@@ -10,6 +10,7 @@
 #include "ocean_heat/fine/integrator.h"
 #include "ocean_heat/problem/output_fields.h"
 #include "ocean_heat/problem/problem.h"
+#include "ocean_heat/problem/record_coverage.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -64,6 +65,9 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   const Parameters parameters = read_parameters(config);
   const Result<Inputs> inputs = read_inputs(config);
   RETURN_IF_ERROR(inputs);
+  // The config lacks the first step index of a continued run, which the client checks.
+  if (inputs->initial_state.empty()) RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, 0));
+  RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.step_count));
   Result<Problem> problem = make_problem(parameters, *inputs);
   RETURN_IF_ERROR(problem);
   auto instance = std::make_unique<Instance>(*std::move(problem), config);

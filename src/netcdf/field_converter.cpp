@@ -14,8 +14,8 @@
 namespace parareal::netcdf {
 namespace {
 
-// Returns 1 for depths, -1 for elevations, and nothing if no key or attribute says which.
-std::optional<double> find_declared_depth_sign(const OceanField& field) {
+// Returns 1 if values are positive down, -1 if up, and nothing if no key or attribute says which.
+std::optional<double> find_declared_sign(const OceanField& field) {
   const auto get_attribute = [&](const char* name) {
     return normalize_spelling(field.source.get_variable().get_text_attribute(name));
   };
@@ -23,6 +23,10 @@ std::optional<double> find_declared_depth_sign(const OceanField& field) {
     if (is_one_of(direction, {"up", "down"})) return direction == "up" ? -1 : 1;
   }
   const std::string standard_name = get_attribute("standard_name");
+  if (field.type.quantity == Quantity::kHeatFlux) {
+    if (contains_any(standard_name, {"downward"})) return 1;
+    return contains_any(standard_name, {"upward"}) ? std::optional(-1.0) : std::nullopt;
+  }
   if (standard_name.starts_with("seafloordepth")) return 1;
   if (contains_any(standard_name, {"altitude", "height"}) ||
       contains_any(get_attribute("long_name"), {"relief", "elevation", "altitude"})) {
@@ -128,7 +132,7 @@ class FieldConverter {
   }
 
   Result<double> determine_depth_sign() {
-    if (const std::optional<double> sign = find_declared_depth_sign(field_)) return *sign;
+    if (const std::optional<double> sign = find_declared_sign(field_)) return *sign;
     bool has_negative_value = false, has_positive_value = false;
     RETURN_IF_ERROR(read_values([&](double value) {
       has_negative_value |= value < 0;
@@ -157,10 +161,19 @@ Result<RegriddedField> convert_field_values(const OceanField& field, const GridW
   const std::string units = field.options.units.empty()
                                 ? field.source.get_variable().get_text_attribute("units")
                                 : field.options.units;
-  const Result<UnitConversion> conversion = parse_units(field.type.quantity, units);
+  Result<UnitConversion> conversion = parse_units(field.type.quantity, units);
   if (!conversion) {
     return make_error(ErrorCode::kInvalidArgument, "{}; the input's key `units` overrides the file",
                       conversion.error().message);
+  }
+  if (field.type.quantity == Quantity::kHeatFlux) {
+    const std::optional<double> sign = find_declared_sign(field);
+    if (!sign) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "no attribute gives the direction of the flux; set positive = \"down\" if "
+                        "a positive value warms the ocean, and otherwise \"up\"");
+    }
+    conversion->multiplier *= *sign;
   }
   FieldConverter converter(field, weights, units, *conversion);
   if (!field.type.has_depth) depths_m = {};

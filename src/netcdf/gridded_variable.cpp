@@ -28,7 +28,7 @@ bool has_index_values(const Variable& variable) {
 }  // namespace
 
 Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
-  Result<std::unique_ptr<Dataset>> dataset = Dataset::open(options.path);
+  Result<std::unique_ptr<Dataset>> dataset = Dataset::open(options.matched_paths.front());
   RETURN_IF_ERROR(dataset);
   Result<Variable> variable = (*dataset)->get_variable(options.variable);
   RETURN_IF_ERROR(variable);
@@ -166,17 +166,17 @@ TimeStamp GriddedVariable::get_time_stamp(const InputOptions& options) const {
                                                                 : TimeStamp::kUnknown;
 }
 
-Result<Axis> GriddedVariable::read_annual_axis(const InputOptions& options, size_t first_index,
-                                               size_t record_count, Warnings& warnings) const {
-  const Result<Variable> time = get_coordinate_variable(kTime);
+Result<RecordTimes> GriddedVariable::read_record_times(const InputOptions& options,
+                                                       size_t first_index, size_t record_count,
+                                                       Warnings& warnings) const {
+  const Result<Variable> time = get_time_variable();
   RETURN_IF_ERROR(time);
   return add_axis_context(kTime, *time,
-                          netcdf::read_annual_axis(*time, first_index, record_count,
-                                                   get_time_stamp(options), warnings));
+                          netcdf::read_record_times(*time, first_index, record_count,
+                                                    get_time_stamp(options), warnings));
 }
 
-Result<std::string> GriddedVariable::read_record_date(const InputOptions& options,
-                                                      Warnings& warnings) const {
+Result<Variable> GriddedVariable::get_time_variable() const {
   Result<Variable> time = get_coordinate_variable(kTime);
   // Selecting one record with xarray leaves a scalar coordinate.
   for (const Variable& coordinate : list_auxiliary_coordinates()) {
@@ -186,6 +186,12 @@ Result<std::string> GriddedVariable::read_record_date(const InputOptions& option
       time = coordinate;
     }
   }
+  return time;
+}
+
+Result<std::string> GriddedVariable::read_record_date(const InputOptions& options,
+                                                      Warnings& warnings) const {
+  const Result<Variable> time = get_time_variable();
   if (!time) return std::string();
   const auto index = static_cast<size_t>(options.time_indexes ? options.time_indexes->first : 0);
   return add_axis_context(

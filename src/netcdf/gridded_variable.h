@@ -9,13 +9,14 @@
 #include "netcdf/axis.h"
 #include "netcdf/dataset.h"
 #include "netcdf/input_options.h"
+#include "netcdf/record_centres.h"
 #include "netcdf/regrid.h"
 
 namespace parareal::netcdf {
 
 class GriddedVariable {
  public:
-  // Identifies the axes. Dimensions of length 1 need not be identifiable.
+  // Opens the first file and identifies the axes. Dimensions of length 1 need not be identifiable.
   static Result<GriddedVariable> open(const InputOptions& options);
 
   const Variable& get_variable() const { return variable_; }
@@ -23,9 +24,8 @@ class GriddedVariable {
   size_t get_length(AxisKind kind) const;
 
   Result<Axis> read_axis(AxisKind kind) const;
-  // The file indexes of the result count from the start of the time dimension.
-  Result<Axis> read_annual_axis(const InputOptions& options, size_t first_index,
-                                size_t record_count, Warnings& warnings) const;
+  Result<RecordTimes> read_record_times(const InputOptions& options, size_t first_index,
+                                        size_t record_count, Warnings& warnings) const;
   // The date of the one record that `options` selects; empty if the file gives it none.
   Result<std::string> read_record_date(const InputOptions& options, Warnings& warnings) const;
 
@@ -52,6 +52,7 @@ class GriddedVariable {
   std::optional<Variable> find_coordinate_variable(const Dimension& dimension) const;
   Result<void> identify_axes();
   Result<Variable> get_coordinate_variable(AxisKind kind) const;
+  Result<Variable> get_time_variable() const;
   TimeStamp get_time_stamp(const InputOptions& options) const;
   Result<void> read_block(const Block& block, Field& field) const;
 

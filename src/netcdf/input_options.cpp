@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "netcdf/axis.h"
+#include "netcdf/path_pattern.h"
 #include "netcdf/text.h"
 
 namespace parareal::netcdf {
@@ -119,13 +120,28 @@ std::optional<std::vector<double>> read_missing_values(const json& table, TableR
                             [](const auto& list) { return list.size() <= 16; });
 }
 
+std::array<bool, kEdgeNames.size()> read_open_edges(const json& table, TableReader& reader) {
+  if (!table.contains("edges")) return {true, true, true, true};
+  const std::string expected = fmt::format("one or more of {}", fmt::join(kEdgeNames, ", "));
+  const json names = table["edges"].is_array() ? table["edges"] : json::array({table["edges"]});
+  reader.require(!names.empty(), "edges", expected);
+  std::array<bool, kEdgeNames.size()> is_open{};
+  for (const json& name : names) {
+    const auto* edge =
+        std::ranges::find(kEdgeNames, name.is_string() ? normalize_spelling(name) : "");
+    reader.require(edge != kEdgeNames.end(), "edges", expected);
+    if (edge != kEdgeNames.end()) is_open[edge - kEdgeNames.begin()] = true;
+  }
+  return is_open;
+}
+
 }  // namespace
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
   TableReader reader(table, "model.inputs." + name,
                      {"path", "variable", "units", "positive", "time_index", "time_stamp",
-                      "missing_value", "use_valid_range"});
+                      "missing_value", "use_valid_range", "edges"});
   const std::string path = reader.get_text("path");
   InputOptions options{.name = name,
                        .path = job_directory / path,
@@ -137,12 +153,16 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                            "an integer or [first, last], ascending integers", is_index_range)),
                        .time_stamp = read_time_stamp(reader),
                        .missing_values = read_missing_values(table, reader),
-                       .use_valid_range = reader.get_boolean("use_valid_range")};
+                       .use_valid_range = reader.get_boolean("use_valid_range"),
+                       .matched_paths = expand_path_pattern(job_directory, path),
+                       .is_edge_open = read_open_edges(table, reader)};
   reader.require(!path.empty(), "path", "the path of a NetCDF file");
   reader.require(!options.variable.empty(), "variable", "the name of a variable in the file");
   reader.require(is_one_of(options.positive, {"", "up", "down"}), "positive", R"("up" or "down")");
-  reader.require(options.positive.empty() || name == "bathymetry", "positive",
-                 "this key only for bathymetry");
+  reader.require(options.positive.empty() || is_one_of(name, {"bathymetry", "surface_heat_flux"}),
+                 "positive", "this key only for bathymetry and surface_heat_flux");
+  reader.require(!table.contains("edges") || name == "boundary_temperature", "edges",
+                 "this key only for boundary_temperature");
   RETURN_IF_ERROR(reader.get_status());
   return options;
 }

@@ -1,10 +1,12 @@
 // The job's [model.inputs] and [model.region] tables.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/result.h"
@@ -31,9 +33,11 @@ enum class TimeStamp {
   kEnd
 };
 
+inline constexpr std::array<std::string_view, 4> kEdgeNames = {"south", "north", "west", "east"};
+
 struct InputOptions {
   std::string name;
-  std::filesystem::path path;
+  std::filesystem::path path;  // It may contain wildcards.
   std::string variable;
   std::string units;     // Overrides the variable's attribute if not empty.
   std::string positive;  // "up", "down" or empty.
@@ -42,6 +46,8 @@ struct InputOptions {
   // In the file's units. If it is set, undeclared fill values are not inferred.
   std::optional<std::vector<double>> missing_values = {};
   std::optional<bool> use_valid_range = {};
+  std::vector<std::filesystem::path> matched_paths;  // At least one.
+  std::array<bool, kEdgeNames.size()> is_edge_open;
 };
 
 struct Region {

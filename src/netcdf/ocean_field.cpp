@@ -3,41 +3,25 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <limits>
+#include <set>
 
 #include "common/limits.h"
 #include "netcdf/field_converter.h"
+#include "netcdf/record_selection.h"
 
 namespace parareal::netcdf {
 namespace {
 
-AxisWeights select_index(size_t index) { return {{{index, 1}}}; }
+constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
 
-// A single record lies in the middle of the year.
-Result<Axis> select_records(const OceanField& field, Warnings& warnings) {
-  const size_t length = std::max<size_t>(field.source.get_length(kTime), 1);
-  const Interval indexes =
-      field.options.time_indexes.value_or(Interval{0, static_cast<double>(length - 1)});
-  const auto first_index = static_cast<size_t>(indexes.first);
-  const auto last_index = static_cast<size_t>(indexes.last);
-  if (last_index >= length) {
-    return make_error(ErrorCode::kInvalidArgument, "time_index={}; expected 0 to {}", last_index,
-                      length - 1);
-  }
-  const size_t record_count = last_index - first_index + 1;
-  if (record_count == 1) return Axis{{0.5}, {first_index}, false, {}};
-  if (!field.type.has_annual_cycle) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} time records; expected one: select it with time_index = 0 to {}",
-                      record_count, length - 1);
-  }
-  return field.source.read_annual_axis(field.options, first_index, record_count, warnings);
-}
+AxisWeights select_index(size_t index) { return {{{index, 1}}}; }
 
 Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind kind,
                                             const TargetGrid& grid) {
   const bool is_surface = kind == kDepth && !field.type.has_depth;
   if (is_surface && field.source.get_length(kDepth) <= 1) return select_index(0);
-  if (is_surface && !field.type.has_annual_cycle) {
+  if (is_surface && !field.type.can_vary_in_time) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the variable has a depth axis; expected only latitude and longitude");
   }
@@ -52,10 +36,11 @@ Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind ki
   return compute_weights(kind, *axis, grid[kind]);
 }
 
-Result<GridWeights> compute_grid_weights(const OceanField& field, const Axis& records,
+Result<GridWeights> compute_grid_weights(const OceanField& field,
+                                         std::span<const SelectedRecord> records,
                                          const TargetGrid& grid) {
   GridWeights weights;
-  for (const size_t index : records.file_indexes) weights[kTime].push_back({{index, 1}});
+  for (const SelectedRecord& record : records) weights[kTime].push_back({{record.index, 1}});
   for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
     Result<AxisWeights> axis_weights = compute_spatial_weights(field, kind, grid);
     RETURN_IF_ERROR(axis_weights);
@@ -64,39 +49,112 @@ Result<GridWeights> compute_grid_weights(const OceanField& field, const Axis& re
   return weights;
 }
 
+// Appends the edges of each level of each record. The values of a closed edge are missing.
+void append_edges(const RegriddedField& part, const InputOptions& options,
+                  std::vector<double>& values) {
+  struct Edge {
+    size_t first_index;
+    size_t stride;
+    size_t point_count;
+  };
+  const size_t nx = part.shape[kLongitude];
+  const size_t ny = part.shape[kLatitude];
+  const std::array<Edge, kEdgeNames.size()> edges = {
+      {{0, 1, nx}, {(ny - 1) * nx, 1, nx}, {0, nx, ny}, {nx - 1, nx, ny}}};
+  for (size_t offset = 0; offset < part.values.size(); offset += nx * ny) {
+    for (size_t edge_index = 0; edge_index < edges.size(); ++edge_index) {
+      const Edge& edge = edges[edge_index];
+      for (size_t index = 0; index < edge.point_count; ++index) {
+        values.push_back(options.is_edge_open[edge_index]
+                             ? part.values[offset + edge.first_index + index * edge.stride]
+                             : std::numeric_limits<double>::quiet_NaN());
+      }
+    }
+  }
+}
+
+void append_records(const RegriddedField& part, RegriddedField& field) {
+  field.values.insert(field.values.end(), part.values.begin(), part.values.end());
+  field.valid_fractions.insert(field.valid_fractions.end(), part.valid_fractions.begin(),
+                               part.valid_fractions.end());
+}
+
+// The number of leading records that lie in one file, from 1 to `max_count`.
+size_t count_batch_records(std::span<const SelectedRecord> records, size_t max_count) {
+  size_t count = 1;
+  while (count < std::min(max_count, records.size()) && records[count].path == records[0].path)
+    ++count;
+  return count;
+}
+
 }  // namespace
 
+Result<void> visit_file(const OceanField& field, const std::filesystem::path& path,
+                        const std::function<Result<void>(const OceanField&)>& visit) {
+  if (field.options.matched_paths.size() == 1) return visit(field);
+  InputOptions options = field.options;
+  options.matched_paths = {path};
+  Result<GriddedVariable> source = GriddedVariable::open(options);
+  const Result<void> status =
+      source ? visit({field.type, options, *std::move(source)}) : source.error();
+  if (status) return {};
+  return make_error(status.error().code, "{}: {}", path.string(), status.error().message);
+}
+
 Result<void> check_input_size(std::span<const int64_t> shape) {
-  constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
   double value_count = 1;
   for (const int64_t length : shape) value_count *= static_cast<double>(length);
   if (value_count <= kMaxValueCount) return {};
   return make_error(ErrorCode::kResourceExhausted,
                     "the array has {} values; expected at most {} in total: select a smaller or "
-                    "coarser model.region",
+                    "coarser model.region, or fewer records with time_index",
                     fmt::join(shape, " x "), kMaxValueCount);
 }
 
 std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape) {
   std::vector<int64_t> result(shape.begin(), shape.end());
+  if (type.is_on_edges) result.erase(result.begin() + kLatitude);
   if (!type.has_depth) result.erase(result.begin() + kDepth);
-  if (!type.has_annual_cycle) result.erase(result.begin() + kTime);
+  if (!type.has_time_axis(shape[kTime])) result.erase(result.begin() + kTime);
   return result;
 }
 
 Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
                                       const RegriddedField* bathymetry, Warnings& warnings) {
-  const Result<Axis> records = select_records(field, warnings);
+  const Result<std::vector<SelectedRecord>> records = select_records(field, warnings);
   RETURN_IF_ERROR(records);
-  const Result<GridWeights> weights = compute_grid_weights(field, *records, grid);
-  RETURN_IF_ERROR(weights);
-  Shape shape;
-  std::ranges::transform(*weights, shape.begin(), std::ranges::size);
-  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, shape)));
-  Result<RegriddedField> values =
-      convert_field_values(field, *weights, bathymetry, grid[kDepth], warnings);
-  RETURN_IF_ERROR(values);
-  return OceanRecords{*std::move(values), records->coordinates};
+  const size_t nx = grid[kLongitude].size();
+  const size_t ny = grid[kLatitude].size();
+  const size_t nz = field.type.has_depth ? std::max<size_t>(grid[kDepth].size(), 1) : 1;
+  OceanRecords result;
+  result.field.shape = field.type.is_on_edges ? Shape{records->size(), nz, 1, 2 * (nx + ny)}
+                                              : Shape{records->size(), nz, ny, nx};
+  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape)));
+  // Edges are cut from whole records.
+  RETURN_IF_ERROR(check_input_size(get_array_shape(kOceanFieldTypes[0], {1, nz, ny, nx})));
+  for (std::span remaining(*records); !remaining.empty();) {
+    const std::span batch =
+        remaining.first(count_batch_records(remaining, kMaxValueCount / (nx * ny * nz)));
+    RETURN_IF_ERROR(visit_file(field, batch[0].path, [&](const OceanField& file) -> Result<void> {
+      const Result<GridWeights> weights = compute_grid_weights(file, batch, grid);
+      RETURN_IF_ERROR(weights);
+      const Result<RegriddedField> part =
+          convert_field_values(file, *weights, bathymetry, grid[kDepth], warnings);
+      RETURN_IF_ERROR(part);
+      if (field.type.is_on_edges) {
+        append_edges(*part, field.options, result.field.values);
+      } else {
+        append_records(*part, result.field);
+      }
+      return {};
+    }));
+    remaining = remaining.subspan(batch.size());
+  }
+  std::ranges::transform(*records, std::back_inserter(result.times), &SelectedRecord::time);
+  std::set<std::string> distinct_warnings;
+  std::erase_if(warnings,
+                [&](const std::string& text) { return !distinct_warnings.insert(text).second; });
+  return result;
 }
 
 }  // namespace parareal::netcdf

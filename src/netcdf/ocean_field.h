@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -22,16 +23,24 @@ struct OceanFieldType {
   // The values that occur in the ocean.
   Interval realistic_range;
   bool has_depth = false;
-  bool has_annual_cycle = false;
+  bool can_vary_in_time = false;
+  bool is_on_edges = false;  // Its array holds only the grid's edges, in the order of kEdgeNames.
+
+  // The shape is part of a job's digest, and stored jobs have steady currents without a time axis.
+  bool has_time_axis(size_t record_count) const {
+    return can_vary_in_time && (!has_depth || record_count > 1);
+  }
 };
 
 // The first type that a job gives defines the grid.
-inline constexpr std::array<OceanFieldType, 5> kOceanFieldTypes = {{
+inline constexpr std::array<OceanFieldType, 7> kOceanFieldTypes = {{
     {"initial_temperature", Quantity::kTemperature, "degC", {-10, 60}, {-3, 40}, true},
-    {"eastward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true},
-    {"northward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true},
+    {"eastward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true, true},
+    {"northward_velocity", Quantity::kSpeed, "m/s", {-10, 10}, {-5, 5}, true, true},
+    {"boundary_temperature", Quantity::kTemperature, "degC", {-10, 60}, {-3, 40}, true, true, true},
     {"bathymetry", Quantity::kLength, "m", {-12000, 12000}, {-11000, 11000}},
     {"surface_temperature", Quantity::kTemperature, "degC", {-90, 60}, {-3, 40}, false, true},
+    {"surface_heat_flux", Quantity::kHeatFlux, "W/m^2", {-5000, 5000}, {-2000, 2000}, false, true},
 }};
 
 struct OceanField {
@@ -39,6 +48,11 @@ struct OceanField {
   InputOptions options;
   GriddedVariable source;
 };
+
+// Calls `visit` with the variable of `field` in `path`, one of its files. If the field has several,
+// an error names that file.
+Result<void> visit_file(const OceanField& field, const std::filesystem::path& path,
+                        const std::function<Result<void>(const OceanField&)>& visit);
 
 // The coordinates of the cell centres, by AxisKind. Time is unused; depth may be empty.
 using TargetGrid = std::array<std::vector<double>, kAxisKindCount>;
@@ -51,7 +65,7 @@ std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& sh
 
 struct OceanRecords {
   RegriddedField field;
-  std::vector<double> times;  // Of each record, as ascending fractions of the year.
+  std::vector<double> times;  // Of each record, as in make_record_axis.
 };
 
 // Bathymetry is positive down and missing on land. `bathymetry` is the job's, or null.

@@ -113,7 +113,7 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
     append_warnings(field.options, warnings, inputs.warnings);
     if (is_bathymetry(field)) bathymetry = records->field;
     if (field.type.name == "initial_temperature") read_initial_date(field, inputs);
-    if (field.type.has_annual_cycle) {
+    if (field.type.has_time_axis(records->times.size())) {
       inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
     }
     inputs.arrays[field.options.name] = {get_array_shape(field.type, records->field.shape),
@@ -129,7 +129,12 @@ Result<InputArray> read_plain_input(const InputOptions& options, Warnings& warni
         ErrorCode::kInvalidArgument,
         "the keys units, positive, time_index and time_stamp apply only to ocean-heat");
   }
-  const Result<std::unique_ptr<Dataset>> dataset = Dataset::open(options.path);
+  if (options.matched_paths.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the path matches {} files; only ocean-heat reads more than 1",
+                      options.matched_paths.size());
+  }
+  const Result<std::unique_ptr<Dataset>> dataset = Dataset::open(options.matched_paths.front());
   RETURN_IF_ERROR(dataset);
   const Result<Variable> variable = (*dataset)->get_variable(options.variable);
   RETURN_IF_ERROR(variable);

@@ -201,15 +201,15 @@ TEST_F(InputsTest, FineBathymetryIsAveragedOverTheWaterOfEachCell) {
   EXPECT_THAT(read_values("bathymetry"), ElementsAre(IsNan(), 87, 96, IsNan(), 87, 96));
 }
 
-TEST_F(InputsTest, SurfaceTemperatureBecomesAnAnnualCycleFromJanuary) {
+TEST_F(InputsTest, OnlyRecordsOfOneYearBecomeAnAnnualCycleFromJanuary) {
   // Monthly means from July 1999.
   TestFile file = make_surface_file(
       "degC", [](TestPoint& point) { return std::fmod(std::floor(point["time"] / 30.5) + 6, 12); });
   file.axes.push_back({"time", make_sequence(15, 30.5, 24), {{"units", "days since 1999-07-01"}}});
   nlohmann::json& input = add_input("surface_temperature", file);
-  expect_error("24 records span 1.92 years");
+  EXPECT_NEAR(read_values("surface_temperature_times").back(), 2001 + 166.0 / 365, 1e-9);
   input["time_index"] = {0, 5};
-  expect_error("6 records have a gap");
+  EXPECT_NEAR(read_values("surface_temperature_times").back(), 1999 + 349.5 / 365, 1e-9);
   input["time_index"] = {12, 23};
   const InputArray cycle = read_inputs()->at("surface_temperature");
   ASSERT_THAT(cycle.shape, ElementsAre(12, 2, 3));

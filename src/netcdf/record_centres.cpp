@@ -30,17 +30,6 @@ double compute_median(Times values) {
   return values[(values.size() - 1) / 2];
 }
 
-// Returns 0 for a single time.
-double compute_median_spacing(Times times) {
-  if (times.size() < 2) return 0;
-  std::ranges::sort(times);
-  for (size_t index = 0; index + 1 < times.size(); ++index) {
-    times[index] = times[index + 1] - times[index];
-  }
-  times.pop_back();
-  return compute_median(times);
-}
-
 // The bounds of a climatology run from the start of the interval in the first year to its end in
 // the last year (CF 1.9 section 7.4). Returns its end in the first year.
 double find_first_interval_end(const Calendar& calendar, double start, double end) {
@@ -183,6 +172,16 @@ Times infer_centres_from_stamps(const RecordTimes& records, Warnings& warnings) 
 }
 
 }  // namespace
+
+double compute_median_spacing(Times times) {
+  if (times.size() < 2) return 0;
+  std::ranges::sort(times);
+  for (size_t index = 0; index + 1 < times.size(); ++index) {
+    times[index] = times[index + 1] - times[index];
+  }
+  times.pop_back();
+  return compute_median(times);
+}
 
 RecordCentres locate_record_centres(const RecordTimes& records, Warnings& warnings) {
   RecordCentres result{records.stamps};

@@ -21,6 +21,9 @@ struct RecordCentres {
   bool is_climatology = false;
 };
 
+// Returns 0 for a single time.
+double compute_median_spacing(std::vector<double> times);
+
 RecordCentres locate_record_centres(const RecordTimes& records, Warnings& warnings);
 
 }  // namespace parareal::netcdf

@@ -8,14 +8,17 @@
 #include "netcdf/axis.h"
 #include "netcdf/dataset.h"
 #include "netcdf/input_options.h"
-#include "netcdf/time_units.h"
+#include "netcdf/record_centres.h"
 
 namespace parareal::netcdf {
 
-// Returns the axis, with fractions of the year in [0, 1), of consecutive records of the coordinate
-// variable `time`. Fails unless they cover one year exactly once.
-Result<Axis> read_annual_axis(const Variable& time, size_t first_index, size_t record_count,
-                              TimeStamp time_stamp, Warnings& warnings);
+// Reads consecutive records of the coordinate variable `time`.
+Result<RecordTimes> read_record_times(const Variable& time, size_t first_index, size_t record_count,
+                                      TimeStamp time_stamp, Warnings& warnings);
+
+// Returns the axis of at least two records, in years of the model. If they cover one year exactly
+// once, they are an annual cycle in [0, 1). Otherwise they keep their years, and must have no gap.
+Result<Axis> make_record_axis(const RecordTimes& times, Warnings& warnings);
 
 // Returns the date of one record as a valid model.start_date.
 Result<std::string> read_record_date(const Variable& time, size_t index, TimeStamp time_stamp,

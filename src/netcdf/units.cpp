@@ -46,6 +46,16 @@ std::optional<UnitConversion> parse_speed(std::string_view text) {
   return std::nullopt;
 }
 
+std::optional<UnitConversion> parse_heat_flux(std::string_view text) {
+  for (const std::string_view prefix : {"watts", "watt", "w"}) {
+    if (remove_prefix(text, prefix) &&
+        is_one_of(text, {"/m2", "/m²", "m-2", "/meter2", "meter-2", "/metre2", "metre-2"})) {
+      return UnitConversion{};
+    }
+  }
+  return std::nullopt;
+}
+
 Result<UnitConversion> require_conversion(const std::optional<UnitConversion>& conversion,
                                           const std::string& units, std::string_view expected) {
   if (conversion) return *conversion;
@@ -61,6 +71,9 @@ Result<UnitConversion> parse_units(Quantity quantity, const std::string& units) 
   }
   if (quantity == Quantity::kLength) {
     return require_conversion(parse_length(text), units, "a length in m, km, cm or mm");
+  }
+  if (quantity == Quantity::kHeatFlux) {
+    return require_conversion(parse_heat_flux(text), units, "a heat flux in W/m^2");
   }
   return require_conversion(parse_speed(text), units, "a speed in m/s, cm/s or mm/s");
 }

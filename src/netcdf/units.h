@@ -7,7 +7,7 @@
 
 namespace parareal::netcdf {
 
-enum class Quantity { kTemperature, kLength, kSpeed };
+enum class Quantity { kTemperature, kLength, kSpeed, kHeatFlux };
 
 struct UnitConversion {
   double convert(double value) const { return value * multiplier / divisor + offset; }

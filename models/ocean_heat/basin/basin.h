@@ -2,10 +2,12 @@
 #pragma once
 
 #include <utility>
+#include <vector>
 
 #include "ocean_heat/basin/block_layout.h"
 #include "ocean_heat/basin/forcing.h"
 #include "ocean_heat/basin/grid.h"
+#include "ocean_heat/basin/open_boundary.h"
 #include "ocean_heat/basin/stencil.h"
 #include "ocean_heat/support/aligned_vector.h"
 
@@ -30,12 +32,32 @@ struct Basin {
         forcing(std::move(forcing)),
         step_duration_s(step_duration_s) {}
 
+  // The record of the currents that is nearest to the middle of a fine step.
+  const FaceVelocities& get_velocities(int64_t step_index) const;
+  // The number of consecutive steps from `first_step_index` < `end_step_index` that use one record.
+  int64_t count_steady_steps(int64_t first_step_index, int64_t end_step_index) const;
+
+  // Splits the steps where the currents change, and calls visit(first_step_index, step_count).
+  template <typename Visitor>
+  void visit_steady_intervals(int64_t first_step_index, int64_t step_count,
+                              const Visitor& visit) const {
+    const int64_t end_index = first_step_index + step_count;
+    for (int64_t index = first_step_index; index < end_index;) {
+      const int64_t count = count_steady_steps(index, end_index);
+      visit(index, count);
+      index += count;
+    }
+  }
+
   Grid grid;
   Mixing mixing;
   Stencil stencil;
-  FaceVelocities velocities;
+  FaceVelocities velocities;  // The first record.
   Forcing forcing;
-  double step_duration_s;  // Of the fine solver.
+  double step_duration_s;                        // Of the fine solver.
+  std::vector<FaceVelocities> later_velocities;  // The other records.
+  std::vector<double> velocity_times;            // Of all records.
+  OpenBoundary boundary;
 };
 
 // What a kernel needs to run on a window of `parent`, in the window's own block layout. The forcing
@@ -49,8 +71,13 @@ struct BasinView {
   int y_origin = 0;
 };
 
-inline BasinView get_whole_view(const Basin& basin) {
-  return {basin, basin.stencil, basin.velocities};
+// Calls visit(view) with the whole basin under each record of its currents.
+template <typename Visitor>
+void visit_whole_views(const Basin& basin, const Visitor& visit) {
+  visit(BasinView{basin, basin.stencil, basin.velocities});
+  for (const FaceVelocities& velocities : basin.later_velocities) {
+    visit(BasinView{basin, basin.stencil, velocities});
+  }
 }
 
 }  // namespace parareal::ocean_heat

@@ -12,7 +12,6 @@
 namespace parareal::ocean_heat {
 namespace {
 
-constexpr double kYearDurationS = 365 * kDayDurationS;
 constexpr double kTurnsPerRadian = 0.5 * std::numbers::inv_pi;
 constexpr double kSeasonalAmplitudeK = 6;
 constexpr double kSeasonalFluxKMS = 80 / kHeatCapacityJM3K;
@@ -33,37 +32,34 @@ void add_weather(double time_s, ForcingSample& sample) {
   sample.heat_flux_k_m_s += kDiurnalFluxKMS * compute_sine(time_days);
 }
 
-// Returns the number of records up to `fraction` of the year, plus the weight of the next one.
-double find_record_position(const Forcing& forcing, double fraction) {
-  const std::vector<double>& times = forcing.record_times;
-  if (times.empty()) return fraction * static_cast<double>(forcing.target_records.size()) + 0.5;
-  const auto later = std::ranges::upper_bound(times, fraction);
-  const double earlier_time = later == times.begin() ? times.back() - 1 : *(later - 1);
-  const double later_time = later == times.end() ? times.front() + 1 : *later;
-  return static_cast<double>(later - times.begin()) +
-         (fraction - earlier_time) / (later_time - earlier_time);
-}
-
 }  // namespace
 
+RecordPosition Forcing::find_position(std::span<const double> times, size_t record_count,
+                                      double time_s) const {
+  return locate_records(times, record_count, start_year, (time_s + time_offset_s) / kYearDurationS);
+}
+
 ForcingSample Forcing::compute_sample(double time_s) const {
+  const RecordPosition targets = find_position(target_times, target_records.size(), time_s);
+  ForcingSample sample{.earlier_targets = target_records[targets.earlier_index].data(),
+                       .later_targets = target_records[targets.later_index].data(),
+                       .later_weight = targets.later_weight,
+                       .target_offset = 0,
+                       .cosine_amplitude = 0,
+                       .sine_amplitude = 0,
+                       .heat_flux_k_m_s = 0,
+                       .current_scale = 1};
+  if (!flux_records.empty()) {
+    const RecordPosition fluxes = find_position(flux_times, flux_records.size(), time_s);
+    sample.earlier_fluxes = flux_records[fluxes.earlier_index].data();
+    sample.later_fluxes = flux_records[fluxes.later_index].data();
+    sample.later_flux_weight = fluxes.later_weight;
+  }
   time_s += time_offset_s;
   const double time_years = time_s / kYearDurationS;
-  const auto record_count = static_cast<int64_t>(target_records.size());
-  const double position = find_record_position(*this, time_years - std::floor(time_years));
-  const auto later_index = static_cast<int64_t>(position);
-  ForcingSample sample{
-      .earlier_targets = target_records[(later_index + record_count - 1) % record_count].data(),
-      .later_targets = target_records[later_index % record_count].data(),
-      .later_weight = position - static_cast<double>(later_index),
-      .target_offset = 0,
-      .cosine_amplitude = 0,
-      .sine_amplitude = 0,
-      .heat_flux_k_m_s = 0,
-      .current_scale = 1};
   const double season = compute_sine(time_years);
-  if (has_seasonal_heating) {
-    sample.target_offset = kSeasonalAmplitudeK * season;
+  if (has_seasonal_heating) sample.target_offset = kSeasonalAmplitudeK * season;
+  if (has_seasonal_heating && flux_records.empty()) {
     sample.heat_flux_k_m_s = kSeasonalFluxKMS * compute_sine(time_years + 0.5 * kTurnsPerRadian);
   }
   if (has_seasonal_currents) sample.current_scale = 0.8 - 0.2 * season;
@@ -77,7 +73,11 @@ double Forcing::get_max_target_deviation() const {
 }
 
 double Forcing::get_max_heat_flux_k_m_s() const {
-  return (has_seasonal_heating ? kSeasonalFluxKMS : 0.0) + (has_weather ? kDiurnalFluxKMS : 0.0);
+  double maximum = has_seasonal_heating && flux_records.empty() ? kSeasonalFluxKMS : 0.0;
+  for (const AlignedVector<double>& record : flux_records) {
+    for (const double flux : record) maximum = std::max(maximum, std::abs(flux));
+  }
+  return maximum + (has_weather ? kDiurnalFluxKMS : 0.0);
 }
 
 Forcing make_forcing(const Grid& grid, std::vector<AlignedVector<double>> target_records) {

@@ -4,11 +4,11 @@
 #include <vector>
 
 #include "ocean_heat/basin/grid.h"
+#include "ocean_heat/basin/record_times.h"
 #include "ocean_heat/support/aligned_vector.h"
 
 namespace parareal::ocean_heat {
 
-inline constexpr double kDayDurationS = 86400;
 inline constexpr double kHeatCapacityJM3K = 4.1e6;
 
 // The forcing at one time. A column's restoring target is
@@ -23,11 +23,14 @@ struct ForcingSample {
   double sine_amplitude;
   double heat_flux_k_m_s;  // Downward flux divided by the heat capacity.
   double current_scale;    // In (0, 1].
+  // Unless they are null, earlier + later_flux_weight * (later - earlier) adds to heat_flux_k_m_s.
+  const double* earlier_fluxes = nullptr;
+  const double* later_fluxes = nullptr;
+  double later_flux_weight = 0;
 };
 
 // Fields are two-dimensional, in the block layout.
 struct Forcing {
-  // Restoring targets over a periodic year of 365 days.
   std::vector<AlignedVector<double>> target_records;
   // The spatial phase of the weather systems.
   AlignedVector<double> weather_cosines;
@@ -35,12 +38,17 @@ struct Forcing {
   bool has_seasonal_heating = false;
   bool has_seasonal_currents = false;
   bool has_weather = false;
-  // The fraction of the year at each record, ascending. If it is empty, (k + 0.5) / count.
-  std::vector<double> record_times = {};
-  double time_offset_s = 0;  // From 1 January to step index 0.
+  std::vector<double> target_times = {};  // See record_times.h.
+  // Downward heat flux divided by the heat capacity, in K m/s. It replaces the seasonal flux.
+  std::vector<AlignedVector<double>> flux_records = {};
+  std::vector<double> flux_times = {};
+  int start_year = 1;
+  double time_offset_s = 0;  // From 1 January of start_year to step index 0.
 
   // `time_s` counts from step index 0.
   ForcingSample compute_sample(double time_s) const;
+  RecordPosition find_position(std::span<const double> times, size_t record_count,
+                               double time_s) const;
   // Upper bounds over all times, up to rounding.
   double get_max_target_deviation() const;  // From the interpolated records.
   double get_max_heat_flux_k_m_s() const;   // In magnitude.

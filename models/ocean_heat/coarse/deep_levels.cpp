@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "ocean_heat/tiling/boundary_values.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
@@ -45,6 +46,7 @@ DeepLevels::DeepLevels(LevelPartition& partition, int64_t step_index, const Leve
     level.later = level.earlier;
     double* result = plan_method(level, euler_step, {step_index, 1}, level.later, above);
     level.stages[0].weight = -1;
+    level.output_step_indexes[0] = static_cast<double>(earlier_index_);
     level.stages[0].earlier_increments = level.later_increments;
     return result;
   });
@@ -91,8 +93,9 @@ void DeepLevels::load_levels() {
                 });
     return target;
   };
-  const float* eastward = copy_velocities(basin.velocities.eastward);
-  const float* northward = copy_velocities(basin.velocities.northward);
+  const FaceVelocities& velocities = partition_.subdomain.get_parent_velocities();
+  const float* eastward = copy_velocities(velocities.eastward);
+  const float* northward = copy_velocities(velocities.northward);
   for (int index = 0; index < basin.grid.nz - first_level; ++index) {
     Level& level = levels_.emplace_back();
     level.view = {&partition_.stencil, first_level + index, eastward + index * column_count,
@@ -159,6 +162,10 @@ double* DeepLevels::plan_method(Level& level, const StabilizedMethod& method, St
     const double step_index = static_cast<double>(steps.first_index) + method.stages[index].time;
     const double later_weight = get_trajectory().get_later_weight(step_index);
     double* output = previous == start ? acquire_field(level) : previous;
+    const bool is_last = index + 1 == method.stages.size();
+    level.output_step_indexes.push_back(
+        static_cast<double>(steps.first_index) +
+        (is_last ? static_cast<double>(steps.count) : method.stages[index + 1].time));
     level.stages.push_back({.input = input,
                             .output = output,
                             .duration_s = method.substep * solve_.basin.step_duration_s,
@@ -174,7 +181,7 @@ double* DeepLevels::plan_method(Level& level, const StabilizedMethod& method, St
                             .previous = previous,
                             .euler_weight = method.stages[index].euler_weight,
                             .start = start,
-                            .weight = index + 1 == method.stages.size() ? method.weight : 1});
+                            .weight = is_last ? method.weight : 1});
     previous = std::exchange(input, output);
   }
   if (previous != start) level.spare_fields.push_back(previous);
@@ -203,6 +210,7 @@ int DeepLevels::run_levels(const Function& plan_level) {
                            level.spare_fields.end());
       level.spare_fields.clear();
       level.stages.clear();
+      level.output_step_indexes.clear();
     }
     // A level's vertical increments need the result of the level below.
     for (; finished_count < (end_index == levels_.size() ? end_index : end_index - 1);
@@ -249,9 +257,12 @@ void DeepLevels::run_stages(std::span<Level> batch) {
     run_exchange_cycle(solve_.gang, subdomain, cycle, inputs, [&](const CyclePhase& phase) {
       int64_t update_count = 0;
       for (const Level* level : active_levels) {
-        const LevelStage* stages = &level->stages[round - level->first_round];
         phase.visit_spans(layout, [&](int index, RowSpan span) {
-          update_count += solve_.kernels.run_level_stage(level->view, stages[index], span);
+          const int stage_index = round - level->first_round + index;
+          const LevelStage& stage = level->stages[stage_index];
+          update_count += solve_.kernels.run_level_stage(level->view, stage, span);
+          write_boundary_values(subdomain, {stage.output, level->view.level, 1}, span,
+                                level->output_step_indexes[stage_index]);
         });
       }
       return solve_.cost.add_updates(update_count, kStagePassCount);

@@ -44,6 +44,7 @@ class DeepLevels {
     // The present macro step: its stages, the first round of exchanges that it takes part in, and
     // the buffers that are free again when it ends.
     std::vector<LevelStage> stages;
+    std::vector<double> output_step_indexes;  // The time of each stage's output.
     int first_round = 0;
     std::vector<double*> spare_fields;
 

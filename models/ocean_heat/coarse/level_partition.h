@@ -1,4 +1,5 @@
-// What the mixed layer and the deep levels share while the number of mixed levels stays the same.
+// What the mixed layer and the deep levels share while the currents and the number of mixed levels
+// stay the same.
 #pragma once
 
 #include <cstdint>
@@ -46,7 +47,7 @@ struct LevelPartition {
   // Neither a mixed nor a deep level needs more two-dimensional fields of doubles.
   static constexpr int kMaxFieldCountPerLevel = 8;
 
-  LevelPartition(MultirateSolve& solve, int mixed_level_count);
+  LevelPartition(MultirateSolve& solve, int mixed_level_count, int64_t step_index);
 
   // The exchange of `level` through the bottom of the mixed layer during `step_count` fine steps,
   // with the level on the other side as it is at `step_index`.

@@ -11,7 +11,8 @@ namespace parareal::ocean_heat {
 inline std::vector<HorizontalRates> compute_level_rates(const Basin& basin,
                                                         const Kernels& kernels) {
   std::vector<HorizontalRates> rates(basin.grid.nz);
-  kernels.compute_horizontal_rates(basin, rates.data());
+  visit_whole_views(
+      basin, [&](const BasinView& view) { kernels.compute_horizontal_rates(view, rates.data()); });
   return rates;
 }
 

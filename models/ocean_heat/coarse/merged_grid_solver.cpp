@@ -102,6 +102,7 @@ Forcing MergedGridSolver::coarsen_forcing() const {
     });
   };
   std::ranges::for_each(forcing.target_records, coarsen_field);
+  std::ranges::for_each(forcing.flux_records, coarsen_field);
   coarsen_field(forcing.weather_cosines);
   coarsen_field(forcing.weather_sines);
   return forcing;

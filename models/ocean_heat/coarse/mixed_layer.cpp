@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ocean_heat/coarse/multirate_limits.h"
+#include "ocean_heat/tiling/boundary_values.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
@@ -144,7 +145,8 @@ MixedLayer::PlannedStep MixedLayer::plan_step(StepInterval steps, const LevelTra
   double* output = *std::ranges::find_if(
       fields_, [&](const double* field) { return field != start_ && field != current_; });
   PlannedStep planned{{current_, output, basin.step_duration_s, compute_mean_forcing(basin, steps)},
-                      make_multistep(steps, below)};
+                      make_multistep(steps, below),
+                      steps.get_end_index()};
   // Advection is among the extrapolated terms, which are evaluated at the start.
   planned.step.forcing.current_scale =
       compute_current_scale(basin, static_cast<double>(steps.first_index));
@@ -162,8 +164,10 @@ bool MixedLayer::run_steps(std::span<const PlannedStep> steps) {
   const auto compute_phase = [&](const CyclePhase& phase) {
     double cost = 0;
     phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
-      const auto& [step, multistep] = steps[index];
+      const auto& [step, multistep, end_index] = steps[index];
       const MultistepResult result = solve_.kernels.run_multistep_step(view, step, multistep, span);
+      write_boundary_values(subdomain, {step.output, 0, partition_.mixed_level_count}, span,
+                            static_cast<double>(end_index));
       has_inversion |= result.has_inversion_below;
       cost += solve_.cost.add_updates(
           result.update_count,

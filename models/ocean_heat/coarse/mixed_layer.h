@@ -32,6 +32,7 @@ class MixedLayer {
   struct PlannedStep {
     Step step;
     MultistepStep multistep;
+    int64_t end_index;
   };
 
   double* allocate_field();

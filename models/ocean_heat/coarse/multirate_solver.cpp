@@ -47,27 +47,27 @@ int64_t count_wet_cells(const Grid& grid, const Region& tile) {
   return extract_grid(grid, tile, grid.nz).count_wet_cells();
 }
 
-// Collective. Advances the tile's state from `step_index` until the solve ends or a macro step
-// needs a deeper mixed layer, and updates both arguments.
-void run_partition(MultirateSolve& solve, int64_t& step_index, int& mixed_level_count) {
+// Collective. Advances the tile's state from `step_index` until `end_index` or a macro step that
+// needs a deeper mixed layer, and updates `step_index` and `mixed_level_count`.
+void run_partition(MultirateSolve& solve, int64_t& step_index, int64_t end_index,
+                   int& mixed_level_count) {
   const Basin& basin = solve.basin;
-  LevelPartition partition(solve, mixed_level_count);
+  LevelPartition partition(solve, mixed_level_count, step_index);
   solve.gang.report_work(solve.cost.add_algebra(count_wet_cells(basin.grid, solve.gang.get_tile()),
                                                 kPartitionPassCount));
   MixedLayer mixed_layer(partition, step_index);
   if (mixed_level_count == basin.grid.nz) {
     // The face below the last level is closed, so any trajectory stands for the level under it.
-    mixed_layer.advance_layer({step_index, solve.end_index - step_index},
-                              mixed_layer.get_trajectory());
-    step_index = solve.end_index;
+    mixed_layer.advance_layer({step_index, end_index - step_index}, mixed_layer.get_trajectory());
+    step_index = end_index;
     mixed_layer.store_state(step_index);
     return;
   }
   DeepLevels deep_levels(partition, step_index, mixed_layer.get_trajectory());
-  while (step_index < solve.end_index && !solve.gang.is_abandoned()) {
+  while (step_index < end_index && !solve.gang.is_abandoned()) {
     const double max_count =
         compute_max_macro_step_count(basin, solve.settings, mixed_level_count, step_index);
-    const StepInterval steps{step_index, divide_evenly(solve.end_index - step_index, max_count)};
+    const StepInterval steps{step_index, divide_evenly(end_index - step_index, max_count)};
     const bool is_deepening = mixed_layer.advance_layer(steps, deep_levels.get_trajectory());
     const int inverted_level = deep_levels.advance_levels(steps, mixed_layer.get_trajectory());
     if (basin.mixing.has_convection()) {
@@ -80,6 +80,21 @@ void run_partition(MultirateSolve& solve, int64_t& step_index, int& mixed_level_
   }
   mixed_layer.store_state(step_index);
   deep_levels.store_state(step_index);
+}
+
+// Collective. Advances the tile's state over `steps`, which use one record of the currents.
+void run_steady_interval(MultirateSolve& solve, StepInterval steps) {
+  const int level_count = solve.basin.grid.nz;
+  int mixed_level_count =
+      has_deep_levels(solve.basin, solve.settings, steps) ? count_mixed_levels(solve) : level_count;
+  // Convection that deepens fast would otherwise repeat a macro step for every level.
+  int extra_level_count = 0;
+  const int64_t end_index = steps.get_end_index();
+  for (int64_t index = steps.first_index; index < end_index && !solve.gang.is_abandoned();) {
+    run_partition(solve, index, end_index, mixed_level_count);
+    mixed_level_count = std::min(mixed_level_count + extra_level_count, level_count);
+    extra_level_count = 2 * extra_level_count + 1;
+  }
 }
 
 }  // namespace
@@ -119,16 +134,10 @@ int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
                        .tile_state = tile_state,
                        .end_index = first_step_index + step_count,
                        .cost = {}};
-  int mixed_level_count = has_deep_levels(basin, settings_, {first_step_index, step_count})
-                              ? count_mixed_levels(solve)
-                              : basin.grid.nz;
-  // Convection that deepens fast would otherwise repeat a macro step for every level.
-  int extra_level_count = 0;
-  for (int64_t index = first_step_index; index < solve.end_index && !gang.is_abandoned();) {
-    run_partition(solve, index, mixed_level_count);
-    mixed_level_count = std::min(mixed_level_count + extra_level_count, basin.grid.nz);
-    extra_level_count = 2 * extra_level_count + 1;
-  }
+  basin.visit_steady_intervals(first_step_index, step_count,
+                               [&](int64_t first_index, int64_t count) {
+                                 run_steady_interval(solve, {first_index, count});
+                               });
   std::array counts = {solve.cost.update_count, solve.cost.algebra_cell_count};
   gang.reduce_integers(PARAREAL_REDUCE_SUM, counts);
   return counts[0] + compute_algebra_cost(1, counts[1]);

@@ -280,8 +280,13 @@ int64_t RedBlackSolver::advance_vertically(std::span<double> state, double durat
                             sample.target_offset +
                             sample.cosine_amplitude * forcing_->weather_cosines[column] +
                             sample.sine_amplitude * forcing_->weather_sines[column];
-      const double source = stencil.restoring_rate * target +
-                            stencil.levels[0].inverse_thickness * sample.heat_flux_k_m_s;
+      double flux_k_m_s = sample.heat_flux_k_m_s;
+      if (sample.earlier_fluxes != nullptr) {
+        flux_k_m_s += sample.earlier_fluxes[column] * (1 - sample.later_flux_weight) +
+                      sample.later_fluxes[column] * sample.later_flux_weight;
+      }
+      const double source =
+          stencil.restoring_rate * target + stencil.levels[0].inverse_thickness * flux_k_m_s;
       const int64_t index = grid.get_state_index(x_index, y_index, 0);
       update_count += solver.solve(&state[index], &wet_areas_m2_[index], grid.get_column_count(),
                                    level_count, source);

@@ -28,7 +28,7 @@ Interval widen_interval(const Interval& interval, double distance) {
   return {interval.minimum - distance, interval.maximum + distance};
 }
 
-// Contains 0, the initial state and every restoring target.
+// Contains 0, the initial state, every restoring target and every boundary temperature.
 Interval compute_data_range(const Problem& problem, std::span<const double> initial_state) {
   const Basin& basin = problem.basin;
   const double deviation = basin.forcing.get_max_target_deviation();
@@ -37,6 +37,9 @@ Interval compute_data_range(const Problem& problem, std::span<const double> init
     range = {std::min(range.minimum, value - radius), std::max(range.maximum, value + radius)};
   };
   for (const double value : initial_state) include_value(value, 0);
+  for (const std::vector<double>& record : basin.boundary.records) {
+    for (const double value : record) include_value(value, 0);
+  }
   basin.grid.visit_wet_cells([&](int x_index, int y_index, int level) {
     include_value(problem.get_initial_temperature(x_index, y_index, level), 0);
     if (level > 0) return;

@@ -20,6 +20,7 @@ class ReferenceStep {
       : basin_(basin),
         grid_(basin.grid),
         state_(state),
+        step_index_(step_index),
         sample_(
             basin.forcing.compute_sample(static_cast<double>(step_index) * basin.step_duration_s)) {
   }
@@ -36,10 +37,35 @@ class ReferenceStep {
           basin_.step_duration_s *
           (horizontal / grid_.get_area_m2(x, y) + vertical / grid_.z.get_width(level));
     });
+    write_open_columns(output);
     return output;
   }
 
  private:
+  void write_open_columns(ExtendedState& output) const {
+    const OpenBoundary& boundary = basin_.boundary;
+    for (int y = 0; y < std::ssize(boundary.rows); ++y) {
+      const auto [earlier_index, later_index, weight] = basin_.forcing.find_position(
+          boundary.record_times, boundary.records.size(),
+          static_cast<double>(step_index_ + 1) * basin_.step_duration_s);
+      for (const auto [x, surface_index] : boundary.rows[y]) {
+        for (int level = 0; level < grid_.get_level_count(x, y); ++level) {
+          output[grid_.get_state_index(x, y, level)] =
+              (1.0L - weight) * boundary.records[earlier_index][surface_index + level] +
+              weight * boundary.records[later_index][surface_index + level];
+        }
+      }
+    }
+  }
+
+  long double compute_heat_flux(int x, int y) const {
+    if (sample_.earlier_fluxes == nullptr) return sample_.heat_flux_k_m_s;
+    const int64_t column = basin_.stencil.layout.get_column_index(x, y);
+    return sample_.heat_flux_k_m_s +
+           (1.0L - sample_.later_flux_weight) * sample_.earlier_fluxes[column] +
+           sample_.later_flux_weight * sample_.later_fluxes[column];
+  }
+
   long double get_value(int x, int y, int level) const {
     return state_[grid_.get_state_index(x, y, level)];
   }
@@ -52,8 +78,8 @@ class ReferenceStep {
   long double compute_x_inflow(int x, int y, int level, int side) const {
     if (level >= grid_.get_level_count(x + side, y)) return 0;
     const int face = std::max(x, x + side);
-    const double velocity =
-        basin_.velocities.eastward[basin_.stencil.layout.get_cell_index(face, y, level)];
+    const double velocity = basin_.get_velocities(step_index_)
+                                .eastward[basin_.stencil.layout.get_cell_index(face, y, level)];
     return grid_.y.get_width(y) *
            compute_exchange_speed(grid_.x.get_spacing(face) * grid_.row_scales[y],
                                   -side * velocity) *
@@ -63,8 +89,8 @@ class ReferenceStep {
   long double compute_y_inflow(int x, int y, int level, int side) const {
     if (level >= grid_.get_level_count(x, y + side)) return 0;
     const int face = std::max(y, y + side);
-    const double velocity =
-        basin_.velocities.northward[basin_.stencil.layout.get_cell_index(x, face, level)];
+    const double velocity = basin_.get_velocities(step_index_)
+                                .northward[basin_.stencil.layout.get_cell_index(x, face, level)];
     return grid_.x.get_width(x) * grid_.face_scales[face] *
            compute_exchange_speed(grid_.y.get_spacing(face), -side * velocity) *
            (get_value(x, y + side, level) - get_value(x, y, level));
@@ -75,7 +101,7 @@ class ReferenceStep {
     const Mixing& mixing = basin_.mixing;
     if (level < 0) {
       return mixing.piston_velocity_m_s * (get_value(x, y, 0) - compute_target(x, y)) -
-             sample_.heat_flux_k_m_s;
+             compute_heat_flux(x, y);
     }
     if (level + 1 >= grid_.get_level_count(x, y)) return 0;
     const long double difference = get_value(x, y, level + 1) - get_value(x, y, level);
@@ -97,6 +123,7 @@ class ReferenceStep {
   const Basin& basin_;
   const Grid& grid_;
   const ExtendedState& state_;
+  int64_t step_index_;
   ForcingSample sample_;
 };
 
@@ -143,6 +170,29 @@ TEST(ValueRangeTest, CoversTheToleranceAndAContinuedState) {
   const Interval range = derive_error_bounds(problem, rates, 10, 50, State{-300, 400})->start_range;
   EXPECT_LT(range.minimum, -350);
   EXPECT_GT(range.maximum, 450);
+}
+
+TEST(ValueRangeTest, CoversTheLastRecordOfTheBoundaryAndOfTheHeatFlux) {
+  Problem problem = make_rough_problem(/*is_dated=*/true);
+  const ExchangeRates rates = Integrator(problem.basin).get_exchange_rates();
+  problem.basin.boundary.records.back().back() = 90;
+  EXPECT_GT(derive_error_bounds(problem, rates, 10, 0)->start_range.maximum, 90);
+
+  std::ranges::fill(problem.basin.forcing.flux_records.back(), -1e4 / kHeatCapacityJM3K);
+  problem.basin.boundary = {};
+  Integrator integrator(problem.basin);
+  const State state =
+      solve_fine(integrator, State(problem.basin.grid.get_cell_count()), 40000, 20000);
+  const Interval range = derive_error_bounds(problem, rates, 60000, 0)->start_range;
+  EXPECT_LT(std::ranges::min(state), -50);
+  EXPECT_TRUE(is_within_range(state, {range.minimum, range.maximum}));
+}
+
+TEST(MonotonicityTest, CoversEveryRecordOfTheCurrents) {
+  Problem problem = make_rough_problem(/*is_dated=*/true);
+  for (float& velocity : problem.basin.later_velocities.back().eastward) velocity *= 50;
+  EXPECT_FALSE(
+      derive_error_bounds(problem, Integrator(problem.basin).get_exchange_rates(), 60000, 1e-3));
 }
 
 TEST(MonotonicityTest, RefusesStepsBeyondTheLimitAndNamesIt) {

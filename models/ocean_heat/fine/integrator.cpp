@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "ocean_heat/tiling/boundary_values.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
 
 namespace parareal::ocean_heat {
@@ -17,25 +18,30 @@ ExchangeCycle Integrator::choose_cycle(const Gang& gang) {
   return planner_->choose_cycle(gang.get_description());
 }
 
-const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth) {
+const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth,
+                                               int64_t step_index) {
   if (subdomain_ && subdomain_->get_parent_tile() == tile &&
-      subdomain_->get_halo_depth() == halo_depth) {
+      subdomain_->get_halo_depth() == halo_depth &&
+      &subdomain_->get_parent_velocities() == &basin_.get_velocities(step_index)) {
     return *subdomain_;
   }
-  const Subdomain& subdomain = subdomain_.emplace(basin_, tile, halo_depth, basin_.grid.nz);
+  const Subdomain& subdomain =
+      subdomain_.emplace(basin_, tile, halo_depth, basin_.grid.nz, step_index);
   current_ = AlignedVector<double>(subdomain.get_layout().get_cell_count());
   next_ = AlignedVector<double>(current_.size());
   return subdomain;
 }
 
 template <typename TimeFunction, typename Kernel>
-void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t step_count,
-                           double duration_s, const TimeFunction& get_time_s,
+void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                           int64_t step_count, double duration_s, const TimeFunction& get_time_s,
                            const Kernel& run_span) {
   ExchangeCycle cycle = choose_cycle(gang);
-  const Subdomain& subdomain = prepare_subdomain(gang.get_tile(), cycle.step_count);
+  const Subdomain& subdomain =
+      prepare_subdomain(gang.get_tile(), cycle.step_count, first_step_index);
   const BasinView view = subdomain.get_view();
   subdomain.load_field(tile_state, current_.data());
+  const double step_ratio = duration_s / basin_.step_duration_s;
   std::array<Step, kMaxHaloDepth> steps;
   for (int64_t first_index = 0; first_index < step_count && !gang.is_abandoned();
        first_index += cycle.step_count) {
@@ -51,6 +57,9 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t ste
       double cost = 0;
       phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
         cost += run_span(view, steps[index], span);
+        write_boundary_values(subdomain, {steps[index].output, 0, basin_.grid.nz}, span,
+                              static_cast<double>(first_step_index) +
+                                  static_cast<double>(first_index + index + 1) * step_ratio);
       });
       return cost;
     });
@@ -61,17 +70,31 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t ste
 void Integrator::advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
                               int64_t step_count) {
   const double duration_s = basin_.step_duration_s;
-  run_steps(
-      gang, tile_state, step_count, duration_s,
-      [&](int64_t index) { return static_cast<double>(first_step_index + index) * duration_s; },
-      [&](const BasinView& view, const Step& step, RowSpan span) {
-        return static_cast<double>(kernels_.run_explicit_step(view, step, span));
+  basin_.visit_steady_intervals(
+      first_step_index, step_count, [&](int64_t first_index, int64_t count) {
+        run_steps(
+            gang, tile_state, first_index, count, duration_s,
+            [&](int64_t index) { return static_cast<double>(first_index + index) * duration_s; },
+            [&](const BasinView& view, const Step& step, RowSpan span) {
+              return static_cast<double>(kernels_.run_explicit_step(view, step, span));
+            });
       });
 }
 
 int64_t Integrator::advance_imex(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
                                  int64_t step_count, double min_step_ratio, double update_cost) {
-  if (step_count == 0) return 0;
+  int64_t tile_update_count = 0;
+  basin_.visit_steady_intervals(
+      first_step_index, step_count, [&](int64_t first_index, int64_t count) {
+        tile_update_count +=
+            run_imex_steps(gang, tile_state, first_index, count, min_step_ratio, update_cost);
+      });
+  return gang.reduce_integer(PARAREAL_REDUCE_SUM, tile_update_count);
+}
+
+int64_t Integrator::run_imex_steps(Gang& gang, std::span<double> tile_state,
+                                   int64_t first_step_index, int64_t step_count,
+                                   double min_step_ratio, double update_cost) {
   const double fine_duration_s = basin_.step_duration_s;
   const double total_duration_s = static_cast<double>(step_count) * fine_duration_s;
   const double monotone_step_count = total_duration_s * exchange_rates_.horizontal;
@@ -86,7 +109,7 @@ int64_t Integrator::advance_imex(Gang& gang, std::span<double> tile_state, int64
   const Region& tile = gang.get_tile();
   int64_t tile_update_count = 0;
   run_steps(
-      gang, tile_state, static_cast<int64_t>(imex_step_count), duration_s,
+      gang, tile_state, first_step_index, static_cast<int64_t>(imex_step_count), duration_s,
       [&](int64_t index) { return first_time_s + static_cast<double>(index) * duration_s; },
       [&](const BasinView& view, const Step& step, RowSpan span) {
         const auto run_range = [&](int x_begin, int x_end) -> int64_t {
@@ -104,7 +127,7 @@ int64_t Integrator::advance_imex(Gang& gang, std::span<double> tile_state, int64
         return update_cost * static_cast<double>(count + run_range(span.x_begin, x_begin) +
                                                  run_range(x_end, span.x_end));
       });
-  return gang.reduce_integer(PARAREAL_REDUCE_SUM, tile_update_count);
+  return tile_update_count;
 }
 
 }  // namespace parareal::ocean_heat

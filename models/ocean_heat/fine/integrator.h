@@ -37,12 +37,17 @@ class Integrator {
 
  private:
   ExchangeCycle choose_cycle(const Gang& gang);
-  const Subdomain& prepare_subdomain(const Region& tile, int halo_depth);
+  const Subdomain& prepare_subdomain(const Region& tile, int halo_depth, int64_t step_index);
+  // As advance_imex, within one record of the currents. Returns the updates of the tile.
+  int64_t run_imex_steps(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                         int64_t step_count, double min_step_ratio, double update_cost);
   // Runs `step_count` steps with the forcing at get_time_s(index of the step), through calls of
-  // run_span(view, step, span), which returns its cost.
+  // run_span(view, step, span), which returns its cost. They start at the fine step
+  // `first_step_index`, and use its currents.
   template <typename TimeFunction, typename Kernel>
-  void run_steps(Gang& gang, std::span<double> tile_state, int64_t step_count, double duration_s,
-                 const TimeFunction& get_time_s, const Kernel& run_span);
+  void run_steps(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
+                 int64_t step_count, double duration_s, const TimeFunction& get_time_s,
+                 const Kernel& run_span);
 
   const Basin& basin_;
   const Kernels& kernels_;

@@ -182,7 +182,14 @@ class ColumnGroup {
     const Vector target =
         (earlier + sample.later_weight * (later - earlier)) + (sample.target_offset + weather);
     const double weight = step_.duration_s * basin_.stencil.restoring_rate;
-    const double heating = step_.duration_s * levels_[0].inverse_thickness * sample.heat_flux_k_m_s;
+    const double flux_weight = step_.duration_s * levels_[0].inverse_thickness;
+    Vector heating = broadcast_value(flux_weight * sample.heat_flux_k_m_s);
+    if (sample.earlier_fluxes != nullptr) [[unlikely]] {
+      const Vector earlier_flux = load_vector(sample.earlier_fluxes + forcing_index_);
+      const Vector later_flux = load_vector(sample.later_fluxes + forcing_index_);
+      heating +=
+          flux_weight * (earlier_flux + sample.later_flux_weight * (later_flux - earlier_flux));
+    }
     return mask_dry(0, weight * (target - surface) + heating);
   }
 
@@ -250,11 +257,14 @@ void visit_row_groups(const BasinView& basin, const Step& step, RowSpan span,
   }
 }
 
+// Visits every group once for each record of the currents.
 template <typename Visitor>
 void visit_groups(const Basin& basin, const Step& step, const Visitor& visit) {
-  for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
-    visit_row_groups(get_whole_view(basin), step, {y_index, 0, basin.grid.nx}, visit);
-  }
+  visit_whole_views(basin, [&](const BasinView& view) {
+    for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
+      visit_row_groups(view, step, {y_index, 0, basin.grid.nx}, visit);
+    }
+  });
 }
 
 }  // namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET

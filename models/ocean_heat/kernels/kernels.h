@@ -46,8 +46,8 @@ struct Kernels {
   // Returns whether the level below is warmer anywhere in `region`.
   bool (*compute_vertical_increments)(const LevelView& view, const VerticalExchange& exchange,
                                       const Region& region);
-  // Raises each of the nz entries of `rates` to its level's maxima.
-  void (*compute_horizontal_rates)(const Basin& basin, HorizontalRates* rates);
+  // Raises each of the nz entries of `rates` to its level's maxima. `view` is the whole basin.
+  void (*compute_horizontal_rates)(const BasinView& view, HorizontalRates* rates);
 };
 
 // The kernels that this CPU can run, fastest first.

@@ -104,7 +104,9 @@ class MultistepRightSide {
           has_positive_lane(max_inversions - kMinInversionK)};
 }
 
-[[gnu::flatten]] static void compute_horizontal_rates(const Basin& basin, HorizontalRates* rates) {
+[[gnu::flatten]] static void compute_horizontal_rates(const BasinView& view,
+                                                      HorizontalRates* rates) {
+  const Basin& basin = view.parent;
   Step still{};
   still.duration_s = basin.step_duration_s;
   Step flowing = still;
@@ -113,7 +115,6 @@ class MultistepRightSide {
     const NeighbourWeights weights = group.compute_weights(level);
     return (weights.west + weights.east) + (weights.south + weights.north);
   };
-  const BasinView view = get_whole_view(basin);
   const auto raise_maximum = [](double& maximum, Vector values) {
     if (has_positive_lane(values - maximum)) maximum = find_max_lane(values);
   };

@@ -61,17 +61,32 @@ void visit_gradients(const Grid& grid, std::span<const double> potential, const 
 }  // namespace
 
 Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
+                                                       const OpenBoundary& boundary,
                                                        const FaceVelocities& velocities,
                                                        int level) {
   const std::vector<double> zeros(grid.get_column_count());
-  PoissonProblem problem{grid.nx, zeros, zeros, zeros};
+  PoissonProblem problem{grid.nx, zeros, zeros, zeros, zeros};
+  std::vector<bool> is_open(zeros.size());
+  for (int y_index = 0; y_index < std::ssize(boundary.rows); ++y_index) {
+    for (const OpenBoundary::Column& column : boundary.rows[y_index]) {
+      is_open[grid.get_state_index(column.x_index, y_index, 0)] = true;
+    }
+  }
   double max_transport_m2_s = 0;
   visit_open_faces(grid, level, [&](const OpenFace& face) {
-    (face.is_west ? problem.west_conductances : problem.south_conductances)[face.column_index] =
-        face.length_m / face.spacing_m;
+    const double conductance = face.length_m / face.spacing_m;
+    if (!is_open[face.column_index] && !is_open[face.neighbour_column_index]) {
+      (face.is_west ? problem.west_conductances : problem.south_conductances)[face.column_index] =
+          conductance;
+    }
+    const auto add_inflow = [&](int64_t column_index, int64_t other_index, double inflow_m2_s) {
+      if (is_open[column_index]) return;
+      problem.sources[column_index] += inflow_m2_s;
+      if (is_open[other_index]) problem.boundary_conductances[column_index] += conductance;
+    };
     const double transport_m2_s = face.length_m * face.get_velocity(velocities);
-    problem.sources[face.column_index] += transport_m2_s;
-    problem.sources[face.neighbour_column_index] -= transport_m2_s;
+    add_inflow(face.column_index, face.neighbour_column_index, transport_m2_s);
+    add_inflow(face.neighbour_column_index, face.column_index, -transport_m2_s);
     max_transport_m2_s = std::max(max_transport_m2_s, std::abs(transport_m2_s));
   });
   return solve_poisson_problem(problem, kRelativeDivergenceTolerance * max_transport_m2_s);

@@ -3,7 +3,8 @@
 //
 // The adjusted currents are u - grad(potential), where div grad(potential) = div u and nothing
 // crosses a coast or a wall. Of all currents without divergence, they are the closest to u in the
-// volume-weighted 2-norm.
+// volume-weighted 2-norm. The potential is 0 in open columns, which may have any divergence: it is
+// their exchange with the ocean outside the grid.
 #pragma once
 
 #include <span>
@@ -16,6 +17,7 @@ namespace parareal::ocean_heat {
 
 // Returns the potential [ny][nx] of one level, in m^2/s. It is 0 if the level has no divergence.
 Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
+                                                       const OpenBoundary& boundary,
                                                        const FaceVelocities& velocities, int level);
 
 // `potential` is [nz][ny][nx].

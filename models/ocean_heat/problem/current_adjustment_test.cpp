@@ -8,7 +8,7 @@ namespace {
 State compute_potential(const Basin& basin) {
   State potential;
   for (int level = 0; level < basin.grid.nz; ++level) {
-    const State values = *compute_velocity_potential(basin.grid, basin.velocities, level);
+    const State values = *compute_velocity_potential(basin.grid, {}, basin.velocities, level);
     potential.insert(potential.end(), values.begin(), values.end());
   }
   return potential;

@@ -102,7 +102,8 @@ void apply_temperature_mask(std::span<const double> temperatures, Grid& grid) {
   });
 }
 
-FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs) {
+FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs, size_t record_index) {
+  const int64_t record_offset = static_cast<int64_t>(record_index) * grid.get_cell_count();
   const auto average_values = [](std::span<const double> values, int64_t first, int64_t second) {
     const auto get_value = [&](int64_t index) {
       return values.empty() || std::isnan(values[index]) ? 0.0 : values[index];
@@ -112,7 +113,7 @@ FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs) {
   const BlockLayout layout(grid);
   FaceVelocities velocities(grid);
   grid.visit_wet_cells([&](int x_index, int y_index, int level) {
-    const int64_t source = grid.get_state_index(x_index, y_index, level);
+    const int64_t source = record_offset + grid.get_state_index(x_index, y_index, level);
     const int64_t target = layout.get_cell_index(x_index, y_index, level);
     if (level < grid.get_level_count(x_index - 1, y_index)) {
       velocities.eastward[target] = average_values(inputs.eastward_velocity, source - 1, source);
@@ -125,17 +126,17 @@ FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs) {
   return velocities;
 }
 
-Result<std::vector<AlignedVector<double>>> make_target_records(
-    const Grid& grid, std::span<const double> temperatures) {
+Result<std::vector<AlignedVector<double>>> make_surface_records(
+    const Grid& grid, const char* input_name, std::span<const double> input_values) {
   std::vector<AlignedVector<double>> records;
-  for (auto begin = temperatures.begin(); begin != temperatures.end();
+  for (auto begin = input_values.begin(); begin != input_values.end();
        begin += grid.get_column_count()) {
     std::vector<double> values(begin, begin + grid.get_column_count());
     if (!fill_missing_values(grid.nx, values)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "model.inputs.surface_temperature has only missing values in record {}; "
+                        "model.inputs.{} has only missing values in record {}; "
                         "expected at least 1 value in the region",
-                        records.size());
+                        input_name, records.size());
     }
     records.push_back(make_column_field(
         grid, [&](int x_index, int y_index) { return values[y_index * grid.nx + x_index]; }));

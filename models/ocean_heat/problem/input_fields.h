@@ -23,11 +23,11 @@ std::vector<double> convert_faces_to_degrees(const Axis& axis);
 void apply_temperature_mask(std::span<const double> temperatures, Grid& grid);
 
 // Averages the cell-centre velocities to the open faces. Missing values count as 0.
-FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs);
+FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs, size_t record_index);
 
-// The records of `temperatures`[record][ny][nx] in the block layout. A missing value is replaced by
+// The records of `input_values`[record][ny][nx] in the block layout. A missing value is replaced by
 // the nearest one in its record.
-Result<std::vector<AlignedVector<double>>> make_target_records(
-    const Grid& grid, std::span<const double> temperatures);
+Result<std::vector<AlignedVector<double>>> make_surface_records(
+    const Grid& grid, const char* input_name, std::span<const double> input_values);
 
 }  // namespace parareal::ocean_heat

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <string>
 #include <vector>
 
 namespace parareal::ocean_heat {
@@ -76,18 +77,47 @@ Result<void> read_depth_bounds(const PararealConfig& config, Inputs& inputs) {
       bounds.size(), bounds.front(), inputs.depths.size() + 1);
 }
 
-Result<void> read_record_times(const PararealConfig& config, Inputs& inputs) {
-  std::span<const double>& times = inputs.surface_temperature_times;
-  RETURN_IF_ERROR(read_axis(config, "surface_temperature_times", {0, 1 - 1e-7, "years"}, times));
-  if (times.empty() || times.size() * inputs.latitudes.size() * inputs.longitudes.size() ==
-                           inputs.surface_temperature.size()) {
-    if (inputs.surface_temperature.empty()) times = {};
+// Reads the input `name`, which may lack the record axis, and the input `name`_times. Without that
+// axis the times are ignored, because a continuation inherits those of an input that it replaces.
+Result<void> read_records(const PararealConfig& config, const std::string& name,
+                          std::vector<int64_t> shape, const ValueRange& range,
+                          std::span<const double>& values, std::span<const double>& times) {
+  const PararealArray* array = config.get_input(&config, name.c_str());
+  const bool has_record_axis = array != nullptr && array->rank != std::ssize(shape);
+  if (has_record_axis) shape.insert(shape.begin(), kAnySize);
+  RETURN_IF_ERROR(read_array(config, name.c_str(), shape, range, values));
+  RETURN_IF_ERROR(read_axis(config, (name + "_times").c_str(), {0, 1e4, "years"}, times));
+  if (!has_record_axis) times = {};
+  if (!has_record_axis || times.empty()) return {};
+  if (std::ssize(times) != array->shape[0]) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{}_times has {} values; expected one for each record of {}",
+                      name, times.size(), name);
+  }
+  if (times.front() >= 1 || times.back() <= 1 - 1e-7) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.{}_times runs from {} to {} years; expected an annual cycle "
+                    "below 1, or dates from 1",
+                    name, times.front(), times.back());
+}
+
+Result<void> read_currents(const PararealConfig& config, const std::vector<int64_t>& shape,
+                           Inputs& inputs) {
+  constexpr ValueRange kVelocities{-20, 20, "m/s"};
+  std::span<const double> northward_times;
+  RETURN_IF_ERROR(read_records(config, "eastward_velocity", shape, kVelocities,
+                               inputs.eastward_velocity, inputs.velocity_times));
+  RETURN_IF_ERROR(read_records(config, "northward_velocity", shape, kVelocities,
+                               inputs.northward_velocity, northward_times));
+  if (inputs.eastward_velocity.empty()) inputs.velocity_times = northward_times;
+  if (inputs.eastward_velocity.empty() || inputs.northward_velocity.empty()) return {};
+  if (inputs.eastward_velocity.size() == inputs.northward_velocity.size() &&
+      std::ranges::equal(inputs.velocity_times, northward_times)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "model.inputs.surface_temperature_times has {} values; expected one for each "
-                    "record of surface_temperature",
-                    times.size());
+                    "model.inputs.eastward_velocity and model.inputs.northward_velocity differ in "
+                    "their records; expected the same number of records at the same times");
 }
 
 }  // namespace
@@ -107,17 +137,16 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
         "model.inputs has {} longitudes and {} latitudes; expected at least 1 of each", nx, ny);
   }
   constexpr ValueRange kTemperatures{-100, 100, "degrees Celsius"};
-  constexpr ValueRange kVelocities{-20, 20, "m/s"};
   RETURN_IF_ERROR(read_array(config, "bathymetry", {ny, nx}, {-1e5, 1e5, "m"}, inputs.bathymetry));
   RETURN_IF_ERROR(read_array(config, "initial_temperature", {nz, ny, nx}, kTemperatures,
                              inputs.initial_temperature));
-  RETURN_IF_ERROR(
-      read_array(config, "eastward_velocity", {nz, ny, nx}, kVelocities, inputs.eastward_velocity));
-  RETURN_IF_ERROR(read_array(config, "northward_velocity", {nz, ny, nx}, kVelocities,
-                             inputs.northward_velocity));
-  RETURN_IF_ERROR(read_array(config, "surface_temperature", {kAnySize, ny, nx}, kTemperatures,
-                             inputs.surface_temperature));
-  RETURN_IF_ERROR(read_record_times(config, inputs));
+  RETURN_IF_ERROR(read_currents(config, {nz, ny, nx}, inputs));
+  RETURN_IF_ERROR(read_records(config, "surface_temperature", {ny, nx}, kTemperatures,
+                               inputs.surface_temperature, inputs.surface_temperature_times));
+  RETURN_IF_ERROR(read_records(config, "surface_heat_flux", {ny, nx}, {-1e4, 1e4, "W/m^2"},
+                               inputs.surface_heat_flux, inputs.surface_heat_flux_times));
+  RETURN_IF_ERROR(read_records(config, "boundary_temperature", {nz, 2 * (nx + ny)}, kTemperatures,
+                               inputs.boundary_temperature, inputs.boundary_temperature_times));
   RETURN_IF_ERROR(read_array(config, "velocity_potential", {kAnySize, ny, nx},
                              {-1e12, 1e12, "m^2/s"}, inputs.velocity_potential));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},

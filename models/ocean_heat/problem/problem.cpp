@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
 #include "ocean_heat/problem/generated_currents.h"
 #include "ocean_heat/problem/input_fields.h"
@@ -37,17 +38,50 @@ std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs
   return means;
 }
 
-Result<void> adjust_currents(const Grid& grid, std::span<const double> potential,
-                             FaceVelocities& velocities) {
-  if (potential.empty()) return {};
-  if (std::ssize(potential) != grid.get_cell_count() ||
+Result<std::vector<FaceVelocities>> make_current_records(const Grid& grid,
+                                                         const Parameters& parameters,
+                                                         const Inputs& inputs) {
+  const std::span<const double> potential = inputs.velocity_potential;
+  const size_t record_count = inputs.get_velocity_record_count();
+  const size_t cell_count = grid.get_cell_count();
+  if ((!potential.empty() && potential.size() != record_count * cell_count) ||
       std::ranges::any_of(potential, [](double value) { return std::isnan(value); })) {
     return make_error(ErrorCode::kInvalidArgument,
                       "model.inputs.velocity_potential has {} values; expected {}, none missing",
-                      potential.size(), grid.get_cell_count());
+                      potential.size(), record_count * cell_count);
   }
-  subtract_potential_gradient(grid, potential, velocities);
-  return {};
+  std::vector<FaceVelocities> records;
+  for (size_t index = 0; index < record_count; ++index) {
+    records.push_back(make_unadjusted_currents(grid, parameters, inputs, index));
+    if (potential.empty()) continue;
+    subtract_potential_gradient(grid, potential.subspan(index * cell_count), records.back());
+  }
+  return records;
+}
+
+Result<Forcing> make_surface_forcing(const Grid& grid, const Parameters& parameters,
+                                     const Inputs& inputs, std::span<const double> surface_means) {
+  const bool has_input_targets = !inputs.surface_temperature.empty();
+  auto targets = make_surface_records(
+      grid, "surface_temperature", has_input_targets ? inputs.surface_temperature : surface_means);
+  RETURN_IF_ERROR(targets);
+  auto fluxes = make_surface_records(grid, "surface_heat_flux", inputs.surface_heat_flux);
+  RETURN_IF_ERROR(fluxes);
+  for (AlignedVector<double>& record : *fluxes) {
+    for (double& flux : record) flux /= kHeatCapacityJM3K;
+  }
+  Forcing forcing = make_forcing(grid, *std::move(targets));
+  forcing.has_seasonal_heating = !has_input_targets;
+  forcing.has_seasonal_currents = !inputs.has_currents();
+  forcing.has_weather = parameters.weather;
+  forcing.target_times.assign(inputs.surface_temperature_times.begin(),
+                              inputs.surface_temperature_times.end());
+  forcing.flux_records = *std::move(fluxes);
+  forcing.flux_times.assign(inputs.surface_heat_flux_times.begin(),
+                            inputs.surface_heat_flux_times.end());
+  forcing.start_year = parameters.clock.start_date.year;
+  forcing.time_offset_s = parameters.clock.compute_forcing_offset_s();
+  return forcing;
 }
 
 }  // namespace
@@ -89,8 +123,8 @@ Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs) {
 }
 
 FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
-                                        const Inputs& inputs) {
-  return inputs.has_currents() ? interpolate_currents(grid, inputs)
+                                        const Inputs& inputs, size_t record_index) {
+  return inputs.has_currents() ? interpolate_currents(grid, inputs, record_index)
                                : generate_currents(grid, parameters.peak_current_m_s);
 }
 
@@ -100,26 +134,23 @@ Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs)
   RETURN_IF_ERROR(grid);
 
   const std::vector<double> surface_means = compute_surface_means(*grid, inputs);
-  const bool has_input_targets = !inputs.surface_temperature.empty();
-  auto records =
-      make_target_records(*grid, has_input_targets ? inputs.surface_temperature : surface_means);
-  RETURN_IF_ERROR(records);
-  Forcing forcing = make_forcing(*grid, *std::move(records));
-  forcing.has_seasonal_heating = !has_input_targets;
-  forcing.has_seasonal_currents = !inputs.has_currents();
-  forcing.has_weather = parameters.weather;
-  forcing.record_times.assign(inputs.surface_temperature_times.begin(),
-                              inputs.surface_temperature_times.end());
-  forcing.time_offset_s = parameters.clock.compute_forcing_offset_s();
-
-  FaceVelocities velocities = make_unadjusted_currents(*grid, parameters, inputs);
-  RETURN_IF_ERROR(adjust_currents(*grid, inputs.velocity_potential, velocities));
+  Result<Forcing> forcing = make_surface_forcing(*grid, parameters, inputs, surface_means);
+  RETURN_IF_ERROR(forcing);
+  Result<std::vector<FaceVelocities>> currents = make_current_records(*grid, parameters, inputs);
+  RETURN_IF_ERROR(currents);
+  Result<OpenBoundary> boundary = make_open_boundary(*grid, inputs);
+  RETURN_IF_ERROR(boundary);
   InitialTemperature initial_temperature =
       inputs.initial_temperature.empty()
           ? InitialTemperature(GeneratedTemperature(*grid, shape, surface_means))
           : std::vector(inputs.initial_temperature.begin(), inputs.initial_temperature.end());
-  return Problem{.basin = Basin(*std::move(grid), make_mixing(parameters), std::move(velocities),
-                                std::move(forcing), parameters.dt_s),
+  Basin basin(*std::move(grid), make_mixing(parameters), std::move(currents->front()),
+              *std::move(forcing), parameters.dt_s);
+  currents->erase(currents->begin());
+  basin.later_velocities = *std::move(currents);
+  basin.velocity_times.assign(inputs.velocity_times.begin(), inputs.velocity_times.end());
+  basin.boundary = *std::move(boundary);
+  return Problem{.basin = std::move(basin),
                  .initial_temperature = std::move(initial_temperature),
                  .longitudes = {inputs.longitudes.begin(), inputs.longitudes.end()},
                  .latitudes = {inputs.latitudes.begin(), inputs.latitudes.end()},

@@ -38,7 +38,7 @@ Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs);
 
 // The given or generated currents, before `inputs.velocity_potential` adjusts them.
 FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
-                                        const Inputs& inputs);
+                                        const Inputs& inputs, size_t record_index = 0);
 
 Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs = {});
 

@@ -17,12 +17,15 @@ class PoissonMatrix {
   explicit PoissonMatrix(const PoissonProblem& problem)
       : west_(problem.west_conductances),
         south_(problem.south_conductances),
+        boundary_(problem.boundary_conductances),
         stride_(problem.column_count),
         cell_count_(std::ssize(west_)) {
     west_.resize(cell_count_ + stride_);
     south_.resize(cell_count_ + stride_);
+    boundary_.resize(cell_count_);
     for (int64_t cell = 0; cell < cell_count_; ++cell) {
-      diagonal_.push_back(west_[cell] + south_[cell] + get_east(cell) + get_north(cell));
+      diagonal_.push_back(west_[cell] + south_[cell] + get_east(cell) + get_north(cell) +
+                          boundary_[cell]);
     }
     remove_null_space();
     compute_pivots();
@@ -62,8 +65,8 @@ class PoissonMatrix {
            compute_term(get_east(cell), values, cell + 1);
   }
 
-  // A constant can be added to x on each set of connected cells. A larger diagonal entry in one of
-  // its cells selects the solution that is 0 there, and makes A positive definite.
+  // A constant can be added to x on each closed set of connected cells. A larger diagonal entry in
+  // one of its cells selects the solution that is 0 there, and makes A positive definite.
   void remove_null_space() {
     std::vector<bool> is_visited(cell_count_);
     std::vector<int64_t> stack;
@@ -74,16 +77,18 @@ class PoissonMatrix {
     };
     for (int64_t root = cell_count_ - 1; root >= 0; --root) {
       if (is_visited[root]) continue;
-      diagonal_[root] = diagonal_[root] > 0 ? 2 * diagonal_[root] : 1;
+      bool is_closed = true;
       visit_cell(root, 1);
       while (!stack.empty()) {
         const int64_t cell = stack.back();
         stack.pop_back();
+        is_closed = is_closed && boundary_[cell] == 0;
         visit_cell(cell - 1, west_[cell]);
         visit_cell(cell + 1, get_east(cell));
         visit_cell(cell - stride_, south_[cell]);
         visit_cell(cell + stride_, get_north(cell));
       }
+      if (is_closed) diagonal_[root] = diagonal_[root] > 0 ? 2 * diagonal_[root] : 1;
     }
   }
 
@@ -108,6 +113,8 @@ class PoissonMatrix {
   // Padded with one row of zeros.
   Vector west_;
   Vector south_;
+
+  Vector boundary_;
   int64_t stride_;
   int64_t cell_count_;
   Vector diagonal_;

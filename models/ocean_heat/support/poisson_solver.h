@@ -1,4 +1,4 @@
-// The five-point Poisson equation on a masked rectangle with closed boundaries.
+// The five-point Poisson equation on a masked rectangle.
 #pragma once
 
 #include <vector>
@@ -14,8 +14,10 @@ struct PoissonProblem {
   // Nonnegative; 0 at a closed face, and so in the first column and the first row respectively.
   std::vector<double> west_conductances;
   std::vector<double> south_conductances;
-  // They sum to 0, up to rounding, over each set of connected cells.
+  // They sum to 0, up to rounding, over each set of connected cells without a boundary conductance.
   std::vector<double> sources;
+  // Empty, or the sum over each cell's faces behind which x is fixed at 0.
+  std::vector<double> boundary_conductances = {};
 };
 
 // Returns x with no residual above `residual_tolerance`. Uses only correctly rounded operations in

@@ -21,14 +21,14 @@ Axis extract_axis(const Axis& axis, int begin, int end) {
   return {extract_values(axis.centres_m, begin, end), extract_values(axis.faces_m, begin, end + 1)};
 }
 
-std::optional<FaceVelocities> extract_velocities(const Basin& parent, const Region& window,
-                                                 const Grid& grid) {
+std::optional<FaceVelocities> extract_velocities(const Basin& parent, const FaceVelocities& source,
+                                                 const Region& window, const Grid& grid) {
   if (grid.get_cell_count() == parent.grid.get_cell_count()) return std::nullopt;
   const BlockLayout layout(grid);
   FaceVelocities velocities(grid);
   for (const auto component : {&FaceVelocities::eastward, &FaceVelocities::northward}) {
     copy_window(
-        parent.stencil.layout, (parent.velocities.*component).data(), window, 0, grid.nz,
+        parent.stencil.layout, (source.*component).data(), window, 0, grid.nz,
         [&](int64_t column_index, int level) {
           return &(
               velocities.*
@@ -58,17 +58,19 @@ Grid extract_grid(const Grid& parent, const Region& window, int level_count) {
   return grid;
 }
 
-Subdomain::Subdomain(const Basin& parent, const Region& tile, int halo_depth, int level_count)
+Subdomain::Subdomain(const Basin& parent, const Region& tile, int halo_depth, int level_count,
+                     int64_t step_index)
     : parent_(parent),
+      parent_velocities_(parent.get_velocities(step_index)),
       parent_tile_(tile),
       halo_depth_(halo_depth),
       window_(choose_window(parent.grid, tile, halo_depth)),
       grid_(extract_grid(parent.grid, window_, level_count)),
       stencil_(grid_, parent.mixing),
-      velocities_(extract_velocities(parent, window_, grid_)) {}
+      velocities_(extract_velocities(parent, parent_velocities_, window_, grid_)) {}
 
 BasinView Subdomain::get_view() const {
-  return {parent_, stencil_, velocities_ ? *velocities_ : parent_.velocities, window_.x_begin,
+  return {parent_, stencil_, velocities_ ? *velocities_ : parent_velocities_, window_.x_begin,
           window_.y_begin};
 }
 

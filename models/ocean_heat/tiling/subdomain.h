@@ -13,10 +13,13 @@ namespace parareal::ocean_heat {
 // every column whose neighbours lie in the window. `parent` must outlive the subdomain.
 class Subdomain {
  public:
-  // Holds the top `level_count` levels of `tile` and of the columns within `halo_depth` of it.
-  Subdomain(const Basin& parent, const Region& tile, int halo_depth, int level_count);
+  // Holds the top `level_count` levels of `tile` and of the columns within `halo_depth` of it,
+  // with the currents of `step_index`.
+  Subdomain(const Basin& parent, const Region& tile, int halo_depth, int level_count,
+            int64_t step_index);
 
   const Basin& get_parent() const { return parent_; }
+  const FaceVelocities& get_parent_velocities() const { return parent_velocities_; }
   BasinView get_view() const;
   const BlockLayout& get_layout() const { return stencil_.layout; }
   int get_halo_depth() const { return halo_depth_; }
@@ -35,6 +38,7 @@ class Subdomain {
 
  private:
   const Basin& parent_;
+  const FaceVelocities& parent_velocities_;
   Region parent_tile_;
   int halo_depth_;
   Region window_;

@@ -1,10 +1,12 @@
 #include "cli/jobs/current_adjuster.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cli/support/parallel.h"
 #include "job/job_json.h"
 #include "ocean_heat/ocean_heat.h"
+#include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
 #include "ocean_heat/problem/problem.h"
 
@@ -18,14 +20,25 @@ constexpr const char* kPotentialName = "velocity_potential";
 // Returns the keys and inputs of a [model] table on which the unadjusted currents depend.
 json select_current_keys(const json& model_table) {
   json selection = model_table.value("inputs", json::object());
-  for (const char* name : {"surface_temperature", "surface_temperature_times",
-                           kInitialStateInputName, kPotentialName}) {
+  for (const char* name : {"surface_temperature", "surface_temperature_times", "surface_heat_flux",
+                           "surface_heat_flux_times", kInitialStateInputName, kPotentialName}) {
     selection.erase(name);
   }
   for (const char* key : {"grid", "dx_m", "depth_m", "seed", "peak_current_m_s"}) {
     if (model_table.contains(key)) selection[key] = model_table[key];
   }
   return selection;
+}
+
+ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::AdjustmentSize>& sizes) {
+  const double scale = 1 / std::sqrt(sizes.size());
+  ocean_heat::AdjustmentSize total;
+  for (const ocean_heat::AdjustmentSize& size : sizes) {
+    total = {std::hypot(total.rms_velocity_m_s, scale * size.rms_velocity_m_s),
+             std::hypot(total.rms_change_m_s, scale * size.rms_change_m_s),
+             std::max(total.max_change_m_s, size.max_change_m_s)};
+  }
+  return total;
 }
 
 }  // namespace
@@ -37,22 +50,32 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
   RETURN_IF_ERROR(inputs);
   const Result<ocean_heat::Grid> grid = make_grid(parameters, *inputs);
   RETURN_IF_ERROR(grid);
-  const ocean_heat::FaceVelocities velocities =
-      make_unadjusted_currents(*grid, parameters, *inputs);
+  const Result<ocean_heat::OpenBoundary> boundary = make_open_boundary(*grid, *inputs);
+  RETURN_IF_ERROR(boundary);
 
-  std::vector<double> potential(grid->get_cell_count());
-  RETURN_IF_ERROR(run_in_parallel(grid->nz, get_core_count(), [&](int level) -> Result<void> {
-    const Result<std::vector<double>> values = compute_velocity_potential(*grid, velocities, level);
-    RETURN_IF_ERROR(values);
-    std::ranges::copy(*values, potential.begin() + level * grid->get_column_count());
-    return {};
-  }));
+  const auto record_count = static_cast<int64_t>(inputs->get_velocity_record_count());
+  std::vector<double> potential(record_count * grid->get_cell_count());
+  std::vector<ocean_heat::AdjustmentSize> sizes;
+  for (int64_t record_index = 0; record_index < record_count; ++record_index) {
+    const ocean_heat::FaceVelocities velocities =
+        make_unadjusted_currents(*grid, parameters, *inputs, record_index);
+    const std::span record = std::span(potential).subspan(record_index * grid->get_cell_count());
+    RETURN_IF_ERROR(run_in_parallel(grid->nz, get_core_count(), [&](int level) -> Result<void> {
+      const Result<std::vector<double>> values =
+          compute_velocity_potential(*grid, *boundary, velocities, level);
+      RETURN_IF_ERROR(values);
+      std::ranges::copy(*values, record.begin() + level * grid->get_column_count());
+      return {};
+    }));
+    sizes.push_back(measure_adjustment(*grid, record, velocities));
+  }
 
-  const ocean_heat::AdjustmentSize size = measure_adjustment(*grid, potential, velocities);
+  const ocean_heat::AdjustmentSize size = combine_sizes(sizes);
   Adjustment adjustment;
   if (size.max_change_m_s == 0) return adjustment;
   LoadedJob owner;
-  adjustment.input = owner.add_array({grid->nz, grid->ny, grid->nx}, std::move(potential));
+  adjustment.input =
+      owner.add_array({record_count * grid->nz, grid->ny, grid->nx}, std::move(potential));
   adjustment.arrays = std::move(owner.arrays);
   // Rounding to float alone gives a change of about 1e-7.
   if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {
@@ -99,10 +122,10 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
   }
   if (is_significant &&
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
-    warnings.push_back(
-        fmt::format("the given currents were adjusted by {} to conserve heat: the model has no "
-                    "vertical velocity and no flow through the edges of the region",
-                    adjustment.size_text));
+    warnings.push_back(fmt::format(
+        "the given currents were adjusted by {} to conserve heat: the model has no "
+        "vertical velocity and no flow through the {}edges of the region",
+        adjustment.size_text, inputs.contains("boundary_temperature") ? "closed " : ""));
   }
   inputs.erase(kPotentialName);
   if (!adjustment.input.is_null()) inputs[kPotentialName] = adjustment.input;

@@ -1,6 +1,9 @@
 #include "cli/jobs/input_cache.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "netcdf/path_pattern.h"
 
 namespace parareal::cli {
 namespace {
@@ -25,7 +28,8 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
                                                     const netcdf::InputArrays& grid) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
-      job.input_paths.push_back(job_directory / input["path"].get<std::string>());
+      std::ranges::copy(netcdf::expand_path_pattern(job_directory, input["path"]),
+                        std::back_inserter(job.input_paths));
     }
   }
   json selection = extract_selection(model_table);

@@ -1,0 +1,22 @@
+// Finds the records of an input in its files.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "common/result.h"
+#include "netcdf/ocean_field.h"
+
+namespace parareal::netcdf {
+
+struct SelectedRecord {
+  std::filesystem::path path;
+  size_t index;  // Along that file's time axis.
+  double time;   // As in make_record_axis. A single record lies in the middle of the year.
+};
+
+// Returns at least one record, by ascending time. The key time_index counts through the files in
+// the order of their first time stamps.
+Result<std::vector<SelectedRecord>> select_records(const OceanField& field, Warnings& warnings);
+
+}  // namespace parareal::netcdf
