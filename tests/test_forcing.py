@@ -119,7 +119,6 @@ def test_dated_current_carries_boundary_temperatures_through_a_channel(tmp_path,
         ("boundary_temperature", {"edges": ["left"]}, {}, "south, north, west, east"),
         ("surface_temperature", {"edges": "west"}, {}, "only for boundary_temperature"),
         ("initial_temperature", {}, {}, "the path matches 5 files; expected 1"),
-        ("surface_temperature", {"path": "day_*.nc"}, {}, "day_*.nc"),
     ],
 )
 def test_invalid_job_is_refused_with_its_cause(tmp_path, name, keys, model, message):

@@ -44,7 +44,7 @@ def test_auxiliary_longitude_replaces_an_index_axis(tmp_path):
     assert list(read_initial_state(tmp_path, dataset)[0].longitude) == [10, 11]
 
 
-def test_variable_in_a_group_is_read_and_a_wildcard_is_refused(tmp_path):
+def test_variable_in_a_group_is_read_and_an_unmatched_wildcard_is_refused(tmp_path):
     make_dataset(12).to_netcdf(tmp_path / "input.nc", group="ocean")
 
     def solve_input(exit_code, **keys):
@@ -53,7 +53,7 @@ def test_variable_in_a_group_is_read_and_a_wildcard_is_refused(tmp_path):
 
     assert (solve_input(0, variable="/ocean/thetao")[0].temperature == 12).all()
     assert "ocean/thetao" in solve_input(2)[1]
-    assert "cdo mergetime" in solve_input(2, path="input*.nc")[1]
+    assert "only * and ? are wildcards" in solve_input(2, path="inpu[t]*.nc")[1]
 
 
 @pytest.mark.parametrize("is_packed", [False, True])

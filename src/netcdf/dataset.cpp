@@ -272,10 +272,10 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
   std::error_code error;
   const std::filesystem::path local_path = std::filesystem::canonical(path, error);
   const uintmax_t size_bytes = error ? 0 : std::filesystem::file_size(local_path, error);
-  if (error && path.filename().string().find_first_of("*?[{") != std::string::npos) {
+  if (error && path.string().find_first_of("*?[{") != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "cannot open the file: {}; path names one file and takes no wildcards: join "
-                      "several files first, for example with `cdo mergetime`",
+                      "cannot open the file: {}; expected a path that matches a file, in which "
+                      "only * and ? are wildcards",
                       error.message());
   }
   if (error) {

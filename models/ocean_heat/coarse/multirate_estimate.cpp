@@ -88,6 +88,16 @@ double estimate_deep_defect_k(const Basin& basin, double step_count, double adve
          (1 + kCellCrossingTimeS * advection_rate / basin.step_duration_s);
 }
 
+// The solver restarts at each record of the currents.
+double estimate_restart_count(const Basin& basin, double step_count) {
+  if (basin.later_velocities.empty()) return 0;
+  const std::vector<double>& times = basin.velocity_times;
+  const auto later_count = static_cast<double>(basin.later_velocities.size());
+  const double records_per_year =
+      are_dated(times) ? later_count / (times.back() - times.front()) : later_count + 1;
+  return step_count * std::min(1.0, records_per_year * basin.step_duration_s / kYearDurationS);
+}
+
 }  // namespace
 
 SolveEstimate estimate_multirate_solve(const Basin& basin,
@@ -133,7 +143,8 @@ SolveEstimate estimate_multirate_solve(const Basin& basin,
   if (basin.mixing.has_convection() && !basin.forcing.has_weather) {
     defect_k *= std::max(1.0, kEntrainmentThicknessM / get_thermocline_thickness_m(basin.grid.z));
   }
-  return {kStartWork + kEvaluationCost * work, defect_k};
+  return {kStartWork * (1 + estimate_restart_count(basin, step_count)) + kEvaluationCost * work,
+          defect_k};
 }
 
 }  // namespace parareal::ocean_heat

@@ -8,18 +8,23 @@ namespace {
 State compute_potential(const Basin& basin) {
   State potential;
   for (int level = 0; level < basin.grid.nz; ++level) {
-    const State values = *compute_velocity_potential(basin.grid, {}, basin.velocities, level);
+    const State values =
+        *compute_velocity_potential(basin.grid, basin.boundary, basin.velocities, level);
     potential.insert(potential.end(), values.begin(), values.end());
   }
   return potential;
 }
 
-// From the coefficients that the kernels use, in 1/s.
+// From the coefficients that the kernels use, in 1/s. Open columns are excluded.
 double compute_max_divergence(const Basin& basin) {
   const Stencil& stencil = basin.stencil;
   const FaceVelocities& velocities = basin.velocities;
   double maximum = 0;
   basin.grid.visit_wet_cells([&](int x, int y, int level) {
+    if (!basin.boundary.rows.empty() &&
+        std::ranges::count(basin.boundary.rows[y], x, &OpenBoundary::Column::x_index) > 0) {
+      return;
+    }
     const RowCoefficients& row = stencil.rows[y];
     const double west = velocities.eastward[stencil.layout.get_cell_index(x, y, level)];
     const double east = velocities.eastward[stencil.layout.get_cell_index(x + 1, y, level)];
@@ -41,6 +46,19 @@ TEST(CurrentAdjustmentTest, RemovesTheDivergenceOnAnUnevenGridWithLakes) {
       measure_adjustment(basin.grid, compute_potential(basin), basin.velocities);
   EXPECT_GT(size.rms_velocity_m_s, 0.05);
   EXPECT_LT(size.max_change_m_s, 1e-7);
+}
+
+TEST(CurrentAdjustmentTest, RemovesTheDivergenceWithASmallerChangeIfEdgesAreOpen) {
+  Basin basin = make_rough_problem(/*is_dated=*/true).basin;
+  Basin closed_basin = basin;
+  closed_basin.boundary = {};
+  const State potential = compute_potential(basin);
+  EXPECT_LT(measure_adjustment(basin.grid, potential, basin.velocities).rms_change_m_s,
+            measure_adjustment(basin.grid, compute_potential(closed_basin), basin.velocities)
+                .rms_change_m_s);
+  const double initial_divergence = compute_max_divergence(basin);
+  subtract_potential_gradient(basin.grid, potential, basin.velocities);
+  EXPECT_LT(compute_max_divergence(basin), 1e-7 * initial_divergence);
 }
 
 TEST(CurrentAdjustmentTest, RemovesAFlowThroughTheWallsOfAGlobalGrid) {
