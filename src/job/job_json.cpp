@@ -26,7 +26,7 @@ constexpr size_t kMaxNameSizeBytes = 200;
 constexpr size_t kMaxParameterTextSizeBytes = 4096;
 constexpr size_t kMaxParameterCount = 256;
 constexpr size_t kMaxParameterArraySize = 1024;
-constexpr size_t kMaxInputCount = 16;
+constexpr size_t kMaxInputCount = 32;
 constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
 // Parameters are stored as doubles, which hold every integer up to this one.
 constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
