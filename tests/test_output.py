@@ -5,7 +5,7 @@ import subprocess
 import numpy as np
 import pytest
 import xarray
-from harness import Client, write_job
+from harness import SLOW_JOB, TEST_MODEL_ENVIRONMENT, Client, write_job
 
 # 70 days of 144 steps, in slices that end inside days and months.
 JOB = {"steps": 10080, "slices": 16, "model": {"grid": [24, 16, 6], "start_date": "2021-01-20"}}
@@ -134,3 +134,23 @@ def test_invalid_request_is_refused_without_a_file(tmp_path, output, options, me
     process = Client().run("serial", job_path, "--output", tmp_path / "a.nc", *options, exit_code=2)
     assert message in process.stderr
     assert list(tmp_path.iterdir()) == [job_path]
+
+
+def test_model_without_fields_has_means_by_step_and_index(tmp_path):
+    client = Client(environment=TEST_MODEL_ENVIRONMENT)
+    output = {"means": 10, "sampling": 1, "region": {"index": [1, 2]}}
+    job_path = write_output_job(tmp_path, output, steps=30, slices=4, model={"name": "test-ring"})
+    means = write_dataset(client, tmp_path / "means.nc", "serial", job_path)
+    states = write_dataset(client, tmp_path / "states.nc", "serial", job_path, "--every", 1)
+    assert means["index"].values.tolist() == [1, 2]
+    samples = states.state.values[:, 1:3].astype(np.longdouble).reshape(3, 10, 2)
+    errors = abs(means.state.values - samples.mean(axis=1)).max(axis=1)
+    assert (errors <= means.error_bound.values).all()
+
+
+def test_partial_result_has_only_finished_periods(cluster, tmp_path):
+    run_id = cluster.submit(write_output_job(tmp_path, {"means": 23, "sampling": 1}, **SLOW_JOB))
+    cluster.wait_for_slices(run_id, 3)
+    cluster.run("cancel", run_id)
+    means = write_dataset(cluster, tmp_path / "means.nc", "fetch", run_id, "--partial")
+    assert means.sample_count.values.tolist() == [23] * (10 * means.attrs["accepted_count"] // 23)
