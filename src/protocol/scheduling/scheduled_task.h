@@ -35,6 +35,7 @@ struct ScheduledTask {
   bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
   double sequential_work = 0;
+  Duration earlier_queued_time{};  // On the node from which it was stolen.
 
   // Set by the Scheduler.
   State state = State::kQueued;

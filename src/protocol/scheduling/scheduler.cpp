@@ -100,7 +100,7 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
     return key;
   }
   // Gangs pace all such chains to end with the night, so the oldest of their solves goes first.
-  const Duration age = context_.runtime.get_time() - task.submitted_at;
+  const Duration age = context_.runtime.get_time() - task.submitted_at + task.earlier_queued_time;
   const double solve_count = age.count() / std::max(task.run->estimate_fine_solve_us(), 1.0);
   key.deadline_us = -demands_.get_horizon_us() * (1 + kPriorityGainPerSolve * solve_count);
   return key;

@@ -57,7 +57,12 @@ void TaskStealer::update() {
 bool TaskStealer::has_better_solve(const ScheduledTask& task) {
   const bool is_fetching =
       std::ranges::any_of(solves_, [](const auto& entry) { return entry.second.is_fetching(); });
-  if (!is_fetching && task.is_stealable) {
+  // No other node can take a stolen solve, so they must not pile up here.
+  const bool has_queued_solve = std::ranges::any_of(solves_, [&](const auto& entry) {
+    const ScheduledTask* stolen = scheduler_.find_task(entry.second.task_id);
+    return stolen && !stolen->has_started() && stolen->get_class() <= task.get_class();
+  });
+  if (!is_fetching && !has_queued_solve && task.is_stealable) {
     PriorityKey key = scheduler_.get_key(task);
     key.deadline_us *= kStealMargin;
     steal_best_offer(static_cast<int>(key.task_class), key);
@@ -101,6 +106,7 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
   task.task = solve.grant.task();
   task.is_stealable = false;
   task.is_hedge = solve.grant.is_hedge();
+  task.earlier_queued_time = std::chrono::milliseconds(solve.grant.queued_time_ms());
   task.sequential_work = solve.grant.sequential_work();
   // The solve cancels its task before it is erased.
   task.handler = [this, &solve](const TaskOutcome& outcome) {
