@@ -18,6 +18,9 @@ constexpr Duration kMinDelegationCost = std::chrono::milliseconds(30);
 // A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
 // this many times the delegation cost.
 constexpr double kLongChainSolveFactor = 10;
+// A thief that is alive but takes this many fine solves, plus the grace period, loses the solve.
+constexpr int kMaxGrantSolveCount = 16;
+constexpr Intervals kGrantGracePeriod{60};
 constexpr size_t kMinPeerCount = 8;
 // A chain solve is pushed to at most this many peers, one after another.
 constexpr int kMaxPushCount = 3;
@@ -140,6 +143,12 @@ void TaskDelegator::handle_tick() {
     const ScheduledTask* task = scheduler_.find_task(value.task_id);
     if (!task || task->run->should_bypass(value.thief_name) ||
         context_.runtime.has_elapsed(value.renewed_at, kSuspicionTimeout)) {
+      revoke_grant(grant_id);
+    } else if (const Duration solve_time = task->estimate_fine_solve_time();
+               solve_time > Duration(0) &&
+               context_.runtime.has_elapsed(value.granted_at + kMaxGrantSolveCount * solve_time,
+                                            kGrantGracePeriod)) {
+      scheduler_.forbid_stealing(value.task_id);
       revoke_grant(grant_id);
     }
   }
