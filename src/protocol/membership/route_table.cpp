@@ -13,6 +13,9 @@ constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(500);
 // After this many rounds, a search slows down by kSearchBackoffFactor.
 constexpr int kFastSearchRoundCount = 12;
 constexpr int kSearchBackoffFactor = 8;
+// Per round of all searches together. Each costs a handshake, so on an overloaded host, where every
+// peer seems silent, more of them would sustain the overload.
+constexpr size_t kMaxNewRelayCount = 3;
 // A link that delays a steady stream of messages is never silent.
 constexpr Intervals kLatencyCheckPeriod{30};
 constexpr Intervals kDirectRetryPeriod{4};
@@ -97,6 +100,8 @@ void RouteTable::handle_probe(const pb::Envelope& message) {
 }
 
 void RouteTable::handle_tick() {
+  search_count_ = std::ranges::count_if(
+      peers_, [](const auto& entry) { return entry.second.search_round_count > 0; });
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     entry = maintain_peer(entry->first, entry->second) ? std::next(entry) : peers_.erase(entry);
   }
@@ -132,9 +137,13 @@ bool RouteTable::search_route(const std::string& address, Peer& peer) {
   peer.route.peer_name = member->name();
   if (peer.search_round_count++ > 0) {
     peer.route.relay_name.clear();
+    const bool may_try_new_relay = search_count_ <= kMaxNewRelayCount ||
+                                   runtime_.pick_index(search_count_) < kMaxNewRelayCount;
     const std::string relay_name =
-        peer.relay_search.pick_relay(runtime_, membership_, member->name(), last_relay_name_);
-    if (!relay_name.empty()) probe_route(peer, relay_name);
+        may_try_new_relay
+            ? peer.relay_search.pick_relay(runtime_, membership_, member->name(), last_relay_name_)
+            : last_relay_name_;
+    if (!relay_name.empty() && relay_name != member->name()) probe_route(peer, relay_name);
   }
   probe_route(peer, peer.route.relay_name);
   return true;

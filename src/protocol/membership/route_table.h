@@ -69,6 +69,7 @@ class RouteTable {
   Runtime& runtime_;
   const Membership& membership_;
   ProbeSender send_probe_;
+  size_t search_count_ = 0;  // At the last tick.
   std::string last_relay_name_;
   std::unordered_map<std::string, Peer> peers_;  // By address.
 };
