@@ -36,11 +36,8 @@ CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
   };
   add_multirate_solver(get_chain_settings(basin));
   solvers.push_back(std::make_unique<ImexSolver>(integrator, ImexSolver::kFullGridMinStepRatio));
-  // The merged grid has walls and one record of the currents.
-  if (basin.boundary.rows.empty() && basin.later_velocities.empty()) {
-    solvers.push_back(std::make_unique<CoarsenedSolver>(integrator));
-    solvers.push_back(std::make_unique<RedBlackSolver>(basin));
-  }
+  solvers.push_back(std::make_unique<CoarsenedSolver>(integrator));
+  solvers.push_back(std::make_unique<RedBlackSolver>(basin));
   const int relaxation_index = add_multirate_solver(get_relaxation_settings(basin));
   const int middle_index = add_multirate_solver(get_middle_settings(basin, tolerance_k));
   for (int level_index = 0; level_index < kAccuracyLevelCount; ++level_index) {

@@ -6,7 +6,8 @@ namespace parareal::ocean_heat {
 namespace {
 
 // Preserves the volume transport through each merged face.
-FaceVelocities coarsen_velocities(const Basin& basin, const Grid& grid) {
+FaceVelocities coarsen_velocities(const Basin& basin, const FaceVelocities& fine_velocities,
+                                  const Grid& grid) {
   const Grid& fine = basin.grid;
   const BlockLayout layout(grid);
   FaceVelocities velocities(grid);
@@ -15,12 +16,11 @@ FaceVelocities coarsen_velocities(const Basin& basin, const Grid& grid) {
     const int64_t target = layout.get_cell_index(x_index / 2, y_index / 2, level);
     if (x_index % 2 == 0) {
       const double share = fine.y.get_width(y_index) / grid.y.get_width(y_index / 2);
-      velocities.eastward[target] += static_cast<float>(share * basin.velocities.eastward[source]);
+      velocities.eastward[target] += static_cast<float>(share * fine_velocities.eastward[source]);
     }
     if (y_index % 2 == 0) {
       const double share = fine.x.get_width(x_index) / grid.x.get_width(x_index / 2);
-      velocities.northward[target] +=
-          static_cast<float>(share * basin.velocities.northward[source]);
+      velocities.northward[target] += static_cast<float>(share * fine_velocities.northward[source]);
     }
   });
   return velocities;
@@ -43,8 +43,13 @@ int64_t CoarsenedSolver::advance_state(std::span<double> reduced_state, int64_t 
                                        int64_t step_count) {
   if (!integrator_) {
     const Basin& fine = fine_integrator_.get_basin();
-    basin_.emplace(get_grid(), fine.mixing, coarsen_velocities(fine, get_grid()), coarsen_forcing(),
-                   fine.step_duration_s);
+    basin_.emplace(get_grid(), fine.mixing, coarsen_velocities(fine, fine.velocities, get_grid()),
+                   coarsen_forcing(), fine.step_duration_s);
+    for (const FaceVelocities& velocities : fine.later_velocities) {
+      basin_->later_velocities.push_back(coarsen_velocities(fine, velocities, get_grid()));
+    }
+    basin_->velocity_times = fine.velocity_times;
+    basin_->boundary = coarsen_boundary();
     integrator_.emplace(*basin_, fine_integrator_.get_kernels());
   }
   return ImexSolver(*integrator_).advance_state(reduced_state, first_step_index, step_count);

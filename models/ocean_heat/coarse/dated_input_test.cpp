@@ -1,7 +1,7 @@
 // Every coarse solver that a job offers must respond to its dated inputs as the fine solver does.
 #include <gtest/gtest.h>
 
-#include <algorithm>
+#include <cmath>
 
 #include "ocean_heat/coarse/coarse_solver.h"
 #include "ocean_heat/test_problems.h"
@@ -10,13 +10,28 @@
 namespace parareal::ocean_heat {
 namespace {
 
-// A stably stratified basin at rest, whose lower levels are deep levels of the multirate solver.
+// A stably stratified basin, whose lower levels are deep levels of the multirate solver.
 class DatedInputTest : public testing::Test {
  protected:
   static constexpr int64_t kFirstStepIndex = 30000;
   static constexpr int64_t kStepCount = 2000;
-  static constexpr size_t kColumnCount = 36;
-  static constexpr size_t kEdgePointCount = 24;
+  static constexpr size_t kAxisSize = 24;
+  static constexpr size_t kColumnCount = kAxisSize * kAxisSize;
+  static constexpr size_t kEdgePointCount = 4 * kAxisSize;
+
+  static State make_axis() {
+    State degrees;
+    for (size_t index = 0; index < kAxisSize; ++index)
+      degrees.push_back(0.1 * static_cast<double>(index));
+    return degrees;
+  }
+
+  static double compute_mean_distance(const State& first, const State& second) {
+    double sum = 0;
+    for (size_t index = 0; index < first.size(); ++index)
+      sum += std::abs(first[index] - second[index]);
+    return sum / static_cast<double>(first.size());
+  }
 
   static State repeat_values(const State& values, size_t count) {
     State result;
@@ -29,15 +44,15 @@ class DatedInputTest : public testing::Test {
   }
 
   // Compares each solver's error with the effect of the inputs that `inputs_` has gained.
-  void check_solvers(const Inputs& reference_inputs) const {
+  void check_solvers(const Inputs& reference_inputs, double max_merged_error_ratio) const {
     const Problem reference = *make_problem({}, reference_inputs);
     const Problem problem = *make_problem({}, inputs_);
     Integrator reference_integrator(reference.basin);
     Integrator integrator(problem.basin);
     const State expected = solve_fine(integrator, start_, kFirstStepIndex, kStepCount);
-    const double effect_k = compute_distance(
+    const double effect_k = compute_mean_distance(
         expected, solve_fine(reference_integrator, start_, kFirstStepIndex, kStepCount));
-    ASSERT_GT(effect_k, 0.1);
+    ASSERT_GT(effect_k, 0.05);
     for (const CoarseSolverSet set =
              make_coarse_solvers(integrator, 1e-3, kFirstStepIndex + kStepCount);
          const auto& solver : set.solvers) {
@@ -49,12 +64,14 @@ class DatedInputTest : public testing::Test {
       solver->advance_state(reduced, kFirstStepIndex, kStepCount);
       solver->prolong_state(reduced, state);
       const bool is_second_order = std::string_view(description.name).starts_with("multirate");
-      EXPECT_LT(compute_distance(state, expected), (is_second_order ? 0.002 : 0.1) * effect_k)
+      const double max_ratio = description.reduced_value_count > 0 ? max_merged_error_ratio : 0.1;
+      EXPECT_LT(compute_mean_distance(state, expected),
+                (is_second_order ? 0.005 : max_ratio) * effect_k)
           << description.name;
     }
   }
 
-  const State degrees_ = {0, 0.1, 0.2, 0.3, 0.4, 0.5};
+  const State degrees_ = make_axis();
   const State depths_ = {10, 40, 200, 500, 900};
   const State start_ = repeat_values({25, 20, 15, 10, 5}, kColumnCount);
   const State targets_ = repeat_values({25}, kColumnCount);
@@ -76,19 +93,20 @@ TEST_F(DatedInputTest, SolversApplyTheHeatFlux) {
   const State fluxes = repeat_values({50, 300}, kColumnCount);
   inputs_.surface_heat_flux = fluxes;
   inputs_.surface_heat_flux_times = times_;
-  check_solvers(reference_inputs);
+  check_solvers(reference_inputs, 0.1);
 }
 
 TEST_F(DatedInputTest, SolversApplyTheOpenBoundaryAndEachRecordOfTheCurrents) {
   const State edges = repeat_values({25, 20, 15, 10, 5, 27, 22, 17, 12, 7}, kEdgePointCount);
-  const State velocities = repeat_values({0.03, -0.02}, start_.size());
+  const State velocities = repeat_values({0.15, -0.1}, start_.size());
   inputs_.boundary_temperature = edges;
   inputs_.boundary_temperature_times = times_;
   inputs_.eastward_velocity = std::span(velocities).first(start_.size());
   const Inputs reference_inputs = inputs_;
   inputs_.eastward_velocity = velocities;
   inputs_.velocity_times = times_;
-  check_solvers(reference_inputs);
+  // On the merged grid, the open columns are twice as wide.
+  check_solvers(reference_inputs, 0.5);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "ocean_heat/coarse/merged_grid_solver.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 namespace parareal::ocean_heat {
@@ -106,6 +107,40 @@ Forcing MergedGridSolver::coarsen_forcing() const {
   coarsen_field(forcing.weather_cosines);
   coarsen_field(forcing.weather_sines);
   return forcing;
+}
+
+OpenBoundary MergedGridSolver::coarsen_boundary() const {
+  const OpenBoundary& fine = fine_basin_.boundary;
+  if (fine.rows.empty()) return {};
+  // By merged y and x index: the surface index and the level count of each open fine column.
+  std::map<std::pair<int, int>, std::vector<std::pair<size_t, int>>> sources;
+  for (int y_index = 0; y_index < fine_grid_.ny; ++y_index) {
+    for (const auto [x_index, surface_index] : fine.rows[y_index]) {
+      sources[{y_index / 2, x_index / 2}].emplace_back(
+          surface_index, fine_grid_.get_level_count(x_index, y_index));
+    }
+  }
+  OpenBoundary boundary;
+  boundary.rows.resize(grid_.ny);
+  boundary.records.resize(fine.records.size());
+  boundary.record_times = fine.record_times;
+  for (const auto& [indexes, columns] : sources) {
+    const auto [merged_y, merged_x] = indexes;
+    boundary.rows[merged_y].push_back({merged_x, boundary.records[0].size()});
+    for (size_t record_index = 0; record_index < fine.records.size(); ++record_index) {
+      for (int level = 0; level < grid_.get_level_count(merged_x, merged_y); ++level) {
+        std::vector<double>& record = boundary.records[record_index];
+        WeightedSum sum;
+        for (const auto& [surface_index, level_count] : columns) {
+          if (level >= level_count) continue;
+          sum.value += fine.records[record_index][surface_index + level];
+          ++sum.weight;
+        }
+        record.push_back(sum.weight > 0 ? sum.value / sum.weight : record.back());
+      }
+    }
+  }
+  return boundary;
 }
 
 void MergedGridSolver::restrict_state(std::span<const double> state,

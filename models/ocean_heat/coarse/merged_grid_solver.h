@@ -23,6 +23,8 @@ class MergedGridSolver : public CoarseSolver {
   // Wet merged cells per wet fine cell.
   double compute_cell_ratio() const;
   Forcing coarsen_forcing() const;
+  // A merged column is open if any of its fine columns is, and has their mean temperatures.
+  OpenBoundary coarsen_boundary() const;
 
  private:
   const Basin& fine_basin_;

@@ -31,7 +31,8 @@ struct MergedFaces {
   double wet_area_m2 = 0;
 };
 
-void add_fine_cell(const Basin& basin, int x_index, int y_index, int level, MergedFaces& merged) {
+void add_fine_cell(const Basin& basin, const FaceVelocities& currents, int x_index, int y_index,
+                   int level, MergedFaces& merged) {
   const Stencil& stencil = basin.stencil;
   const RowCoefficients& row = stencil.rows[y_index];
   const double area_m2 = basin.grid.get_area_m2(x_index, y_index);
@@ -47,7 +48,7 @@ void add_fine_cell(const Basin& basin, int x_index, int y_index, int level, Merg
     const int neighbour_x = x_index + kXOffsets[face];
     const int neighbour_y = y_index + kYOffsets[face];
     if (level >= basin.grid.get_level_count(neighbour_x, neighbour_y)) continue;
-    const auto& velocities = face < 2 ? basin.velocities.eastward : basin.velocities.northward;
+    const auto& velocities = face < 2 ? currents.eastward : currents.northward;
     const double velocity_m_s = velocities[stencil.layout.get_cell_index(
         std::max(x_index, neighbour_x), std::max(y_index, neighbour_y), level)];
     const double inflow = area_m2 * advections[face] * velocity_m_s;
@@ -57,12 +58,13 @@ void add_fine_cell(const Basin& basin, int x_index, int y_index, int level, Merg
   }
 }
 
-MergedFaces merge_faces(const Basin& basin, int merged_x, int merged_y, int level) {
+MergedFaces merge_faces(const Basin& basin, const FaceVelocities& currents, int merged_x,
+                        int merged_y, int level) {
   MergedFaces merged;
   for (const int y_index : {2 * merged_y, 2 * merged_y + 1}) {
     for (const int x_index : {2 * merged_x, 2 * merged_x + 1}) {
       if (level >= basin.grid.get_level_count(x_index, y_index)) continue;
-      add_fine_cell(basin, x_index, y_index, level, merged);
+      add_fine_cell(basin, currents, x_index, y_index, level, merged);
     }
   }
   return merged;
@@ -173,20 +175,36 @@ int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t f
                                       int64_t step_count) {
   if (!forcing_) {
     forcing_ = coarsen_forcing();
-    build_cells();
+    boundary_ = coarsen_boundary();
   }
+  const Basin& basin = get_fine_basin();
+  int64_t update_count = 0;
+  basin.visit_steady_intervals(
+      first_step_index, step_count, [&](int64_t first_index, int64_t count) {
+        const FaceVelocities& velocities = basin.get_velocities(first_index);
+        if (std::exchange(cell_velocities_, &velocities) != &velocities) build_cells(velocities);
+        update_count += advance_steady_interval(reduced_state, first_index, count);
+      });
+  write_open_columns(reduced_state,
+                     static_cast<double>(first_step_index + step_count) * basin.step_duration_s);
+  return update_count;
+}
+
+int64_t RedBlackSolver::advance_steady_interval(std::span<double> state, int64_t first_step_index,
+                                                int64_t step_count) {
   const double fine_duration_s = get_fine_basin().step_duration_s;
   const int64_t split_count = (step_count + kMaxFineStepsPerStep - 1) / kMaxFineStepsPerStep;
   int64_t update_count = 0;
   for (int64_t index = 0; index < split_count; ++index) {
     const double duration_s =
         static_cast<double>(step_count) * fine_duration_s / static_cast<double>(split_count);
-    const ForcingSample sample =
-        forcing_->compute_sample(static_cast<double>(first_step_index) * fine_duration_s +
-                                 (static_cast<double>(index) + 0.5) * duration_s);
+    const double time_s = static_cast<double>(first_step_index) * fine_duration_s +
+                          (static_cast<double>(index) + 0.5) * duration_s;
+    const ForcingSample sample = forcing_->compute_sample(time_s);
+    write_open_columns(state, time_s);
     // As in an IMEX step, a cell's first horizontal and first vertical update count as one.
-    update_count += advance_horizontally(reduced_state, duration_s, sample.current_scale);
-    const int64_t vertical_count = advance_vertically(reduced_state, duration_s, sample);
+    update_count += advance_horizontally(state, duration_s, sample.current_scale);
+    const int64_t vertical_count = advance_vertically(state, duration_s, sample);
     const int64_t cell_count = get_grid().count_wet_cells();
     update_count += vertical_count - cell_count;
     // One more pass groups the cells by their number of horizontal steps.
@@ -196,14 +214,32 @@ int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t f
   return update_count;
 }
 
-void RedBlackSolver::build_cells() {
+void RedBlackSolver::write_open_columns(std::span<double> state, double time_s) const {
+  if (boundary_.rows.empty()) return;
   const Grid& grid = get_grid();
+  const RecordPosition position = get_fine_basin().forcing.find_position(
+      boundary_.record_times, boundary_.records.size(), time_s);
+  for (int y_index = 0; y_index < grid.ny; ++y_index) {
+    for (const OpenBoundary::Column& column : boundary_.rows[y_index]) {
+      for (int level = 0; level < grid.get_level_count(column.x_index, y_index); ++level) {
+        state[grid.get_state_index(column.x_index, y_index, level)] =
+            boundary_.interpolate_value(position, column, level);
+      }
+    }
+  }
+}
+
+void RedBlackSolver::build_cells(const FaceVelocities& velocities) {
+  const Grid& grid = get_grid();
+  cells_by_color_ = {};
   wet_areas_m2_.resize(grid.get_cell_count());
   grid.visit_wet_cells([&](int x_index, int y_index, int level) {
-    const MergedFaces merged = merge_faces(get_fine_basin(), x_index, y_index, level);
+    const MergedFaces merged = merge_faces(get_fine_basin(), velocities, x_index, y_index, level);
+    const int64_t state_index = grid.get_state_index(x_index, y_index, level);
+    wet_areas_m2_[state_index] = merged.wet_area_m2;
+    if (boundary_.is_open(x_index, y_index)) return;
     Cell& cell = cells_by_color_[(x_index + y_index) % 2].emplace_back();
-    cell.index = static_cast<int32_t>(grid.get_state_index(x_index, y_index, level));
-    wet_areas_m2_[cell.index] = merged.wet_area_m2;
+    cell.index = static_cast<int32_t>(state_index);
     const double upwind_share = compute_upwind_share(merged);
     double weight_sum = 0;
     double flushing_rate = 0;

@@ -36,7 +36,12 @@ class RedBlackSolver final : public MergedGridSolver {
     float min_update_rate;  // Per second, for stability.
   };
 
-  void build_cells();
+  // Within one record of the currents.
+  int64_t advance_steady_interval(std::span<double> state, int64_t first_step_index,
+                                  int64_t step_count);
+  // Omits the cells of open columns.
+  void build_cells(const FaceVelocities& velocities);
+  void write_open_columns(std::span<double> state, double time_s) const;
   int64_t advance_horizontally(std::span<double> state, double duration_s,
                                double current_scale) const;
   int64_t advance_vertically(std::span<double> state, double duration_s,
@@ -46,6 +51,8 @@ class RedBlackSolver final : public MergedGridSolver {
   std::array<std::vector<Cell>, 2> cells_by_color_;
   std::vector<double> wet_areas_m2_;  // By state index.
   std::optional<Forcing> forcing_;
+  OpenBoundary boundary_;
+  const FaceVelocities* cell_velocities_ = nullptr;  // The record that the cells were built from.
 };
 
 }  // namespace parareal::ocean_heat

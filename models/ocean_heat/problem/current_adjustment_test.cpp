@@ -21,10 +21,7 @@ double compute_max_divergence(const Basin& basin) {
   const FaceVelocities& velocities = basin.velocities;
   double maximum = 0;
   basin.grid.visit_wet_cells([&](int x, int y, int level) {
-    if (!basin.boundary.rows.empty() &&
-        std::ranges::count(basin.boundary.rows[y], x, &OpenBoundary::Column::x_index) > 0) {
-      return;
-    }
+    if (basin.boundary.is_open(x, y)) return;
     const RowCoefficients& row = stencil.rows[y];
     const double west = velocities.eastward[stencil.layout.get_cell_index(x, y, level)];
     const double east = velocities.eastward[stencil.layout.get_cell_index(x + 1, y, level)];

@@ -17,13 +17,11 @@ void write_boundary_values(const Subdomain& subdomain, const HaloField& field, R
   for (const OpenBoundary::Column& column : boundary.rows[parent_y_index]) {
     const int x_index = column.x_index - window.x_begin;
     if (x_index < span.x_begin || x_index >= span.x_end) continue;
-    const double* earlier = &boundary.records[position.earlier_index][column.surface_index];
-    const double* later = &boundary.records[position.later_index][column.surface_index];
     const int end_level = std::min(field.first_level + field.level_count,
                                    basin.grid.get_level_count(column.x_index, parent_y_index));
     for (int level = field.first_level; level < end_level; ++level) {
       field.values[layout.get_cell_index(x_index, span.y_index, level - field.first_level)] =
-          earlier[level] + position.later_weight * (later[level] - earlier[level]);
+          boundary.interpolate_value(position, column, level);
     }
   }
 }
