@@ -127,6 +127,14 @@ def test_invalid_job_is_refused_with_its_cause(tmp_path, name, keys, model, mess
     assert message in solve_days(tmp_path, inputs, 10, exit_code=2, **model)
 
 
+def test_records_need_not_cover_the_steps_before_first_step(tmp_path):
+    make_months().to_netcdf(tmp_path / "input.nc")
+    inputs = {"boundary_temperature": make_input(time_index=[12, 15])}
+    result, _ = solve_job(tmp_path, STILL_LAYER | {"inputs": inputs}, first_step=400)
+    expected = np.interp(401, MONTH_CENTRES, MONTHLY_VALUES)
+    assert result.temperature.values[-1] == pytest.approx(expected)
+
+
 def test_missing_repeated_or_corrupt_month_is_refused(tmp_path):
     write_monthly_files(tmp_path, make_months(MONTHLY_VALUES[:5]))
     inputs = {"surface_temperature": make_input(path="month_*.nc")}

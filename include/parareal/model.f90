@@ -20,6 +20,7 @@ module parareal_model
     type(c_funptr) :: get_number, get_integer, get_boolean, get_integers, get_text, get_input
     type(c_funptr) :: report_error
     integer(c_int32_t) :: slots_per_solve
+    integer(c_int64_t) :: first_step_index
   end type
 
   type, bind(c), public :: parareal_coarse_solver

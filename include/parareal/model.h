@@ -57,7 +57,8 @@ struct PararealConfig {
   /* Refuses the job. `message` names the key, its value and the allowed range. */
   void (*report_error)(const PararealConfig* config, const char* message);
 
-  int32_t slots_per_solve; /* The job's key of that name, or 0 if the model may choose. */
+  int32_t slots_per_solve;  /* The job's key of that name, or 0 if the model may choose. */
+  int64_t first_step_index; /* The run starts at this step index. */
 };
 
 typedef struct PararealCoarseSolver {

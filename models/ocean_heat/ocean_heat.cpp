@@ -65,8 +65,7 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   const Parameters parameters = read_parameters(config);
   const Result<Inputs> inputs = read_inputs(config);
   RETURN_IF_ERROR(inputs);
-  // The config lacks the first step index of a continued run, which the client checks.
-  if (inputs->initial_state.empty()) RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, 0));
+  RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.first_step_index));
   RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.step_count));
   Result<Problem> problem = make_problem(parameters, *inputs);
   RETURN_IF_ERROR(problem);

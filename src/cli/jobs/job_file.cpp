@@ -64,7 +64,6 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
-  RETURN_IF_ERROR(check_first_step_coverage(job));
   RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
   print_warnings(job.source, warnings);
   print_warnings(job.source, find_ineffective_keys(given_document.at("model"), document["model"]));

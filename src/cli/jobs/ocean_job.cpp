@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "ocean_heat/ocean_heat.h"
-#include "ocean_heat/problem/record_coverage.h"
 #include "scheme/model/model_instance.h"
 
 namespace parareal::cli {
@@ -19,20 +18,6 @@ void apply_initial_date(const netcdf::ModelInputs& inputs, json& document,
   if (!inputs.initial_date.empty()) document["model"]["start_date"] = inputs.initial_date;
   warnings.insert(warnings.end(), inputs.initial_date_warnings.begin(),
                   inputs.initial_date_warnings.end());
-}
-
-Result<void> check_first_step_coverage(const LoadedJob& job) {
-  const pb::Problem& problem = job.get_problem();
-  if (problem.model().name() != ocean_heat::get_model().name || problem.first_step_index() == 0) {
-    return {};
-  }
-  return visit_model_config(
-      problem, job.get_inputs(), [&](const PararealConfig& config) -> Result<void> {
-        const Result<ocean_heat::Inputs> inputs = ocean_heat::read_inputs(config);
-        RETURN_IF_ERROR(inputs);
-        return check_record_coverage(ocean_heat::read_parameters(config), *inputs,
-                                     problem.first_step_index());
-      });
 }
 
 std::vector<std::string> find_ineffective_keys(const json& given_table, const json& model_table) {

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "cli/jobs/loaded_job.h"
 #include "netcdf/ocean_inputs.h"
 
 namespace parareal::cli {
@@ -14,9 +13,6 @@ namespace parareal::cli {
 // its own clock: a start_date, a first_step or a run that it continues.
 void apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document,
                         std::vector<std::string>& warnings);
-
-// Refuses a job whose first step precedes its dated records. The model checks the last step.
-Result<void> check_first_step_coverage(const LoadedJob& job);
 
 // Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
 // affect the result. `model_table` is that table with its inputs and continuation resolved.

@@ -65,6 +65,7 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
       .report_error = [](Config config,
                          const char* message) { get_host(config).reader.report_error(message); },
       .slots_per_solve = problem.slots_per_solve(),
+      .first_step_index = problem.first_step_index(),
   };
 }
 
