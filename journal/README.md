@@ -43,6 +43,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [http-api](http-api.md) | How are the API, the Python client and the status page served? |
 | [netcdf](netcdf.md) | Where is NetCDF converted, and how is it written at disk speed? |
 | [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
+| [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 | [tile-layout](tile-layout.md) | How are tiles laid out, and what does a model see of its gang? |
 

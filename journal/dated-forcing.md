@@ -1,0 +1,59 @@
+# Dated forcing and open boundaries
+
+A regional study needs several years of forcing and an exchange with the ocean around it. The model had
+one annual cycle of surface temperature, steady currents and walls. Stored jobs had to keep their digests,
+bits and rounding bounds, and the fine kernel its speed.
+
+## Open boundaries
+
+| Option | Assessment |
+|---|---|
+| Ghost cells outside the grid | Not built. Every mask, halo and merged face assumes that the halo is dry. |
+| A sponge layer | Not built. It adds a restoring term to every cell of every kernel, a rounding to the count behind ρ, and a term to the coefficient sum. |
+| Prescribed outermost columns (kept) | A scalar pass overwrites them after each kernel call. No kernel changes, and a constant is monotone and exact, so only the value range grows. The outermost columns are no longer computed by the model. |
+
+The projection of the currents had to change too, or it would still have turned a jet into a
+recirculation. With the potential fixed at 0 in open columns, the adjustment of the jet below falls from
+69.6% to 21.9% of its root mean square velocity.
+
+## Dated currents
+
+| Option | Assessment |
+|---|---|
+| Linear interpolation in the kernels | Not built. It doubles the velocity loads and conversions, and needs a second variant of four kernels. |
+| A blended field per step | Not built. Eight steps share a sweep, so it needs eight fields and gives up the cache blocking. |
+| The nearest record (kept) | Each solver splits its steps where the record changes. A monthly mean also keeps its mean, which interpolation does not. |
+
+## Measurements
+
+One year on 40 x 30 x 14 cells of the North Atlantic, in 48 slices with a tolerance of 1e-3 K, on three
+local nodes without artificial cost. The temperatures and the heat flux are the monthly climatologies of
+`ferret-datasets`; the currents are a synthetic meandering jet with eddies. Each row is one run of the
+single sweep.
+
+| Inputs beside the surface temperature | W | Bound | True error |
+|---|---|---|---|
+| Steady currents | 1.174 | 1.9e-4 | 3.9e-5 |
+| With the heat flux | 1.174 | 3.2e-4 | 5.5e-5 |
+| With open boundaries | 1.183 | 1.8e-4 | 2.0e-5 |
+| Monthly currents | 1.174 | 3.1e-4 | 4.1e-5 |
+| Monthly currents, heat flux and open boundaries | 1.183 | 5.0e-4 | 6.4e-5 |
+| The same with daily currents | 1.194 | 3.6e-4 | 6.6e-5 |
+
+A restart of the multirate solver every 144 steps was expected to be costly. It adds 0.011 to W. The
+reduced chain, over three months in 32 slices, has W = 4.25 for the first row and 4.44 for the fifth.
+
+The heat flux costs other jobs one branch per group of columns, and the boundary one call per row.
+`ocean_heat_benchmark 24 24 50` under callgrind executes 11.890e9 instructions before and 11.931e9
+after. The machine was too busy to time that difference.
+
+## Not built: fetching only a slice's records
+
+Every node fetches whole inputs, and every instance converts all of their records. One input is one blob
+of at most 128 MiB, which is only 8 records of currents on 200 x 200 x 50 cells.
+
+- Converting records lazily from the worker's mapping would save memory but no transfer. It is also
+  unsafe as it stands, because the worker verifies a mapping only around `create`.
+- The real change has three parts: one blob per record; tasks that name the blobs of their steps, which a
+  node and each member of a gang fetch as they do states; and a summary in the problem with the extreme
+  values and rates of all records, because every instance must derive the same bounds and coarse steps.
