@@ -33,3 +33,31 @@ does not. It is pessimistic for a gang within one idle machine.
 
 A gang's first task includes the start of its workers. After four tasks of the plug-in night, the waste was still
 0.85 to 1.4 of the work, and the forecast 205 s for a night of 142 s. The moving average now omits that task.
+
+## The end of a run
+
+Fine solves cannot be divided, and the benchmark's last 19.5 s each. With half a solve added to the end of the
+divisible work, the forecast was 0.72 of the standard night (seed 1); with one, 0.83 of the mixed night (seed 2).
+A second is now added on a full cluster. That count is fitted, and the scheduler changed between these runs.
+
+## Results
+
+    benchmarks/night --night NIGHT --seed SEED --runs 5 --nodes 64 --grid 64x64x16 --steps 25000 --slices 64 --step-cost-us 50000 --no-check
+
+One run each, with sleeping cost, on 32 cores at a load average of 30 to 80. The last two columns are relative to the makespan.
+
+| Night | Seed | Makespan | `plan` | Forecast after a quarter |
+|---|---|---|---|---|
+| standard | 3 | 156 s | 1.05 | 1.03 |
+| mixed | 3 | 148 s | 1.05 | 1.08 |
+| plug-in | 3 | 136 s | 0.90 | 0.97 |
+| uneven, before the second solve was added | 2 | 207 s | 0.69 | 0.94 |
+| native, 8 nodes | 3 | 3.3 s | 0.59 | 2.56 |
+| native, 8 nodes, 250,000 steps | 3 | 26 s | 0.64 | 1.04 |
+
+`plan` assumes that no job of the uneven night arrives late. Without artificial cost, gangs on the overloaded host
+wasted 2 to 15 times their work in their first tasks and then shrank, so an early forecast extrapolates a cost that
+does not last. A sample also omits the waits for a core that such a night then has.
+
+`plan` for 40 standard jobs took 32 s on that host, and 12 s without samples. Each sample creates the model in a
+worker of its own; sampling in the validating worker has not been tried.
