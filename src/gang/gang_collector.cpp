@@ -6,6 +6,7 @@
 #include "gang/collector_links.h"
 #include "gang/gathered_solve.h"
 #include "gang/hint_estimation.h"
+#include "gang/slow_member_detector.h"
 #include "gang/tile_balancer.h"
 #include "gang/tiling_description.h"
 #include "scheme/output/output_plan.h"
@@ -51,6 +52,10 @@ class Collector {
             settings, session_socket, options,
             {std::bind_front(&Collector::handle_frame, this),
              std::bind_front(&Collector::fail_attempt, this, pb::GangFailureReport::CAUSE_MEMBER)}),
+        slow_member_detector_(
+            settings.members_size(),
+            kFailureTimeout.count *
+                std::chrono::duration<double>(options.heartbeat_interval).count()),
         is_member_ready_(settings.members_size()),
         measured_speeds_(settings.members_size()),
         initial_speeds_(settings.member_speeds().begin(), settings.member_speeds().end()) {}
@@ -59,7 +64,7 @@ class Collector {
     while (!has_session_ended_) {
       if (!has_failed_) links_.watch_links(poller_);
       poller_.watch_descriptor(session_socket_, POLLIN, [this] { read_session_socket(); });
-      if (poller_.dispatch_events() && !has_failed_) links_.handle_tick();
+      if (poller_.dispatch_events() && !has_failed_) handle_tick();
       if (has_failed_ || has_session_ended_) continue;
       if (const Result<void> status = advance_solves(); !status) {
         fail_attempt(pb::GangFailureReport::CAUSE_LEADER, -1, status.error());
@@ -73,6 +78,19 @@ class Collector {
     SessionPacket packet;
     *packet.message.mutable_failure() = make_failure_report(cause, member_index, error.message);
     send_packet(session_socket_, packet);
+  }
+
+  void handle_tick() {
+    links_.handle_tick();
+    std::span<const double> cost_shares;
+    if (!running_solves_.empty() && running_solves_[0].output.get_layout()) {
+      cost_shares = running_solves_[0].output.get_layout()->cost_shares;
+    }
+    if (const auto member_index = slow_member_detector_.find_slow_member(cost_shares)) {
+      fail_attempt(
+          pb::GangFailureReport::CAUSE_MEMBER, *member_index,
+          make_error(ErrorCode::kUnavailable, "it hangs or is far slower than the other members"));
+    }
   }
 
   void read_session_socket() {
@@ -112,6 +130,10 @@ class Collector {
     }
     if (control->has_ready() && !is_member_ready_[member_index]) {
       return handle_ready(member_index, control->ready());
+    }
+    if (control->has_activity()) {
+      slow_member_detector_.record_activity(member_index, control->activity());
+      return {};
     }
     if (!control->has_failure()) return make_unexpected_frame_error(frame);
     const pb::GangFailureReport& failure = control->failure();
@@ -318,6 +340,7 @@ class Collector {
   const int session_socket_;
   SocketPoller poller_;
   CollectorLinks links_;
+  SlowMemberDetector slow_member_detector_;
   bool has_failed_ = false;
   bool has_session_ended_ = false;
   std::vector<bool> is_member_ready_;

@@ -69,10 +69,6 @@ Result<void> GangLink::send_control(const FrameTag& tag, const pb::GangControl& 
   return send_frame({FrameKind::kControl, tag, std::as_bytes(std::span(payload))});
 }
 
-Result<void> GangLink::send_heartbeat() {
-  return get_queued_size() == 0 ? send_frame({FrameKind::kHeartbeat}) : Result<void>();
-}
-
 Result<void> GangLink::flush_output() {
   const std::lock_guard lock(mutex_);
   return write_socket();

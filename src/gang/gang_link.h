@@ -33,8 +33,6 @@ class GangLink {
   // Neither blocks. What the socket does not accept stays queued for `flush_output`.
   Result<void> send_frame(const GangFrame& frame);
   Result<void> send_control(const FrameTag& tag, const pb::GangControl& control);
-  // Does nothing while output is queued.
-  Result<void> send_heartbeat();
   Result<void> flush_output();
   size_t get_queued_size() const;
 

@@ -87,9 +87,14 @@ void MemberAttempt::watch_links(SocketPoller& poller) {
   }
 }
 
-void MemberAttempt::send_heartbeats() {
+void MemberAttempt::send_heartbeats(const pb::GangControl::Activity& activity) {
+  pb::GangControl control;
+  *control.mutable_activity() = activity;
   for (const auto& [peer_index, link] : list_links()) {
-    std::ignore = check_link_status(peer_index, link->send_heartbeat());
+    if (link->get_queued_size() > 0) continue;
+    std::ignore = check_link_status(peer_index, peer_index == kCollectorIndex
+                                                    ? link->send_control({attempt_id_}, control)
+                                                    : link->send_frame({FrameKind::kHeartbeat}));
   }
 }
 

@@ -39,7 +39,7 @@ class MemberAttempt {
   // For the network thread.
   void add_link(int peer_index, std::unique_ptr<GangLink> link);
   void watch_links(SocketPoller& poller);
-  void send_heartbeats();
+  void send_heartbeats(const pb::GangControl::Activity& activity);
   // Makes every function of the solver thread fail.
   void end_attempt();
 

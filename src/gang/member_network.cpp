@@ -62,7 +62,7 @@ void MemberNetwork::handle_tick() {
     const Intervals timeout = pending.connection.has_request() ? kFailureTimeout : kHelloTimeout;
     if (pending.link) check_pending_link(pending, pending.link->count_silent_interval(timeout));
   }
-  if (attempt_) attempt_->send_heartbeats();
+  if (attempt_) attempt_->send_heartbeats(meter_.get_activity());
 
   // A model cannot be interrupted, so the process exits once the collector has had the report.
   const bool is_overdue = meter_.is_overdue();

@@ -21,6 +21,7 @@ double get_solver_cpu_time_s() {
 void TaskMeter::start_task() {
   measurement_.Clear();
   start_time_s_ = clock_.get_time_s();
+  start_phase(start_time_s_);
   busy_cpu_time_s_ = last_busy_time_s_ = 0;
   last_cpu_time_s_ = get_solver_cpu_time_s();
   if (settings_.solve_timeout_s() > 0) deadline_s_ = start_time_s_ + settings_.solve_timeout_s();
@@ -28,6 +29,7 @@ void TaskMeter::start_task() {
 
 pb::TileMeasurement TaskMeter::finish_task() {
   deadline_s_ = kNoDeadline;
+  finish_phase(clock_.get_time_s());
   return get_measurement();
 }
 
@@ -41,10 +43,37 @@ double TaskMeter::get_busy_time_s() const {
   return clock_.get_time_s() - start_time_s_ - measurement_.communication_time_s();
 }
 
+void TaskMeter::start_phase(double time_s) {
+  const std::lock_guard lock(mutex_);
+  phase_start_time_s_ = time_s;
+}
+
+void TaskMeter::finish_phase(double time_s) {
+  const std::lock_guard lock(mutex_);
+  const double duration_s = time_s - *std::exchange(phase_start_time_s_, std::nullopt);
+  activity_.set_busy_time_s(activity_.busy_time_s() + duration_s);
+  activity_.set_longest_phase_s(std::max(activity_.longest_phase_s(), duration_s));
+}
+
+pb::GangControl::Activity TaskMeter::get_activity() const {
+  const std::lock_guard lock(mutex_);
+  pb::GangControl::Activity activity = activity_;
+  if (phase_start_time_s_) {
+    activity.set_busy_time_s(activity.busy_time_s() + clock_.get_time_s() - *phase_start_time_s_);
+  }
+  return activity;
+}
+
+void TaskMeter::start_communication() {
+  communication_start_time_s_ = clock_.get_time_s();
+  finish_phase(communication_start_time_s_);
+}
+
 void TaskMeter::finish_communication() {
   const double duration_s = clock_.get_time_s() - communication_start_time_s_;
   measurement_.set_communication_time_s(measurement_.communication_time_s() + duration_s);
   deadline_s_ += duration_s;
+  start_phase(communication_start_time_s_ + duration_s);
 }
 
 void TaskMeter::finish_send(size_t size_bytes) {

@@ -4,13 +4,15 @@
 #include <atomic>
 #include <functional>
 #include <limits>
+#include <mutex>
+#include <optional>
 
 #include "gang/gang.pb.h"
 #include "gang/member_clock.h"
 
 namespace parareal {
 
-// Only is_overdue may be called from another thread than the solver's.
+// Only is_overdue and get_activity may be called from another thread than the solver's.
 class TaskMeter {
  public:
   // Sleeps for at most `duration_s`, which may be 0. Fails once the attempt has ended.
@@ -24,7 +26,7 @@ class TaskMeter {
   pb::TileMeasurement finish_task();
 
   // The time between `start_communication` and either of the others is not busy time.
-  void start_communication() { communication_start_time_s_ = clock_.get_time_s(); }
+  void start_communication();
   void finish_send(size_t size_bytes);
   void finish_receive();
 
@@ -35,11 +37,14 @@ class TaskMeter {
   // Whether the computation and the current wait, if any, have exceeded solve_timeout_s. The wait
   // counts so that members which wait for each other time out too.
   bool is_overdue() const { return clock_.get_time_s() > deadline_s_; }
+  pb::GangControl::Activity get_activity() const;
 
  private:
   static constexpr double kNoDeadline = std::numeric_limits<double>::infinity();
 
   double get_busy_time_s() const;
+  void start_phase(double time_s);
+  void finish_phase(double time_s);
   void finish_communication();
   // Returns the part of the busy time in which this thread had the CPU.
   double update_busy_cpu_time();
@@ -55,6 +60,10 @@ class TaskMeter {
   // The readings of the last update_busy_cpu_time.
   double last_busy_time_s_ = 0;
   double last_cpu_time_s_ = 0;
+
+  mutable std::mutex mutex_;            // Guards the members below.
+  pb::GangControl::Activity activity_;  // Without the current phase.
+  std::optional<double> phase_start_time_s_;
 };
 
 }  // namespace parareal

@@ -309,11 +309,31 @@ TEST_F(GangAttemptTest, PhaseLongerThanTheFailureTimeoutIsNoFailure) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   create_job();
   job_.mutable_problem()->set_step_count(2 * kSliceCount);
-  job_.set_step_cost_us(16.0 * (kShortHeartbeatInterval / 1.0us));  // Half of it on the first node.
+  job_.set_step_cost_us(24.0 * (kShortHeartbeatInterval / 1.0us));
   add_node(1);
-  options_.cost_scale = 0;
+  options_.cost_scale = 1.0 / 3;  // This member computes for 4 intervals, and then waits for 8.
   add_node(1);
   solve_first_slice();
+}
+
+TEST_F(GangAttemptTest, HangingMemberIsNamedWithoutASolveTimeout) {
+  options_.heartbeat_interval = kShortHeartbeatInterval;
+  create_job("hang");
+  add_node(3);
+  start_attempt();
+  submit_tasks(1);
+  expect_failure(Cause::kMember, 1, "hangs");
+}
+
+TEST_F(GangAttemptTest, VerySlowMemberIsNamed) {
+  options_.heartbeat_interval = kShortHeartbeatInterval;
+  set_slice_cost(600ms);
+  add_node(2);
+  options_.cost_scale = 30;
+  add_node(1);
+  start_attempt();
+  submit_tasks(1);
+  expect_failure(Cause::kMember, 2, "slower");
 }
 
 TEST_F(GangAttemptTest, UnknownMemberIsNamed) {
