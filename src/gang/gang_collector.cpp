@@ -88,7 +88,7 @@ class Collector {
     }
     if (const auto member_index = slow_member_detector_.find_slow_member(cost_shares)) {
       fail_attempt(
-          pb::GangFailureReport::CAUSE_MEMBER, *member_index,
+          pb::GangFailureReport::CAUSE_SLOW_MEMBER, *member_index,
           make_error(ErrorCode::kUnavailable, "it hangs or is far slower than the other members"));
     }
   }

@@ -322,7 +322,7 @@ TEST_F(GangAttemptTest, HangingMemberIsNamedWithoutASolveTimeout) {
   add_node(3);
   start_attempt();
   submit_tasks(1);
-  expect_failure(Cause::kMember, 1, "hangs");
+  expect_failure(Cause::kSlowMember, 1, "hangs");
 }
 
 TEST_F(GangAttemptTest, VerySlowMemberIsNamed) {
@@ -333,7 +333,7 @@ TEST_F(GangAttemptTest, VerySlowMemberIsNamed) {
   add_node(1);
   start_attempt();
   submit_tasks(1);
-  expect_failure(Cause::kMember, 2, "slower");
+  expect_failure(Cause::kSlowMember, 2, "slower");
 }
 
 TEST_F(GangAttemptTest, UnknownMemberIsNamed) {

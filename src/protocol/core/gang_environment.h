@@ -42,6 +42,7 @@ struct GangFailure {
     kSolve,          // The solve gave an error or an invalid value, or timed out. Rerun it unsplit.
     kLeader,         // The leader's fault, such as a full disk or a corrupt input.
     kSplitMismatch,  // Two layouts gave different outputs or work.
+    kSlowMember,     // A member hangs, or is so slow that all the others wait for it.
   };
   Cause cause = Cause::kMember;
   int member_index = -1;  // -1 if no member is known to be at fault.

@@ -142,13 +142,16 @@ bool Gang::is_task_hung() const {
 }
 
 void Gang::reject_members() {
+  for (int index = 0; index < std::ssize(members_); ++index) reject_member(index);
+}
+
+void Gang::reject_member(int member_index) {
+  if (member_index < 0 || member_index >= std::ssize(members_)) return;
   abandoned_time_ = {};
   pb::Envelope message = run_.make_envelope(0);
   message.mutable_self_test_request();
-  for (const GangMemberAddress& member : members_) {
-    recruiter_.reject_member(member.member_id);
-    context_.messenger.send_to_address(member.node_address, message);
-  }
+  recruiter_.reject_member(members_[member_index].member_id);
+  context_.messenger.send_to_address(members_[member_index].node_address, message);
 }
 
 void Gang::end_attempt(int failed_member_index) {

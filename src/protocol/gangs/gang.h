@@ -37,6 +37,7 @@ class Gang {
   bool is_task_hung() const;
   // For a failure that no single member can be blamed for.
   void reject_members();
+  void reject_member(int member_index);
   // `failed_member_index` is -1 unless that member is to be avoided.
   void end_attempt(int failed_member_index = -1);
 

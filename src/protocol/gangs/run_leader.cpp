@@ -119,6 +119,7 @@ void RunLeader::handle_failure(const GangFailure& failure) {
   advance_call_.request();
   const pb::Task* current_task = queue_.get_current_task();
   const std::optional<pb::Task> task = current_task ? std::optional(*current_task) : std::nullopt;
+  if (failure.cause == GangFailure::Cause::kSlowMember) gang_.reject_member(failure.member_index);
   gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
   if (!task) return;
   if (failure.cause == GangFailure::Cause::kSplitMismatch) {
