@@ -418,6 +418,19 @@ components:
         scheme:
           type: object
           additionalProperties: { $ref: "#/components/schemas/Parameter" }
+        output:
+          type: object
+          description: Time means and snapshots; see output.md.
+          additionalProperties: false
+          properties:
+            means: { type: [string, integer] }
+            sampling: { type: [string, integer] }
+            snapshots: { type: [string, integer] }
+            precision: { enum: [float64, float32], default: float64 }
+            compression: { type: boolean, default: false }
+            region:
+              type: object
+              additionalProperties: { type: [number, array], items: { type: number } }
         cost:
           type: object
           additionalProperties: false
@@ -564,6 +577,10 @@ components:
         holder_urls: { $ref: "#/components/schemas/Strings", description: Of the live ones. }
         start_holders: { $ref: "#/components/schemas/Strings" }
         start_holder_urls: { $ref: "#/components/schemas/Strings" }
+        diagnostics_sha256: { type: string, description: The blob with the slice's sums and snapshots. Absent without any. }
+        diagnostics_size_bytes: { type: integer }
+        diagnostics_holders: { $ref: "#/components/schemas/Strings" }
+        diagnostics_holder_urls: { $ref: "#/components/schemas/Strings" }
     Plan:
       type: object
       required: [jobs, storage_bytes, free_disk_bytes, solve_slots, active_run_count]
