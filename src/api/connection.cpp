@@ -13,6 +13,7 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "api/buffer_reservation.h"
 #include "api/limits.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
@@ -126,8 +127,11 @@ class Connection {
   static void check_deadline(const std::shared_ptr<Connection>& connection) {
     if (Clock::now() >= connection->deadline_) {
       boost::system::error_code ignored_error;
-      connection->get_socket().close(ignored_error);  // NOLINT(bugprone-unused-return-value)
-      return;
+      if (!connection->is_reading_header_) {
+        connection->get_socket().close(ignored_error);  // NOLINT(bugprone-unused-return-value)
+        return;
+      }
+      connection->get_socket().cancel(ignored_error);  // NOLINT(bugprone-unused-return-value)
     }
     connection->timer_.expires_after(kDeadlineCheckInterval);
     connection->timer_.async_wait([weak_connection = std::weak_ptr(connection)](const auto&) {
@@ -151,24 +155,44 @@ class Connection {
     }
     do {
       keeps_alive_ = false;
-      const Response response = co_await handle_request();
-      co_await write_response(response);
+      const std::optional<Response> response = co_await handle_request();
+      if (!response) co_return co_await close_output();
+      co_await write_response(*response);
       set_timeout(kKeepAliveTimeout);
     } while (keeps_alive_);
 
-    set_timeout(kLingerTimeout);
-    get_socket().shutdown(tcp::socket::shutdown_send);
+    co_await close_output();
     buffer_.clear();
-    const auto discard_buffer = buffer_.prepare(buffer_.max_size());
+    const auto discard_buffer = buffer_.prepare(kMaxHeaderSizeBytes);
     while (true) co_await get_socket().async_read_some(discard_buffer, use_awaitable);
   }
 
-  awaitable<Response> handle_request() {
+  // Without the close_notify alert, a TLS client cannot tell the end of the stream from truncation.
+  awaitable<void> close_output() {
+    set_timeout(kLingerTimeout);
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      // Does not wait for the client's alert, which may follow the unread rest of a request.
+      SSL_set_shutdown(stream_.native_handle(), SSL_RECEIVED_SHUTDOWN);
+      co_await stream_.async_shutdown(kReturnError);
+    }
+    get_socket().shutdown(tcp::socket::shutdown_send);
+    co_return;
+  }
+
+  // Returns nothing if the client has closed the connection, or has sent no header in time.
+  awaitable<std::optional<Response>> handle_request() {
     Parser parser;
     parser.header_limit(kMaxHeaderSizeBytes);
     parser.body_limit(std::numeric_limits<uint64_t>::max());  // Set once the route is known.
+    is_reading_header_ = true;
     const auto outcome = co_await http::async_read_header(stream_, buffer_, parser, kReturnError);
-    if (std::get<0>(outcome)) co_return refuse_unparsed_request(std::get<0>(outcome));
+    is_reading_header_ = false;
+    omits_body_ = parser.get().method() == http::verb::head;
+    const boost::system::error_code error = std::get<0>(outcome);
+    if (error == http::error::end_of_stream || error == asio::error::operation_aborted) {
+      co_return std::nullopt;
+    }
+    if (error) co_return refuse_unparsed_request(error);
     if (is_over_limit_) {
       co_return make_error_response(make_error(ErrorCode::kUnavailable,
                                                "this node has reached its limit of {} connections",
@@ -186,9 +210,15 @@ class Connection {
   awaitable<Response> call_endpoint(Parser& parser, RoutedRequest& routed) {
     // A client without the token can hold neither memory nor a connection.
     const bool is_authenticated = routed.request.is_authenticated;
+    BufferReservation reservation(state_->reserved_buffer_size_bytes);
     if (is_authenticated && !parser.is_done()) {
-      if (parser.content_length().value_or(0) > kMaxJsonSizeBytes) {
-        co_return refuse_body_size(kMaxJsonSizeBytes);
+      const uint64_t size_bytes = parser.content_length().value_or(kMaxJsonSizeBytes);
+      if (size_bytes > kMaxJsonSizeBytes) co_return refuse_body_size(kMaxJsonSizeBytes);
+      if (!reservation.try_reserve(size_bytes)) {
+        co_return make_error_response(make_error(
+            ErrorCode::kUnavailable,
+            "this node has reached its limit of {} bytes for the bodies of unanswered requests",
+            kMaxReservedBufferSizeBytes));
       }
       parser.body_limit(kMaxJsonSizeBytes);
       co_await invite_body(parser);
@@ -244,12 +274,17 @@ class Connection {
 
   // Reads from the stream straight into one chunk, because the parser would copy every byte.
   awaitable<Result<void>> copy_body(uint64_t size_bytes, BlobUpload& upload) {
+    BufferReservation reservation(state_->reserved_buffer_size_bytes);
+    const uint64_t chunk_size_bytes =
+        reservation.try_reserve(std::min<uint64_t>(kChunkSizeBytes, size_bytes))
+            ? kChunkSizeBytes
+            : kMaxUnreservedBufferSizeBytes;
     std::vector<std::byte> chunk;
     const std::function append = [&](Callback<void> callback) {
       upload.append(chunk, std::move(callback));
     };
     for (uint64_t offset = 0; offset < size_bytes; offset += chunk.size()) {
-      chunk.resize(std::min<uint64_t>(kChunkSizeBytes, size_bytes - offset));
+      chunk.resize(std::min(chunk_size_bytes, size_bytes - offset));
       const size_t buffered_size_bytes = asio::buffer_copy(asio::buffer(chunk), buffer_.data());
       buffer_.consume(buffered_size_bytes);
       const asio::mutable_buffer rest = asio::buffer(chunk) + buffered_size_bytes;
@@ -279,10 +314,10 @@ class Connection {
     ServerStatistics& statistics = state_->service.statistics;
     ++statistics.response_totals[response.status];
     const size_t size_bytes = response.blob ? response.blob->size_bytes : response.body.size();
-    const std::string text =
-        format_response_header(response, size_bytes, keeps_alive_) + response.body;
+    std::string text = format_response_header(response, size_bytes, keeps_alive_);
+    if (!omits_body_) text += response.body;
     co_await write_bytes(std::as_bytes(std::span(text)));
-    if (response.blob) {
+    if (response.blob && !omits_body_) {
       co_await write_blob(*response.blob);
       statistics.downloaded_bytes_total += static_cast<int64_t>(size_bytes);
     }
@@ -314,7 +349,10 @@ class Connection {
   Clock::time_point deadline_ = Clock::now() + kFirstRequestTimeout;
   boost::beast::flat_buffer buffer_{4 * kMaxHeaderSizeBytes};
   bool is_over_limit_;
+  bool is_reading_header_ = false;
+  // Both describe the response to the current request.
   bool keeps_alive_ = false;
+  bool omits_body_ = false;
 };
 
 }  // namespace

@@ -14,6 +14,7 @@ struct ServerState {
   Service service;
   Router router;
   std::optional<boost::asio::ssl::context> tls_context;
+  uint64_t reserved_buffer_size_bytes = 0;  // The sum of all BufferReservations.
 };
 
 // Serves requests in the background until the client closes `socket` or a timeout expires.

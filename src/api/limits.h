@@ -9,6 +9,10 @@ namespace parareal::api {
 
 inline constexpr uint32_t kMaxHeaderSizeBytes = 16 << 10;
 inline constexpr uint64_t kMaxJsonSizeBytes = 1 << 20;
+// For the request bodies of all connections.
+inline constexpr uint64_t kMaxReservedBufferSizeBytes = 32 << 20;
+// A buffer up to this size is not counted, so that an ordinary request is always served.
+inline constexpr uint64_t kMaxUnreservedBufferSizeBytes = 32 << 10;
 inline constexpr size_t kMaxRequestIdSizeBytes = 256;
 inline constexpr int kMaxConnectionCount = 512;
 // This many further connections get a 503 response. Any more are closed at once.

@@ -62,8 +62,9 @@ std::optional<json> match_path(const Route& route, const boost::urls::url_view& 
 const Route* find_route(const RequestHeader& header, Request& request) {
   const auto url = boost::urls::parse_origin_form(header.target);
   if (!url) return nullptr;
+  const std::string_view method = header.method == "HEAD" ? "GET" : header.method;
   for (const Route& route : kRoutes) {
-    if (route.method != header.method) continue;
+    if (route.method != method) continue;
     std::optional<json> path_parameters = match_path(route, *url);
     if (!path_parameters) continue;
     request.path_parameters = *std::move(path_parameters);

@@ -7,6 +7,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -67,6 +68,16 @@ HttpResponse send_request(Stream&& stream, const std::string& request) {
   return read_response(stream, buffer);
 }
 
+// Throws if a TLS stream ends without the close_notify alert.
+template <typename Stream>
+std::string read_to_end(Stream& stream) {
+  std::string text;
+  boost::system::error_code error;
+  asio::read(stream, asio::dynamic_buffer(text), error);
+  if (error != asio::error::eof) throw boost::system::system_error(error);
+  return text;
+}
+
 class ServerTest : public testing::Test {
  protected:
   ~ServerTest() override {
@@ -74,10 +85,10 @@ class ServerTest : public testing::Test {
     std::filesystem::remove_all(directory);
   }
 
-  void start_server(const std::string& listen_host = "127.0.0.1") {
+  void start_server(const std::string& listen_host = "127.0.0.1", bool requires_tls = false) {
     server = *Server::start(server_context,
                             {"node", listen_host, 0, "secret", directory / kCertificateFileName,
-                             directory / kKeyFileName},
+                             directory / kKeyFileName, requires_tls},
                             backend);
     thread = std::thread([this] { server_context.run(); });
   }
@@ -92,6 +103,20 @@ class ServerTest : public testing::Test {
     tcp::socket socket(client_context);
     socket.connect({asio::ip::address_v4::loopback(), server->get_port()});
     return socket;
+  }
+
+  void start_tls_server() {
+    ASSERT_TRUE(generate_credentials(directory));
+    start_server("127.0.0.1", /*requires_tls=*/true);
+  }
+
+  asio::ssl::stream<tcp::socket> open_tls_connection() {
+    asio::ssl::context context(asio::ssl::context::tls_client);
+    context.load_verify_file(directory / kCertificateFileName);
+    context.set_verify_mode(asio::ssl::verify_peer);
+    asio::ssl::stream<tcp::socket> stream(open_connection(), context);
+    stream.handshake(asio::ssl::stream_base::client);
+    return stream;
   }
 
   const std::filesystem::path directory =
@@ -186,9 +211,66 @@ TEST_F(ServerTest, ConnectionPastTheLimitIsRefusedAndTheOthersAreServed) {
 }
 
 TEST_F(ServerTest, IncompleteHeaderIsClosedAfterTheTimeout) {
+  start_tls_server();
+  auto stream = open_tls_connection();
+  asio::write(stream, asio::buffer(std::string_view("GET /v1/health HTTP/1.1\r\n")));
+  tcp::socket socket_without_handshake = open_connection();
+  EXPECT_EQ(read_to_end(stream), "");
+  EXPECT_EQ(read_to_end(socket_without_handshake), "");
+}
+
+TEST_F(ServerTest, TlsStreamEndsWithCloseNotify) {
+  start_tls_server();
+  for (const auto& [request, expected_text] :
+       {std::pair(format_request("GET /v1/health", "", ""), "ready"),
+        std::pair(format_request("POST /v1/runs", std::string(8 * kMaxJsonSizeBytes, ' ')),
+                  "too_large")}) {
+    auto stream = open_tls_connection();
+    asio::write(stream, asio::buffer(request));
+    EXPECT_THAT(read_to_end(stream), HasSubstr(expected_text));
+  }
+  auto stream = open_tls_connection();
+  EXPECT_TRUE(send_request(stream, format_request("GET /v1/health")).keep_alive());
+  EXPECT_NO_THROW(stream.shutdown());
+}
+
+TEST_F(ServerTest, HeadIsAnsweredWithTheHeaderOfGet) {
   start_server();
-  EXPECT_THROW(send_request(open_connection(), "GET /v1/health HTTP/1.1\r\n"),
-               boost::system::system_error);
+  send_request(open_connection(), format_upload("content"));
+  const auto read_answer = [&](const std::string& method_and_target) {
+    tcp::socket socket = open_connection();
+    const std::string headers = std::string(kAuthorization) + "Connection: close\r\n";
+    asio::write(socket, asio::buffer(format_request(method_and_target, "", headers)));
+    return read_to_end(socket);
+  };
+  for (const std::string& target : std::vector<std::string>{
+           "/", "/v1/health", "/v1/runs/absent",
+           "/v1/runs/00000000000000ab/blobs/" + format_hex(compute_digest("content"))}) {
+    const std::string response = read_answer("GET " + target);
+    EXPECT_EQ(read_answer("HEAD " + target), response.substr(0, response.find("\r\n\r\n") + 4));
+  }
+}
+
+TEST_F(ServerTest, UnfinishedBodiesAreBoundedAndBlockNoSmallRequestOrBlob) {
+  start_server();
+  std::string body = R"({"mode": "active"})";
+  const std::string small_request = format_request("PUT /v1/nodes/a/mode", body);
+  body.resize(kMaxJsonSizeBytes, ' ');
+  const std::string request = format_request(
+      "PUT /v1/nodes/a/mode", body, std::string(kAuthorization) + "Expect: 100-continue\r\n");
+  const std::string header = request.substr(0, request.find('{'));
+  std::list<tcp::socket> sockets;
+  while (sockets.size() < kMaxReservedBufferSizeBytes / kMaxJsonSizeBytes) {
+    ASSERT_EQ(send_request(sockets.emplace_back(open_connection()), header).result_int(), 100);
+  }
+  const HttpResponse refusal = send_request(open_connection(), header);
+  EXPECT_EQ(refusal.result_int(), 503);
+  EXPECT_THAT(refusal.body(), HasSubstr("33554432 bytes"));
+  EXPECT_EQ(send_request(open_connection(), small_request).result_int(), 200);
+  EXPECT_EQ(send_request(open_connection(), format_upload(make_blob())).result_int(), 200);
+
+  EXPECT_EQ(send_request(sockets.front(), body).result_int(), 200);
+  EXPECT_EQ(send_request(open_connection(), header).result_int(), 100);
 }
 
 TEST_F(ServerTest, ExpectContinueIsAnsweredBeforeTheBody) {
@@ -209,11 +291,7 @@ TEST_F(ServerTest, AddressOtherThanLoopbackServesOnlyHttps) {
   EXPECT_THROW(send_request(open_connection(), format_request("GET /v1/health")),
                boost::system::system_error);
 
-  asio::ssl::context context(asio::ssl::context::tls_client);
-  context.load_verify_file(directory / kCertificateFileName);
-  context.set_verify_mode(asio::ssl::verify_peer);
-  asio::ssl::stream<tcp::socket> stream(open_connection(), context);
-  stream.handshake(asio::ssl::stream_base::client);
+  auto stream = open_tls_connection();
   const std::string blob = make_blob();
   EXPECT_EQ(send_request(stream, format_upload(blob)).result_int(), 200);
   EXPECT_TRUE(send_request(stream, format_download(blob)).body() == blob);
