@@ -1,11 +1,13 @@
 """Headless Chromium for tests of the status page."""
 
+import contextlib
 import os
 import shutil
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 
 TIMEOUT_S = 60
@@ -27,6 +29,7 @@ class Browser(webdriver.Chrome):
         options = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium")
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+        options.accept_insecure_certs = True  # A cluster's certificate is self-signed.
         for flag in FLAGS:
             options.add_argument(flag)
         if os.geteuid() == 0:  # Chromium refuses to start its sandbox as root.
@@ -47,7 +50,39 @@ class Browser(webdriver.Chrome):
         )
 
     def get_text(self, selector):
-        return self.get_element(selector).get_property("textContent")
+        """Returns the text of the first match, or "" without one."""
+        return "".join(self.get_texts(selector)[:1])
+
+    def get_texts(self, selector):
+        return self.execute_script(
+            "return [...document.querySelectorAll(arguments[0])].map((node) => node.textContent)",
+            selector,
+        )
+
+    def replace_input(self, selector, text):
+        self.get_element(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, Keys.DELETE, text)
+
+    def is_dimmed(self, selector):
+        return self.execute_script(
+            "return getComputedStyle(document.querySelector(arguments[0])).opacity < 1", selector
+        )
+
+    def is_in_viewport(self, selector):
+        return self.execute_script(
+            "const box = document.querySelector(arguments[0]).getBoundingClientRect();"
+            "return box.height > 0 && box.top >= 0 && box.left >= 0 &&"
+            "  box.bottom <= innerHeight && box.right <= innerWidth",
+            selector,
+        )
+
+    @contextlib.contextmanager
+    def emulate_viewport(self, width_px, height_px):
+        metrics = {"width": width_px, "height": height_px, "deviceScaleFactor": 1, "mobile": False}
+        self.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        try:
+            yield
+        finally:
+            self.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
     def wait_for_text(self, selector, expected_text):
         WebDriverWait(self, TIMEOUT_S, poll_frequency=0.02).until(

@@ -22,7 +22,7 @@ def make_node(index, generator):
         "name": f"node-{index}",
         "api_url": f"https://node-{index}.example:7401",
         "address": f"node-{index}.example:7400",
-        "failure_domain": f"rack-{index // 32}",
+        "failure_domain": f"rack-{index % 16}",
         "alive": index % 100 != 99,
         "mode": "draining" if index == 7 else "active",
         "solve_slots": 1,
@@ -69,7 +69,8 @@ def make_run(index, slice_count, generator):
 def make_slice(index, slice_count):
     return {
         "slice_index": index,
-        **dict.fromkeys(("sha256", "start_sha256", "predecessor_sha256"), f"{index:064x}"),
+        "sha256": f"{index + 1:064x}",
+        **dict.fromkeys(("start_sha256", "predecessor_sha256"), f"{index:064x}"),
         **{key: [] for key in ("holders", "holder_urls", "start_holders", "start_holder_urls")},
         **dict.fromkeys(("size_bytes", "jump", "work", "saved_at_ms"), 0),
         "error_bound": 9e-4 * (index + 1) / slice_count,
@@ -90,12 +91,12 @@ def make_activity(first_index):
     ]
 
 
-def make_surface(slice_index):
-    """Land in the west, and a temperature that falls northwards from 30 + slice_index."""
+def make_surface(boundary_index):
+    """Land in the west, and a temperature that falls northwards and rises by 0.01 per slice."""
     return array.array(
         "d",
         (
-            0 if x < LAND_WIDTH else 30 + slice_index - y / 10
+            0 if x < LAND_WIDTH else 30 + boundary_index / 100 - y / 10
             for y in range(GRID_SIZE)
             for x in range(GRID_SIZE)
         ),
@@ -113,6 +114,7 @@ class SyntheticCluster(ThreadingHTTPServer):
         self.nodes = [make_node(index, generator) for index in range(node_count)]
         self.runs = [make_run(index, slice_count, generator) for index in range(run_count)]
         self.is_available = True
+        self.targets = []  # Of all API requests.
         self.url = f"http://127.0.0.1:{self.server_port}/"
 
     def __enter__(self):
@@ -125,10 +127,13 @@ class SyntheticCluster(ThreadingHTTPServer):
 
     def answer_request(self, target):
         """Returns bytes, a JSON document, or None for an unknown run."""
+        self.targets.append(target)
         url = urlsplit(target)
         segments = url.path.split("/")[2:]
         if segments == ["cluster"]:
             return {"answering_node": "node-0", "nodes": self.nodes}
+        if target == "/v1/runs?active=1":
+            return {"runs": [run for run in self.runs if "finished_at_ms" not in run]}
         if segments == ["runs"]:
             return {"runs": self.runs}
         run = next((run for run in self.runs if run["run_id"] == segments[1]), None)
@@ -143,15 +148,21 @@ class SyntheticCluster(ThreadingHTTPServer):
             return {key: run[key] for key in ("state", "slice_count", "accepted_count")} | {
                 "slices": slices
             }
-        return run | {
-            "job": {"steps": 200_000, "slices": slice_count, "model": {"name": "ocean-heat"}},
+        model = {"name": "ocean-heat", "dt_s": 600, "start_date": "2024-02-27 12:00:00"}
+        return {
+            "job": {"steps": 200_000, "slices": slice_count, "model": model},
+            "scheme": {
+                "method": "single-sweep",
+                "solvers": {"chain": "multirate", "fine": "fine"},
+                "reason": "it is predicted to end the run soonest",
+            },
             "state_shape": [50, GRID_SIZE, GRID_SIZE],
             "state_units": "degC",
             "error_budgets": [
                 1e-4 + 9e-4 * (index + 1) / slice_count for index in range(slice_count)
             ],
             "activity": make_activity(accepted_count),
-        }
+        } | run
 
 
 class RequestHandler(BaseHTTPRequestHandler):

@@ -1,6 +1,10 @@
 """The status page as parareald serves it, under its content security policy."""
 
-from harness import SLOW_JOB, read_state
+import shlex
+import signal
+
+from harness import SLOW_JOB, read_state, start_daemon, wait_until
+from selenium.webdriver.common.keys import Keys
 
 
 def open_run(browser, cluster, run_id):
@@ -8,17 +12,26 @@ def open_run(browser, cluster, run_id):
 
 
 def test_map_shows_the_surface_of_the_fetched_state(browser, cluster, make_job, tmp_path):
-    run_id = cluster.complete_run(make_job(name="<b>basin</b>"))
+    run_id = cluster.complete_run(make_job(name="<b>basin</b>", slices=1))
     cluster.run("fetch", run_id, "--raw", tmp_path / "raw")
-    surface = read_state(tmp_path / "raw/slice_00015.f64")[: 16 * 12]
+    surface = read_state(tmp_path / "raw/slice_00000.f64")[: 16 * 12]
 
     open_run(browser, cluster, run_id)
-    browser.wait_for_text("#map-label", "end of slice 15")
+    browser.wait_for_text("#map-label", "end of slice 0")
     assert browser.get_text("#detail-name") == "<b>basin</b>"
-    assert browser.get_text("#map-maximum") == f"{max(surface):#.3g} °C"
+    cluster.run("fetch", run_id, "--step", 0, "--raw", tmp_path / "start")
+    (start_path,) = (tmp_path / "start").glob("*.f64")
+    maximum = max(surface + read_state(start_path)[: 16 * 12])
+    assert browser.get_text("#map-maximum") == f"{maximum:#.3g} °C"
+    assert browser.get_text("#map-time") == "0001-01-28 18:40"
     is_drawn = [browser.get_map_pixel(x, 11 - y)[3] > 0 for y in range(12) for x in range(16)]
     assert is_drawn == [value != 0 for value in surface]
     assert browser.count_elements("#node-grid div") == 4
+    browser.get_element("#map-slider").send_keys(Keys.HOME)
+    browser.wait_for_text("#map-time", "0001-01-01 00:00")
+    assert cluster.read_json("status", run_id)["scheme"]["reason"] in browser.get_text("#detail")
+    cluster.run(*shlex.split(browser.get_text("#fetch-command"))[1:], cwd=tmp_path)
+    assert (tmp_path / f"{run_id}.nc").exists()
     assert browser.get_log("browser") == []
 
 
@@ -31,4 +44,71 @@ def test_page_follows_a_run_until_it_is_cancelled(browser, cluster, make_job):
     finally:
         cluster.run("cancel", run_id)
     browser.wait_for_text("#detail-message", "Cancelled")
-    browser.wait_for_text(f"tr[data-run-id='{run_id}']", "cancelled")
+    browser.wait_for_text(f"tr[data-key='{run_id}']", "cancelled")
+
+
+def test_https_page_reports_that_its_node_is_paused_or_killed(browser, start_cluster, make_job):
+    cluster = start_cluster(3)
+    run_id = cluster.complete_run(make_job(name="basin"))
+    cluster.kill_node(0)
+    config_path = cluster.directory / "node-0/node.toml"
+    api_url = cluster.nodes[0]["api_url"].replace("http:", "https:")
+    config_path.write_text(f'api_url = "{api_url}"\n{config_path.read_text()}')
+
+    with start_daemon(config_path) as daemon:
+        client = cluster.make_client(1)
+        wait_until(lambda: api_url in client.run("cluster", "status", "--json").stdout)
+        browser.open_page(f"{api_url}/#token={cluster.get_token()}&run={run_id}")
+        browser.wait_for_text("#health", "Healthy")
+        daemon.send_signal(signal.SIGSTOP)
+        try:
+            wait_until(lambda: browser.get_text("#health") == "Out of date", timeout_s=20)
+            assert "node-0, which serves this page, does not" in browser.get_text("#error-banner")
+            for selector in ("#summary .card", "#run-rows", "#node-rows", "#detail-content"):
+                assert browser.is_dimmed(selector)
+            browser.execute_script("scrollTo(0, document.body.scrollHeight)")
+            assert browser.is_in_viewport("#error-banner")
+        finally:
+            daemon.send_signal(signal.SIGCONT)
+        wait_until(lambda: not browser.is_dimmed("#node-rows"))
+        daemon.kill()
+    browser.wait_for_text("#error-banner", "node-0, which serves this page, does not answer")
+    assert cluster.get_token() not in browser.page_source
+    (other_name, *_) = browser.get_texts("#error-banner a")
+    browser.get_element("#error-banner a").click()
+    browser.wait_for_text("#connection-status", other_name)
+    browser.wait_for_text("#detail-name", "basin")
+
+
+def test_page_names_the_down_nodes_when_the_majority_is_lost(browser, start_cluster):
+    cluster = start_cluster(3)
+    url = f"{cluster.nodes[0]['api_url']}/#token={cluster.get_token()}"
+    browser.open_page(url)
+    browser.wait_for_text("#health", "Healthy")
+    cluster.kill_node(1)
+    cluster.kill_node(2)
+    for _ in ("open page", "new page"):
+        browser.wait_for_text("#warnings", "Down (2 nodes): node-1, node-2")
+        browser.wait_for_text("#error-banner", "cannot list the runs")
+        assert "1 / 3" in browser.get_text("#summary")
+        assert browser.is_dimmed("#run-rows") and not browser.is_dimmed("#node-rows")
+        browser.open_page(url)
+
+
+def test_page_follows_drains_until_a_run_stalls(browser, start_cluster, make_job):
+    cluster = start_cluster(4, "--solve-slots", 1)
+    open_run(browser, cluster, cluster.complete_run(make_job()))
+    browser.wait_for_text("#summary", "of 4 solve slots")
+    cluster.run("cluster", "drain", "node-3", "--no-wait")
+    browser.wait_for_text("[data-key=node-3] .state", "drained")
+    assert "of 3 solve slots" in browser.get_text("#summary")
+    cluster.kill_node(3)
+    browser.wait_for_text("[data-key=node-3] .state", "stopped")
+    browser.wait_for_text("#health", "Healthy")
+
+    cluster.submit(make_job(**SLOW_JOB))
+    for index in range(3):
+        cluster.run("cluster", "drain", f"node-{index}", "--no-wait")
+    browser.wait_for_text("#warnings", "No node accepts work")
+    browser.wait_for_text("#warnings", "Stalled: no live, active node")
+    assert browser.get_text("[data-key=node-2] .details") == "not yet safe to stop"

@@ -10,8 +10,8 @@ export class ApiError extends Error {
   }
 }
 
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
 }
 
 export function setToken(token) {
@@ -24,7 +24,7 @@ export function clearToken() {
 
 async function sendRequest(path) {
   const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${getToken()}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   if (!response.ok) throw new ApiError(response.status, (await response.json()).error.message);
@@ -37,6 +37,10 @@ export async function fetchJson(path) {
 
 export async function fetchFloat64Array(path) {
   return new Float64Array(await (await sendRequest(path)).arrayBuffer());
+}
+
+export function hasEnded(run) {
+  return "finished_at_ms" in run;
 }
 
 export function isActive(run) {

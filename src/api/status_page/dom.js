@@ -24,6 +24,29 @@ export function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
 }
 
+// Replaces only the children that differ, so that focus and selection survive in the others.
+export function updateChildren(parent, children) {
+  const oldNodes = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const node = typeof child === "string" ? new Text(child) : child;
+    if (index >= oldNodes.length) parent.append(node);
+    else if (!oldNodes[index].isEqualNode(node)) oldNodes[index].replaceWith(node);
+  });
+  for (const node of oldNodes.slice(children.length)) node.remove();
+}
+
+export function joinNodes(nodes) {
+  return nodes.flatMap((node) => [", ", node]).slice(1);
+}
+
+export function createBadge(state) {
+  return createElement("span", { class: `badge ${state}` }, state);
+}
+
+export function createRunLink(runId, label) {
+  return createElement("a", { href: `#run=${runId}` }, label);
+}
+
 export function renderLegend(id, labelsByClass) {
   const entries = Object.entries(labelsByClass).map(([className, label]) =>
     createElement("span", {}, createElement("i", { class: className }), label),

@@ -1,7 +1,7 @@
 // Each saved slice's certified error bound, against the budget that it had to meet.
 
-import { getElement, renderLegend } from "./dom.js";
-import { formatErrorBound } from "./format.js";
+import { getElement, renderLegend, setText } from "./dom.js";
+import { formatErrorBound, getErrorUnits } from "./format.js";
 import { Plot, computeTicks } from "./plot.js";
 
 // A step function, because a slice's value holds for all its time steps.
@@ -12,11 +12,17 @@ function drawSeries(plot, className, values) {
   plot.drawPath(`line ${className}`, `M${plot.left} ${plot.scaleY(values[0])}${segments.join("")}`);
 }
 
-export function renderErrorChart(run, budgets, slices) {
-  renderLegend("error-legend", { bound: "bound", budget: "budget" });
-  const yRange = [0, run.tolerance || 1];
+export function renderErrorChart(run, slices) {
+  const units = getErrorUnits(run);
+  const isExact = run.tolerance === 0 || run.scheme.method === "sequential";
+  setText("error-title", units ? `Certified error (${units})` : "Certified error");
+  renderLegend("error-legend", isExact ? {} : { bound: "bound", budget: "budget" });
+  getElement("error-note").hidden = !isExact;
+  getElement("error-chart").toggleAttribute("hidden", isExact);
+  if (isExact) return;
+  const yRange = [0, run.tolerance];
   const plot = new Plot(getElement("error-chart"), [0, run.slice_count], yRange);
-  plot.drawAxes(run.tolerance > 0 ? computeTicks(yRange, 5) : [0], formatErrorBound);
-  drawSeries(plot, "budget", budgets);
+  plot.drawAxes(computeTicks(yRange, 5), formatErrorBound);
+  drawSeries(plot, "budget", run.error_budgets);
   drawSeries(plot, "bound", slices.map((slice) => slice.error_bound));
 }

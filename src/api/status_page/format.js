@@ -2,14 +2,23 @@
 
 const TIME_OPTIONS = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
 const minuteFormat = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
-const secondFormat = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, second: "2-digit" });
+const secondFormat = new Intl.DateTimeFormat(
+  undefined, { ...TIME_OPTIONS, second: "2-digit", timeZoneName: "short" });
 const dayFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
 const countFormat = new Intl.NumberFormat();
+const CELSIUS_PATTERN = /^deg(ree)?_?C$/;
 
 export const MISSING_VALUE = "–";
 
+// Orders "node-2" before "node-10".
+export const compareText = new Intl.Collator(undefined, { numeric: true }).compare;
+
 export function formatCount(count) {
   return countFormat.format(count);
+}
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 export function formatClock(timeMs) {
@@ -42,6 +51,16 @@ export function formatPercent(fraction) {
 
 export function formatErrorBound(value) {
   return value === 0 ? "0" : Number(value.toPrecision(3)).toExponential();
+}
+
+// The CF unit "1" marks a dimensionless value.
+export function getStateUnits(run) {
+  return run.state_units === "1" ? "" : run.state_units.replace(CELSIUS_PATTERN, "°C");
+}
+
+// An error is a difference, so that of a temperature is in kelvin.
+export function getErrorUnits(run) {
+  return CELSIUS_PATTERN.test(run.state_units) ? "K" : getStateUnits(run);
 }
 
 export function formatWorkRatio(run) {

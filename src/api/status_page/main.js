@@ -1,23 +1,46 @@
-// Sign-in and the refresh loops. The URL fragment may hold token=TOKEN and run=RUN_ID.
+// Sign-in, navigation and polling. The URL fragment may hold token=TOKEN and run=RUN_ID.
 
-import { clearToken, fetchJson, hasToken, setToken } from "./api.js";
-import { getElement, setText } from "./dom.js";
-import { formatClock } from "./format.js";
-import { initializeNodeGrid, renderNodeGrid } from "./node_grid.js";
+import { clearToken, fetchJson, getToken, setToken } from "./api.js";
+import { getElement } from "./dom.js";
+import { renderHealth, showBanner } from "./health.js";
+import { addConditions, loadDrainConfirmations } from "./node_conditions.js";
+import { NodeList } from "./node_list.js";
+import { Poller } from "./poller.js";
 import { RunDetail } from "./run_detail.js";
-import { RunTable, sortRuns } from "./run_table.js";
+import { getFullListingIntervalMs, loadRunList } from "./run_list.js";
+import { createRunTable, sortRuns } from "./run_table.js";
 import { renderSummary } from "./summary.js";
 
-const OVERVIEW_INTERVAL_MS = 3000;
-const DETAIL_INTERVAL_MS = 1000;
-// A loop pauses for this multiple of its last duration, so a slow cluster gets fewer requests.
-const PAUSE_FACTOR = 4;
-const MAX_PAUSE_MS = 30_000;
+const CLUSTER_INTERVAL_MS = 2000;
+// A node describes the cluster from its own memory, but lists the runs by quorum reads.
+const CLUSTER_GRACE_MS = 2000;
+const RUN_INTERVAL_MS = 3000;
+const RUN_GRACE_MS = 8000;
+const STALENESS_CHECK_INTERVAL_MS = 500;
 
-const runTable = new RunTable(selectRun);
-const runDetail = new RunDetail();
-const errorMessages = new Map(); // By refresh function.
+let nodes = [];
 let runs = [];
+const nodeList = new NodeList();
+const runTable = createRunTable(openRun);
+const runDetail = new RunDetail((runId) => runs.find((run) => run.run_id === runId));
+const clusterPoller = new Poller({
+  load: () => fetchJson("v1/cluster"),
+  getIntervalMs: () => CLUSTER_INTERVAL_MS,
+  graceMs: CLUSTER_GRACE_MS,
+  maxBackoffMs: 0,
+  handleUpdate,
+});
+const runPoller = new Poller({
+  load: loadRunList, getIntervalMs: () => RUN_INTERVAL_MS, graceMs: RUN_GRACE_MS, handleUpdate,
+});
+const drainPoller = new Poller({
+  load: (previousCounts) => loadDrainConfirmations(nodes, previousCounts),
+  getIntervalMs: (counts) =>
+    Math.max(CLUSTER_INTERVAL_MS, counts?.size === 0 ? 0 : getFullListingIntervalMs(runs)),
+  graceMs: RUN_GRACE_MS,
+  handleUpdate,
+});
+const pollers = [clusterPoller, runPoller, drainPoller, runDetail.poller];
 
 function readFragment() {
   // A literal "+" in a token is not an encoded space.
@@ -26,81 +49,97 @@ function readFragment() {
 
 // Also keeps a token out of the address bar and of bookmarks.
 function writeFragment(runId) {
-  history.replaceState(null, "", runId ? `#${new URLSearchParams({ run: runId })}` : "#");
+  history.replaceState(null, "", runId ? `#run=${encodeURIComponent(runId)}` : "#");
 }
 
 function selectRun(runId) {
-  writeFragment(runId);
-  runDetail.select(runs.find((run) => run.run_id === runId));
+  runDetail.select(runId);
   runTable.update(runs, runId);
-  runRefresh(refreshDetail);
+  if (getToken() !== null) runDetail.poller.start();
 }
 
-async function refreshOverview() {
-  const [list, cluster] = await Promise.all([fetchJson("v1/runs"), fetchJson("v1/cluster")]);
-  runs = sortRuns(list.runs);
+function openRun(runId) {
+  writeFragment(runId);
+  selectRun(runId);
+  runDetail.scrollIntoView();
+}
+
+function updateHealth() {
+  if (getToken() === null) return;
+  renderHealth(clusterPoller, runPoller, nodes, runs);
+  getElement("detail").classList.toggle("stale", clusterPoller.isStale || runDetail.poller.isStale);
+}
+
+function handleUpdate(poller) {
+  if (poller.error?.status === 401) {
+    clearToken();
+    updatePolling();
+    showBanner(["The token is wrong."]);
+    return;
+  }
   getElement("dashboard").hidden = false;
-  const findRun = (runId) => runs.find((run) => run.run_id === runId);
-  if (findRun(runDetail.runId)) {
-    runTable.update(runs, runDetail.runId);
-  } else {
-    const readableRun = runs.find((run) => run.state !== "unavailable");
-    selectRun((findRun(readFragment().get("run")) ?? readableRun)?.run_id);
-  }
-  renderSummary(runs, cluster.nodes);
-  renderNodeGrid(cluster.nodes);
-  setText("connection-status", `${cluster.answering_node} · updated ${formatClock(Date.now())}`);
-}
-
-function refreshDetail() {
-  return runDetail.refresh();
-}
-
-function showTokenForm() {
-  getElement("dashboard").hidden = true;
-  getElement("token-form").hidden = false;
-  getElement("token-input").focus();
-}
-
-// Shows a failure of `refresh` in the banner until it next succeeds.
-async function runRefresh(refresh) {
-  try {
-    await refresh();
-    errorMessages.delete(refresh);
-  } catch (error) {
-    if (error.status === 401) {
-      clearToken();
-      showTokenForm();
-      errorMessages.set(refresh, "The token is wrong.");
+  if (poller === runPoller) {
+    runs = sortRuns(runPoller.value?.runs ?? []);
+    if (runDetail.runId === null && runPoller.value) {
+      selectRun(runs.find((run) => run.state !== "unavailable")?.run_id ?? null);
     } else {
-      errorMessages.set(refresh, `The page is out of date and keeps retrying: ${error.message}`);
+      runTable.update(runs, runDetail.runId);
     }
+  } else {
+    const drainConfirmations = drainPoller.isStale ? null : drainPoller.value;
+    nodes = addConditions(clusterPoller.value?.nodes ?? [], drainConfirmations);
+    nodeList.update(nodes);
   }
-  setText("error-banner", [...errorMessages.values()][0] ?? "");
-  getElement("error-banner").hidden = errorMessages.size === 0;
+  renderSummary(runPoller.value && runs, clusterPoller.value && nodes);
+  updateHealth();
 }
 
-async function repeatRefresh(refresh, intervalMs) {
-  const startTimeMs = performance.now();
-  if (hasToken() && !document.hidden) await runRefresh(refresh);
-  const pauseMs = Math.min(MAX_PAUSE_MS, PAUSE_FACTOR * (performance.now() - startTimeMs));
-  setTimeout(() => repeatRefresh(refresh, intervalMs), Math.max(intervalMs, pauseMs));
+// Polls while the tab is signed in and visible.
+function updatePolling() {
+  const isSignedIn = getToken() !== null;
+  getElement("token-form").hidden = isSignedIn;
+  getElement("session").hidden = !isSignedIn;
+  if (!isSignedIn) {
+    document.title = "parareal";
+    getElement("dashboard").hidden = true;
+    getElement("token-input").focus();
+  }
+  for (const poller of pollers) {
+    if (isSignedIn && !document.hidden) poller.start();
+    else poller.stop();
+  }
+  updateHealth();
 }
 
 function signIn(token) {
   setToken(token);
-  getElement("token-form").hidden = true;
   getElement("token-form").reset();
-  writeFragment(readFragment().get("run"));
+  for (const poller of pollers) poller.reset();
+}
+
+function applyFragment() {
+  const fragment = readFragment();
+  if (fragment.has("token")) signIn(fragment.get("token"));
+  const runId = fragment.get("run")?.trim().toLowerCase();
+  if (runId) openRun(runId);
+  else writeFragment(null);
+  updatePolling();
 }
 
 getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(getElement("token-input").value);
-  runRefresh(refreshOverview);
+  updatePolling();
 });
-initializeNodeGrid();
-if (readFragment().has("token")) signIn(readFragment().get("token"));
-if (!hasToken()) showTokenForm();
-repeatRefresh(refreshOverview, OVERVIEW_INTERVAL_MS);
-repeatRefresh(refreshDetail, DETAIL_INTERVAL_MS);
+getElement("sign-out").addEventListener("click", () => {
+  clearToken();
+  location.reload(); // Discards the cluster's data too.
+});
+// The header stays on screen, so scrolling to an element must stop below it.
+new ResizeObserver(([{ target }]) => {
+  document.documentElement.style.scrollPaddingTop = `${target.offsetHeight}px`;
+}).observe(getElement("top-bar"));
+addEventListener("hashchange", applyFragment);
+document.addEventListener("visibilitychange", updatePolling);
+setInterval(updateHealth, STALENESS_CHECK_INTERVAL_MS);
+applyFragment();

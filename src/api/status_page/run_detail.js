@@ -1,91 +1,116 @@
 // The card of the selected run.
 
 import { fetchJson, isActive } from "./api.js";
-import { createElement, getElement, setText } from "./dom.js";
+import { createElement, getElement, setText, updateChildren } from "./dom.js";
 import { renderErrorChart } from "./error_chart.js";
+import { getRunLabel } from "./format.js";
+import { Poller } from "./poller.js";
 import {
-  MISSING_VALUE, formatCount, formatDuration, formatErrorBound, formatFinishTime, formatWorkRatio,
-  getRunLabel,
-} from "./format.js";
+  describeProgress, describeScheme, formatFetchCommand, listFacts,
+} from "./run_description.js";
 import { SurfaceMap } from "./surface_map.js";
 import { renderSweepChart } from "./sweep_chart.js";
 
-function describeProgress(run) {
-  if (run.state === "failed") return `Failed (${run.error.code}): ${run.error.message}`;
-  if (run.state === "complete") return "Complete: every slice is certified and saved.";
-  if (run.state === "cancelled") return `Cancelled after ${run.accepted_count} slices.`;
-  if (run.stall_cause) return `Stalled: ${run.stall_cause}.`;
-  const frontier = run.activity.find((slice) => slice.phase !== "saving") ?? run.activity[0];
-  if (!frontier) return `Slice ${run.accepted_count} has not reported its activity.`;
-  const solvingCount = run.activity.filter((slice) => slice.phase === "solving").length;
-  return `Later slices wait for slice ${frontier.slice_index}, which is ` +
-    `${frontier.phase.replaceAll("_", " ")} on ${frontier.node}. ` +
-    `Fine solves in progress: ${solvingCount}.`;
+const ACTIVE_INTERVAL_MS = 1000;
+// An ended run can still be deleted.
+const ENDED_INTERVAL_MS = 3000;
+const GRACE_MS = 8000;
+
+// Returns {run, slices}. Fetches the job once, and each slice once.
+async function loadRun(runId, previous) {
+  const path = `v1/runs/${encodeURIComponent(runId)}`;
+  const run = await fetchJson(`${path}?activity=1&job=${previous ? 0 : 1}`);
+  let slices = previous?.slices ?? [];
+  if (slices.length < run.accepted_count) {
+    slices = slices.concat((await fetchJson(`${path}/slices?from=${slices.length}`)).slices);
+  }
+  const { job, scheme, state_shape, state_units, error_budgets } = previous?.run ?? run;
+  return { run: { job, scheme, state_shape, state_units, error_budgets, ...run }, slices };
 }
 
-function renderFacts(run) {
-  const bound = run.accepted_count > 0 ? formatErrorBound(run.error_bound) : MISSING_VALUE;
-  const facts = {
-    Model: `${run.job.model.name} ${run.state_shape.toReversed().join("×")}`,
-    Steps: formatCount(run.step_count),
-    "Bound / tolerance": `${bound} / ${formatErrorBound(run.tolerance)}`,
-    "Work ratio": formatWorkRatio(run),
-    Elapsed: formatDuration((run.finished_at_ms ?? Date.now()) - run.submitted_at_ms),
-    Finish: formatFinishTime(run),
-  };
-  getElement("detail-facts").replaceChildren(...Object.entries(facts).map(([term, value]) =>
-    createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value))));
+function showMessage(content, isAlert) {
+  updateChildren(getElement("detail-message"), content);
+  getElement("detail-message").classList.toggle("alert", isAlert);
+}
+
+function copyFetchCommand() {
+  getSelection().selectAllChildren(getElement("fetch-command"));
+  navigator.clipboard.writeText(getElement("fetch-command").textContent);
 }
 
 export class RunDetail {
+  runId = null;
+  poller = new Poller({
+    load: async (previous) => this.runId && loadRun(this.runId, previous),
+    getIntervalMs: (value) =>
+      (value && isActive(value.run) ? ACTIVE_INTERVAL_MS : ENDED_INTERVAL_MS),
+    graceMs: GRACE_MS,
+    maxBackoffMs: GRACE_MS,
+    handleUpdate: () => this.#render(),
+  });
   #surfaceMap = new SurfaceMap();
-  #selection = null; // {runId, run, slices, isFinal}
+  #findRun;
+  #isScrollPending = false;
 
-  constructor() {
-    addEventListener("resize", () => this.#render());
+  // `findRun(runId)` returns an entry of the run list, if there is one.
+  constructor(findRun) {
+    this.#findRun = findRun;
+    new ResizeObserver(() => this.#renderCharts()).observe(getElement("detail"));
+    getElement("fetch-copy").addEventListener("click", copyFetchCommand);
   }
 
-  get runId() {
-    return this.#selection?.runId ?? null;
-  }
-
-  // `listedRun` is an entry of the run list, or undefined for no selection.
-  select(listedRun) {
-    this.#selection = listedRun && { runId: listedRun.run_id, run: null, slices: [] };
+  // `runId` is null if there is no run to show. The caller restarts `poller`.
+  select(runId) {
+    this.runId = runId;
+    this.poller.reset();
     this.#surfaceMap.clear();
-    setText("detail-name", listedRun ? getRunLabel(listedRun) : "No runs");
-    setText("detail-id", listedRun?.run_id ?? "Start one with: parareal submit JOB.toml");
+    setText("detail-name", runId ? this.#findRun(runId)?.name || "Run" : "No runs");
+    setText("detail-id", runId ?? "");
+    showMessage([runId ? "Loading…" : "Start one with: parareal submit JOB.toml"], false);
     // Hiding rather than removing the previous run's content keeps the layout still.
     getElement("detail-content").style.visibility = "hidden";
   }
 
-  // Fetches the job once, and each slice once.
-  async refresh() {
-    const selection = this.#selection;
-    if (!selection) return;
-    if (!selection.isFinal) {
-      const path = `v1/runs/${selection.runId}`;
-      const [run, list] = await Promise.all([
-        fetchJson(`${path}?activity=1&job=${selection.run ? 0 : 1}`),
-        fetchJson(`${path}/slices?from=${selection.slices.length}`),
-      ]);
-      selection.run = { ...selection.run, ...run };
-      for (const slice of list.slices) selection.slices[slice.slice_index] ??= slice;
-      selection.isFinal = !isActive(run) && !isActive(list);
-    }
-    this.#render();
+  // Takes effect once the run has loaded, when the card has its final position and height.
+  scrollIntoView() {
+    this.#isScrollPending = true;
   }
 
   #render() {
-    const { run, slices } = this.#selection ?? {};
-    if (!run) return;
-    getElement("detail-content").hidden = false;
+    const { value, error } = this.poller;
+    if (this.runId === null) return;
+    getElement("detail-content").hidden = !value || error?.status === 404;
+    if (error) {
+      if (error.status === 404) setText("detail-name", "Run not found");
+      showMessage([error.status ? error.message : "The node does not answer."], true);
+    } else {
+      this.#renderRun(value);
+    }
+    if (this.#isScrollPending && getElement("detail").checkVisibility()) {
+      this.#isScrollPending = false;
+      const { top } = getElement("detail").getBoundingClientRect();
+      if (top < 0 || top > innerHeight / 2) getElement("detail").scrollIntoView();
+    }
+  }
+
+  #renderRun({ run, slices }) {
     getElement("detail-content").style.visibility = "";
-    renderFacts(run);
-    setText("detail-message", describeProgress(run));
-    getElement("detail-message").classList.toggle("alert", run.state === "failed" || "stall_cause" in run);
-    renderSweepChart(run.slice_count, slices, isActive(run) ? run.activity : []);
-    renderErrorChart(run, run.error_budgets, slices);
+    setText("detail-name", getRunLabel(run));
+    const isAlert = run.state === "failed" || "stall_cause" in run;
+    showMessage(describeProgress(run, this.#findRun), isAlert);
+    updateChildren(getElement("detail-facts"), listFacts(run).map(([term, value]) =>
+      createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value))));
+    setText("detail-scheme", describeScheme(run.scheme));
+    setText("fetch-command", formatFetchCommand(run));
+    getElement("fetch").hidden = run.accepted_count === 0;
+    this.#renderCharts();
     this.#surfaceMap.update(run, slices);
+  }
+
+  #renderCharts() {
+    if (!this.poller.value || !getElement("detail-content").checkVisibility()) return;
+    const { run, slices } = this.poller.value;
+    renderSweepChart(run.slice_count, slices, isActive(run) ? run.activity : []);
+    renderErrorChart(run, slices);
   }
 }

@@ -1,10 +1,11 @@
 // The row of headline figures.
 
 import { isActive } from "./api.js";
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
 import {
   MISSING_VALUE, formatBytes, formatCount, formatDuration, formatPercent, formatTime,
 } from "./format.js";
+import { acceptsWork } from "./node_conditions.js";
 
 function computeSum(items, getValue) {
   return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
@@ -29,10 +30,17 @@ function createRunTile(runs) {
 function createFinishTile(runs) {
   const findLatest = (key) => runs.reduce((latest, run) => Math.max(latest, run[key] ?? 0), 0);
   const expectedMs = findLatest("expected_finish_at_ms");
+  const blockedCount = runs.filter((run) => run.stall_cause || run.state === "unavailable").length;
+  if (blockedCount > 0) {
+    return createTile("Expected finish", "unknown", `${blockedCount} stalled or unavailable`, true);
+  }
+  const unknownCount = runs.filter((run) => isActive(run) && !run.expected_finish_at_ms).length;
   if (expectedMs > 0) {
-    const note = `in ${formatDuration(expectedMs - Date.now())}`;
+    const note = `in ${formatDuration(expectedMs - Date.now())}` +
+      (unknownCount > 0 ? `; ${unknownCount} without a forecast` : "");
     return createTile("Expected finish", formatTime(expectedMs), note);
   }
+  if (unknownCount > 0) return createTile("Expected finish", "unknown", "no forecast yet");
   const finishedMs = findLatest("finished_at_ms");
   if (finishedMs === 0) return createTile("Expected finish", MISSING_VALUE, "no run has ended");
   const note = `${formatDuration(Date.now() - finishedMs)} ago`;
@@ -63,10 +71,11 @@ function createWorkTile(runs) {
 function createNodeTiles(nodes) {
   const members = nodes.filter((node) => node.mode !== "removed");
   const liveNodes = members.filter((node) => node.alive);
-  const downCount = members.length - liveNodes.length;
-  const slotCount = computeSum(liveNodes, (node) => node.solve_slots);
-  const busyCount = computeSum(liveNodes, (node) => node.load * node.solve_slots);
-  const freeBytes = computeSum(liveNodes, (node) => node.free_disk_bytes);
+  const downCount = members.filter((node) => node.condition === "down").length;
+  const workingNodes = members.filter(acceptsWork);
+  const slotCount = computeSum(workingNodes, (node) => node.solve_slots);
+  const busyCount = computeSum(workingNodes, (node) => node.load * node.solve_slots);
+  const freeBytes = computeSum(workingNodes, (node) => node.free_disk_bytes);
   return [
     createTile(
       "Live nodes", `${liveNodes.length} / ${members.length}`,
@@ -74,14 +83,17 @@ function createNodeTiles(nodes) {
     ),
     createTile(
       "Load", formatPercent(busyCount / Math.max(1, slotCount)),
-      `of ${formatCount(slotCount)} solve slots`,
+      `of ${formatCount(slotCount)} solve slots`, slotCount === 0,
     ),
   ];
 }
 
+// `runs` or `nodes` is null until it has loaded. Each node has its `condition`.
 export function renderSummary(runs, nodes) {
-  getElement("summary").replaceChildren(
-    createRunTile(runs), createFinishTile(runs), createSliceTile(runs), createWorkTile(runs),
-    ...createNodeTiles(nodes),
-  );
+  const createPlaceholder = (label) => [createTile(label, MISSING_VALUE, "not loaded")];
+  const runTileFactories = [createRunTile, createFinishTile, createSliceTile, createWorkTile];
+  updateChildren(getElement("run-summary"),
+    runs ? runTileFactories.map((create) => create(runs)) : createPlaceholder("Runs"));
+  updateChildren(getElement("node-summary"),
+    nodes ? createNodeTiles(nodes) : createPlaceholder("Nodes"));
 }

@@ -1,7 +1,9 @@
-// The top layer of a saved slice's end state.
+// The top layer of the run's start state or of a saved slice's end state.
 
 import { fetchFloat64Array } from "./api.js";
 import { getElement, setText } from "./dom.js";
+import { getStateUnits } from "./format.js";
+import { formatModelTime } from "./model_time.js";
 
 const PALETTE = [
   [14, 36, 92], [38, 84, 170], [52, 152, 190], [140, 205, 170], [246, 222, 110], [238, 134, 52],
@@ -10,6 +12,9 @@ const PALETTE = [
 // A download may move a whole state between nodes, so the map follows new slices at most this often.
 const MIN_FOLLOW_INTERVAL_MS = 5000;
 const MAX_IMAGE_EXTENT = 4096;
+// The states at these fractions of the saved slices set the colour scale. The spacing is uneven, so
+// that a run of whole years is sampled in several seasons.
+const SCALE_SAMPLE_FRACTIONS = [0, 0.27, 0.62, 1];
 
 function interpolateColor(fraction) {
   const position = Math.min(Math.max(fraction, 0), 1) * (PALETTE.length - 1);
@@ -33,27 +38,59 @@ function drawImage(canvas, width, height, getFraction) {
   canvas.getContext("2d").putImageData(image, 0, 0);
 }
 
-// A state holds exactly 0 where it is undefined, such as on land.
-function drawLayer(values, width, height, units) {
+function getLayerShape(run) {
+  return [1, ...run.state_shape].slice(-2);
+}
+
+// Boundary 0 is the start state, and boundary i + 1 is the end of slice i. A state holds exactly 0
+// where it is undefined, such as on land.
+async function fetchLayer({ run, slices }, boundaryIndex) {
+  const digest = boundaryIndex === 0 ? slices[0].start_sha256 : slices[boundaryIndex - 1].sha256;
+  const [height, width] = getLayerShape(run);
+  const values = await fetchFloat64Array(
+    `v1/runs/${run.run_id}/blobs/${digest}?size_bytes=${8 * width * height}`);
   const definedValues = values.filter((value) => value !== 0);
   const minimum = definedValues.reduce((left, right) => Math.min(left, right), definedValues[0] ?? 0);
   const maximum = definedValues.reduce((left, right) => Math.max(left, right), minimum);
+  return { values, minimum, maximum };
+}
+
+function mergeRanges(ranges) {
+  return {
+    minimum: Math.min(...ranges.map((range) => range.minimum)),
+    maximum: Math.max(...ranges.map((range) => range.maximum)),
+  };
+}
+
+// Omits `excludedIndex`, and any state that is unavailable.
+async function fetchScaleSamples(source, excludedIndex) {
+  const indexes = new Set(
+    SCALE_SAMPLE_FRACTIONS.map((fraction) => Math.round(fraction * source.slices.length)));
+  indexes.delete(excludedIndex);
+  const outcomes = await Promise.allSettled([...indexes].map((index) => fetchLayer(source, index)));
+  return outcomes.flatMap((outcome) => outcome.value ?? []);
+}
+
+function drawLayer(run, layer, { minimum, maximum }) {
+  const [height, width] = getLayerShape(run);
   const stride = Math.ceil(Math.max(width, height) / MAX_IMAGE_EXTENT);
   const getFraction = (x, y) => {
-    const value = values[stride * (y * width + x)];
+    const value = layer.values[stride * (y * width + x)];
     return value === 0 ? null : (value - minimum) / (maximum - minimum || 1);
   };
   const canvas = getElement("map-image");
   drawImage(canvas, Math.ceil(width / stride), Math.ceil(height / stride), getFraction);
-  setText("map-minimum", `${minimum.toPrecision(3)} ${units}`);
-  setText("map-maximum", `${maximum.toPrecision(3)} ${units}`);
+  const format = (value) => `${value.toPrecision(3)} ${getStateUnits(run)}`;
+  setText("map-minimum", (layer.minimum < minimum ? "≤ " : "") + format(minimum));
+  setText("map-maximum", (layer.maximum > maximum ? "≥ " : "") + format(maximum));
 }
 
 export class SurfaceMap {
   #slider = getElement("map-slider");
   #source = null; // {run, slices}, where `run` has the job's details.
+  #scale = null; // {minimum, maximum}. Only a newly saved slice widens it.
   #followsLastSlice = true;
-  #shownSlice = null;
+  #shownIndex = null;
   #lastLoadTimeMs = -Infinity;
   #isLoading = false;
 
@@ -61,16 +98,16 @@ export class SurfaceMap {
     drawImage(getElement("map-palette"), 1, 64, (_, y) => y / 63);
     this.#slider.addEventListener("input", () => {
       this.#followsLastSlice = this.#slider.value === this.#slider.max;
-      this.#loadSelectedSlice();
+      this.#loadSelectedState();
     });
   }
 
   clear() {
-    this.#source = this.#shownSlice = null;
+    this.#source = this.#scale = this.#shownIndex = null;
     this.#followsLastSlice = true;
     this.#lastLoadTimeMs = -Infinity;
     drawImage(getElement("map-image"), 1, 1, () => null);
-    for (const id of ["map-label", "map-minimum", "map-maximum"]) setText(id, "");
+    for (const id of ["map-label", "map-time", "map-minimum", "map-maximum"]) setText(id, "");
   }
 
   update(run, slices) {
@@ -78,38 +115,42 @@ export class SurfaceMap {
     setText("map-title", run.job.model.name === "ocean-heat" ? "Surface temperature" : "State");
     this.#slider.disabled = slices.length === 0;
     if (slices.length === 0) return setText("map-label", "no slice is saved");
-    this.#slider.max = slices.length - 1;
+    this.#slider.max = slices.length;
     if (this.#followsLastSlice) this.#slider.value = this.#slider.max;
     if (performance.now() - this.#lastLoadTimeMs >= MIN_FOLLOW_INTERVAL_MS) {
-      this.#loadSelectedSlice();
+      this.#loadSelectedState();
     }
   }
 
-  #getSelectedSlice() {
-    return this.#source?.slices[this.#slider.valueAsNumber];
-  }
-
-  // Keeps one download in flight, and then continues with the latest selection.
-  async #loadSelectedSlice() {
-    const slice = this.#getSelectedSlice();
-    if (this.#isLoading || !slice || slice === this.#shownSlice) return;
-    const { run } = this.#source;
-    const [height, width] = [1, ...run.state_shape].slice(-2);
-    const isCurrent = () => this.#source?.run.run_id === run.run_id;
+  // Loads one selection at a time, and then continues with the latest.
+  async #loadSelectedState() {
+    const source = this.#source;
+    const index = this.#slider.valueAsNumber;
+    if (this.#isLoading || !source?.slices.length || index === this.#shownIndex) return;
+    const isCurrent = () => this.#source?.run.run_id === source.run.run_id;
+    const label = index === 0 ? "start state" : `end of slice ${index - 1}`;
     this.#isLoading = true;
     this.#lastLoadTimeMs = performance.now();
     try {
-      const values = await fetchFloat64Array(
-        `v1/runs/${run.run_id}/blobs/${slice.sha256}?size_bytes=${8 * width * height}`);
+      const scale = this.#scale;
+      const [layer, ranges] = await Promise.all(
+        [fetchLayer(source, index), scale ? [scale] : fetchScaleSamples(source, index)]);
       if (isCurrent()) {
-        drawLayer(values, width, height, run.state_units.replace(/^deg(ree)?_?C$/, "°C"));
-        setText("map-label", `end of slice ${slice.slice_index}`);
-        this.#shownSlice = slice;
+        const keepsScale = scale && index < source.slices.length;
+        this.#scale = keepsScale ? scale : mergeRanges([layer, ...ranges]);
+        drawLayer(source.run, layer, this.#scale);
+        setText("map-label", label);
+        setText("map-time", formatModelTime(source.run, index));
+        this.#slider.ariaValueText = label;
+        this.#shownIndex = index;
       }
     } catch (error) {
-      if (isCurrent()) setText("map-label", `slice ${slice.slice_index}: ${error.message}`);
+      if (isCurrent()) setText("map-label", `${label}: ${error.message}`);
+      this.#shownIndex = null;
     }
     this.#isLoading = false;
-    if (this.#getSelectedSlice() !== slice) this.#loadSelectedSlice();
+    const hasMoved = this.#slider.valueAsNumber !== index &&
+      !(this.#followsLastSlice && index === source.slices.length);
+    if (!isCurrent() || hasMoved) this.#loadSelectedState();
   }
 }

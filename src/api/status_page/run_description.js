@@ -1,0 +1,81 @@
+// A run's facts and progress in words. Each `run` has its job's details and its activity.
+
+import { isActive } from "./api.js";
+import { createRunLink } from "./dom.js";
+import {
+  MISSING_VALUE, formatCount, formatDuration, formatErrorBound, formatFinishTime, formatQuantity,
+  formatWorkRatio, getErrorUnits, getRunLabel,
+} from "./format.js";
+
+function describeQueuedSlice(run, slice, findRun) {
+  const text = `Slice ${slice.slice_index} waits for a solve slot on ${slice.node}`;
+  const blockingId = slice.blocking_run_id;
+  if (!blockingId) return [text];
+  if (blockingId === run.run_id) return [`${text}, behind another task of this run`];
+  const blockingRun = findRun(blockingId) ?? { run_id: blockingId };
+  return [
+    `${text}, behind the ${blockingRun.priority === "urgent" ? "urgent " : ""}run `,
+    createRunLink(blockingId, getRunLabel(blockingRun)),
+    blockingRun.owner ? ` of ${blockingRun.owner}` : "",
+  ];
+}
+
+// Returns an array of strings and elements. `findRun(runId)` returns a listed run, if there is one.
+export function describeProgress(run, findRun) {
+  if (run.state === "failed") return [`Failed (${run.error.code}): ${run.error.message}`];
+  if (run.state === "complete") return ["Complete: every slice is certified and saved."];
+  if (run.state === "cancelled") {
+    return [`Cancelled after ${formatQuantity(run.accepted_count, "slice")}.`];
+  }
+  if (run.stall_cause) return [`Stalled: ${run.stall_cause}.`];
+  const frontier = run.activity.find((slice) => slice.phase !== "saving") ?? run.activity[0];
+  if (!frontier) return [`Slice ${run.accepted_count} has not reported its activity.`];
+  const solvingCount = run.activity.filter((slice) => slice.phase === "solving").length;
+  const suffix = `. Fine solves in progress: ${solvingCount}.`;
+  if (frontier.phase === "queued") return [...describeQueuedSlice(run, frontier, findRun), suffix];
+  const hasGang = frontier.phase === "solving" && frontier.gang_size > 1;
+  return [
+    `Later slices wait for slice ${frontier.slice_index}, which is ` +
+    `${frontier.phase.replaceAll("_", " ")} on ` +
+    `${hasGang ? `a gang of ${frontier.gang_size} slots` : frontier.node}${suffix}`,
+  ];
+}
+
+export function describeScheme({ method, solvers, reason }) {
+  const coarseSolvers = Object.entries(solvers).filter(([role]) => role !== "fine")
+    .map(([role, name]) => `, ${role} solver ${name}`);
+  return `Method ${method}${coarseSolvers.join("")}: ${reason}.`;
+}
+
+function describeErrorBound(run) {
+  const format = (value) => `${formatErrorBound(value)} ${getErrorUnits(run)}`.trim();
+  if (run.accepted_count === 0) return `${MISSING_VALUE} (tolerance ${format(run.tolerance)})`;
+  if (run.tolerance === 0 && run.error_bound === 0) return "0, bitwise equal to serial";
+  const relation = run.error_bound <= run.tolerance ? "within" : "above";
+  return `${format(run.error_bound)}, ${relation} tolerance ${format(run.tolerance)}`;
+}
+
+// Returns [term, value] pairs.
+export function listFacts(run) {
+  const savedPercent = Math.floor((100 * run.accepted_count) / run.slice_count);
+  const gangSize = Math.max(0, ...run.activity.map((slice) => slice.gang_size ?? 0));
+  return Object.entries({
+    Owner: run.owner,
+    Model: `${run.job.model.name} ${run.state_shape.toReversed().join("×")}`,
+    Steps: formatCount(run.step_count),
+    Saved: `${savedPercent}% of ${formatQuantity(run.slice_count, "slice")}`,
+    "Last saved": isActive(run) && run.last_saved_at_ms &&
+      `${formatDuration(Date.now() - run.last_saved_at_ms)} ago`,
+    "Error bound": describeErrorBound(run),
+    "Work ratio": formatWorkRatio(run),
+    Elapsed: formatDuration((run.finished_at_ms ?? Date.now()) - run.submitted_at_ms),
+    Finish: formatFinishTime(run),
+    Gang: isActive(run) && (gangSize > 0 ? formatQuantity(gangSize, "slot") : "none"),
+  }).filter(([, value]) => value);
+}
+
+// The file is named by the ID, which needs no shell quoting.
+export function formatFetchCommand(run) {
+  const command = `parareal fetch ${run.run_id} --output ${run.run_id}.nc`;
+  return run.state === "complete" ? command : `${command} --partial`;
+}

@@ -1,0 +1,61 @@
+// Everything about the nodes and runs that needs an operator's attention.
+
+import { isActive } from "./api.js";
+import { createRunLink, joinNodes } from "./dom.js";
+import { compareText, formatDuration, formatQuantity, getRunLabel } from "./format.js";
+import { acceptsWork, isDiskFull } from "./node_conditions.js";
+
+// A run that waits for solve slots has no stall_cause. It is reported once its next slice has taken
+// this long, and this many times as long as its mean slice.
+const MIN_OVERDUE_DURATION_MS = 8 * 60_000;
+const OVERDUE_FACTOR = 8;
+
+function isOverdue(run) {
+  if (!isActive(run) || run.stall_cause || !run.last_saved_at_ms) return false;
+  const meanSliceMs = (run.last_saved_at_ms - run.submitted_at_ms) / run.accepted_count;
+  const limitMs = Math.max(MIN_OVERDUE_DURATION_MS, OVERDUE_FACTOR * meanSliceMs);
+  return Date.now() - run.last_saved_at_ms > limitMs;
+}
+
+// Returns one warning per distinct result of `getCause`, which is falsy for a healthy item.
+function groupByCause(items, noun, getCause, createLabel) {
+  return [...Map.groupBy(items.filter(getCause), getCause)].map(([cause, group]) =>
+    [`${cause} (${formatQuantity(group.length, noun)}): `, ...joinNodes(group.map(createLabel))]);
+}
+
+function listNodeWarnings(nodes) {
+  const members = nodes.filter((node) => node.mode !== "removed")
+    .sort((left, right) => compareText(left.name, right.name));
+  const group = (getCause, createLabel = (node) => node.name) =>
+    groupByCause(members, "node", getCause, createLabel);
+  const domainCount = new Set(members.filter(acceptsWork).map((node) => node.failure_domain)).size;
+  const capacityWarning = [
+    "No node accepts work: each one is down, draining, faulty or out of disk space.",
+    "Only one failure domain accepts work, and saving a slice needs two.",
+  ][domainCount];
+  return [
+    ...(members.length > 0 && capacityWarning ? [[capacityWarning]] : []),
+    ...group((node) => node.condition === "down" && "Down"),
+    ...group((node) => node.alive && isDiskFull(node) && "Disk full or failing"),
+    ...group((node) => node.model_faults &&
+      `Workers fail for ${node.model_faults.map((fault) => fault.model).join(", ")}`),
+    ...group((node) => node.relayed_peers && "Broken links",
+      (node) => `${node.name} to ${node.relayed_peers.join(" and ")}`),
+  ];
+}
+
+function listRunWarnings(runs) {
+  const overdueCause = `No slice saved for over ${formatDuration(MIN_OVERDUE_DURATION_MS)}`;
+  return [
+    (run) => run.stall_cause && `Stalled: ${run.stall_cause}`,
+    (run) => run.state === "unavailable" && "No majority of the record's holders answers",
+    (run) => isOverdue(run) && overdueCause,
+    (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
+  ].flatMap((getCause) =>
+    groupByCause(runs, "run", getCause, (run) => createRunLink(run.run_id, getRunLabel(run))));
+}
+
+// Each warning is an array of strings and elements. Each node has its `condition`.
+export function listWarnings(nodes, runs) {
+  return [...listNodeWarnings(nodes), ...listRunWarnings(runs)];
+}
