@@ -5,6 +5,7 @@ import hashlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -81,10 +82,24 @@ def test_sigterm_under_load_exits_with_0_and_run_completes(start_cluster, make_j
             process.terminate()
         records = [json.loads(line) for line in process.stderr]
     assert process.returncode == 0
-    assert "stopping on signal 15" in [record["message"] for record in records]
+    assert records[-1]["message"] == "stopping on signal 15"
     cluster.start_nodes()
     cluster.run("wait", run_id)
     cluster.run("verify", run_id, "--serial")
+
+
+def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster):
+    cluster = start_cluster(3)
+    directory = get_node_directory(cluster, 2)
+    cluster.kill_node(2)
+    (directory / "data").rename(directory / "snapshot")
+    cluster.start_nodes()
+    cluster.kill_node(2)
+    shutil.rmtree(directory / "data")
+    (directory / "snapshot").rename(directory / "data")
+    process = run_daemon(directory / "node.toml")
+    assert process.returncode == 3
+    assert "another data directory" in process.stderr.splitlines()[-1]
 
 
 def test_killed_node_leaves_no_suspended_descendant(start_cluster, make_job, tmp_path):

@@ -58,6 +58,11 @@ std::string get_node_key(const DaemonConfig& config) {
   return config.node.name + ":" + std::filesystem::absolute(config.data_directory).string();
 }
 
+struct ExitStatus {
+  DaemonExitCode code = DaemonExitCode::kTerminated;
+  std::string reason;
+};
+
 // Has four threads: the event loop (Node, messages, API, workers' channels), the transfer loop
 // (blob transfers and file operations), the blob maintainer and the metadata committer.
 class Daemon {
@@ -86,9 +91,11 @@ class Daemon {
     return {};
   }
 
-  DaemonExitCode run() {
+  ExitStatus run() {
     signals_.async_wait([this](boost::system::error_code, int signal_number) {
-      logger_.write_log(LogLevel::kInfo, fmt::format("stopping on signal {}", signal_number));
+      if (exit_status_.reason.empty()) {
+        exit_status_.reason = fmt::format("stopping on signal {}", signal_number);
+      }
       event_loop_.stop();
     });
     const auto work_guard = asio::make_work_guard(transfer_loop_);
@@ -98,7 +105,7 @@ class Daemon {
     });
     event_loop_.run();
     transfer_loop_.stop();
-    return exit_code_;
+    return exit_status_;
   }
 
  private:
@@ -266,15 +273,14 @@ class Daemon {
   }
 
   void retire_node(const std::string& reason) {
-    logger_.write_log(LogLevel::kError, "stopping: " + reason);
-    exit_code_ = DaemonExitCode::kRetired;
+    exit_status_ = {DaemonExitCode::kRetired, "stopping: " + reason};
     retirement_timer_.expires_after(kRetirementDelay);
     retirement_timer_.async_wait([this](boost::system::error_code) { event_loop_.stop(); });
   }
 
   const DaemonConfig& config_;
   Logger& logger_;
-  DaemonExitCode exit_code_ = DaemonExitCode::kTerminated;
+  ExitStatus exit_status_;
   std::atomic<uint64_t> member_file_version_ = 0;
 
   // The loops' pending handlers own sockets, files and workers, which need these until the end.
@@ -299,18 +305,26 @@ class Daemon {
   std::unique_ptr<api::Server> server_;
 };
 
+ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {
+  Daemon daemon(config, logger);
+  if (const auto outcome = daemon.start(); !outcome) {
+    return {outcome.error().code == ErrorCode::kInvalidArgument
+                ? DaemonExitCode::kInvalidConfiguration
+                : DaemonExitCode::kStartFailed,
+            outcome.error().message};
+  }
+  return daemon.run();
+}
+
 }  // namespace
 
 DaemonExitCode run_daemon(const DaemonConfig& config) {
   Logger logger(stderr, config.node.name, config.log_level);
-  Daemon daemon(config, logger);
-  if (const auto outcome = daemon.start(); !outcome) {
-    logger.write_log(LogLevel::kError, outcome.error().message);
-    return outcome.error().code == ErrorCode::kInvalidArgument
-               ? DaemonExitCode::kInvalidConfiguration
-               : DaemonExitCode::kStartFailed;
-  }
-  return daemon.run();
+  // The daemon's threads have ended by now, so the reason is the last line of the log.
+  const auto [code, reason] = start_and_run(config, logger);
+  logger.write_log(code == DaemonExitCode::kTerminated ? LogLevel::kInfo : LogLevel::kError,
+                   reason);
+  return code;
 }
 
 }  // namespace parareal
