@@ -5,6 +5,7 @@ info:
   description: >
     Every node serves this API for the whole cluster. A client that gets 503 or no answer tries
     another node; every request is safe to repeat. Later versions may add response fields.
+    Every GET operation also answers HEAD.
 servers:
   - url: http://127.0.0.1:7401
 security:
@@ -146,6 +147,10 @@ paths:
           in: query
           description: Adds node_reference_count for the node with this name.
           schema: { type: string }
+        - name: active
+          in: query
+          description: 1 omits the ended runs, and saves the quorum read of each.
+          schema: { type: integer, enum: [0, 1] }
       responses:
         "200":
           description: The runs.
@@ -361,6 +366,7 @@ components:
         mode: { $ref: "#/components/schemas/NodeMode" }
         solve_slots: { type: integer }
         free_disk_bytes: { type: integer }
+        disk_full: { type: boolean, description: The node takes no work for lack of disk space. }
         models: { $ref: "#/components/schemas/Strings", description: Each is NAME@VERSION. }
         load: { type: number, description: The busy fraction of its slots; up to a minute old. }
         memory_bytes: { type: integer, description: The most that a worker can get. }
@@ -636,6 +642,7 @@ components:
                   kind: { type: string }
                   solver_index: { type: integer }
                   is_chain: { type: boolean }
+                  role: { enum: [task, member, collector] }
                   outcome: { enum: [finished, suspended, cancelled, failed] }
                   work: { type: number }
                   inputs: { $ref: "#/components/schemas/Strings", description: Digest prefixes. }

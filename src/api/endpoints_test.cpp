@@ -115,7 +115,21 @@ TEST_F(EndpointsTest, InvalidSubmissionNeverReachesTheNode) {
                            json{{"request_id", "r"}, {"job", unknown_model}}}) {
     EXPECT_EQ(call_endpoint("POST", "/v1/runs", body, 400)["error"]["code"], "invalid_argument");
   }
-  EXPECT_TRUE(backend.requests.empty());
+  // The validator reads the roster, to tell an invalid job from a node that lacks memory.
+  EXPECT_TRUE(std::ranges::all_of(backend.requests, &pb::ClientRequest::has_get_cluster));
+}
+
+TEST_F(EndpointsTest, OnlyTheFullListReadsEndedRuns) {
+  call_endpoint("GET", std::string("/v1/runs/") + kRunId);
+  call_endpoint("POST", "/v1/plan", {{"jobs", {make_job()}}});
+  call_endpoint("GET", "/v1/runs?active=1");
+  call_endpoint("GET", "/v1/runs?active=yes", nullptr, 400);
+  call_endpoint("GET", "/v1/runs");
+  std::vector<bool> omissions;
+  for (const pb::ClientRequest& request : backend.requests) {
+    if (request.has_list_runs()) omissions.push_back(request.list_runs().omit_ended_runs());
+  }
+  EXPECT_THAT(omissions, testing::ElementsAre(true, true, true, false));
 }
 
 TEST_F(EndpointsTest, FullValidationQueueRefusesAtOnceAndThenDrains) {

@@ -49,6 +49,8 @@ void add_protocol_metrics(MetricWriter& writer, const NodeStatistics& node) {
                     node.live_member_count);
   writer.add_sample("active_slices", "Slices that this node iterates.", node.active_slice_count);
   writer.add_sample("held_records", "Run records that this node holds.", node.held_record_count);
+  writer.add_sample("active_records", "Held records of running runs, or with work pending.",
+                    node.active_record_count);
   writer.add_sample("running_tasks", "Tasks that occupy a solve slot.", node.running_task_count);
   writer.add_sample("queued_tasks", "Tasks that wait for a solve slot.", node.queued_task_count);
   writer.add_sample("stolen_tasks_total", "Tasks moved to an idle node.", node.stolen_task_total);
@@ -138,7 +140,7 @@ Result<void> get_cluster_metrics(Service& service, const Request& /*request*/,
     add_forecast_metrics(writer, service.workload.predict_finish_times());
     respond(writer.make_response());
   };
-  service.workload.list_runs("", forward_errors<pb::ClientResponse>(respond, handle_list));
+  service.workload.list_runs({}, forward_errors<pb::ClientResponse>(respond, handle_list));
   return {};
 }
 

@@ -91,7 +91,7 @@ void respond_with_plan(Workload& workload, const std::vector<pb::Job>& jobs,
       respond(
           make_json_response(format_plan(inputs, samples, workload.predict_finish_times(inputs))));
     };
-    workload.list_runs("", forward_errors<pb::ClientResponse>(respond, handle_list));
+    workload.list_active_runs(forward_errors<pb::ClientResponse>(respond, handle_list));
   };
   if (!options.samples_solvers) return handle_samples({});
   workload.get_sampler().sample_jobs(jobs, handle_samples);

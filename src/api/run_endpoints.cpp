@@ -140,6 +140,8 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
 Result<void> list_runs(Service& service, const Request& request, const Responder& respond) {
   JsonReader query(request.query_parameters, "the query");
   const std::string node_name = query.get_text("node", kMaxHeaderSizeBytes, "");
+  const std::string active = query.get_text("active", kMaxHeaderSizeBytes, "0");
+  if (active != "0" && active != "1") query.refuse_value("active", "0 or 1");
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 
@@ -147,7 +149,10 @@ Result<void> list_runs(Service& service, const Request& request, const Responder
     respond(make_json_response(
         format_run_list(list, service.workload.predict_finish_times(), !node_name.empty())));
   };
-  service.workload.list_runs(node_name, forward_errors<pb::ClientResponse>(respond, handle_list));
+  pb::ClientRequest::ListRuns options;
+  options.set_referenced_node_name(node_name);
+  options.set_omit_ended_runs(active == "1");
+  service.workload.list_runs(options, forward_errors<pb::ClientResponse>(respond, handle_list));
   return {};
 }
 

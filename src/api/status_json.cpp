@@ -170,6 +170,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
                      {"mode", get_choice_name(kNodeModeNames, member.mode())},
                      {"solve_slots", member.solve_slot_count()},
                      {"free_disk_bytes", member.free_disk_bytes()},
+                     {"disk_full", member.is_disk_full()},
                      {"models", member.models()},
                      {"memory_bytes", member.memory_bytes()},
                      {"load", member.load()}});

@@ -20,11 +20,11 @@ constexpr std::chrono::seconds kSampleTimeout{3};
 Workload::Workload(Backend& backend, Scheduler schedule)
     : backend_(backend), schedule_(std::move(schedule)) {}
 
-void Workload::list_runs(const std::string& referenced_node_name,
+void Workload::list_runs(const pb::ClientRequest::ListRuns& options,
                          Callback<pb::ClientResponse> callback) {
   last_listing_time_ = std::chrono::steady_clock::now();
   pb::ClientRequest request;
-  request.mutable_list_runs()->set_referenced_node_name(referenced_node_name);
+  *request.mutable_list_runs() = options;
   send_node_request(
       backend_, request, [this, callback = std::move(callback)](Result<pb::ClientResponse> answer) {
         if (!answer) return callback(std::move(answer));
@@ -33,12 +33,18 @@ void Workload::list_runs(const std::string& referenced_node_name,
       });
 }
 
+void Workload::list_active_runs(Callback<pb::ClientResponse> callback) {
+  pb::ClientRequest::ListRuns options;
+  options.set_omit_ended_runs(true);
+  list_runs(options, std::move(callback));
+}
+
 void Workload::refresh_cache(const std::function<void()>& callback) {
   if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < kMaxCacheAge) {
     return callback();
   }
-  list_runs("", [finish = add_timeout(kRefreshTimeout, callback)](
-                    const Result<pb::ClientResponse>&) { finish(); });
+  list_active_runs([finish = add_timeout(kRefreshTimeout, callback)](
+                       const Result<pb::ClientResponse>&) { finish(); });
 }
 
 void Workload::record_run(const pb::RunStatus& run) {

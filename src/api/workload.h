@@ -30,9 +30,10 @@ class Workload {
  public:
   Workload(Backend& backend, Scheduler schedule);
 
-  // Lists all runs, and updates the cache from the answer before `callback` gets it.
-  void list_runs(const std::string& referenced_node_name, Callback<pb::ClientResponse> callback);
-  // Lists the runs unless the cache is recent. Calls `callback` within a second in any case.
+  // Lists runs, and updates the cache from the answer before `callback` gets it.
+  void list_runs(const pb::ClientRequest::ListRuns& options, Callback<pb::ClientResponse> callback);
+  void list_active_runs(Callback<pb::ClientResponse> callback);
+  // Lists the active runs unless the cache is recent. Calls `callback` within a second in any case.
   void refresh_cache(const std::function<void()>& callback);
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);

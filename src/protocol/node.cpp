@@ -224,6 +224,7 @@ NodeStatistics Node::get_statistics() const {
   }
   statistics.active_slice_count = components_->slices.get_slice_count();
   statistics.held_record_count = components_->records.get_record_count();
+  statistics.active_record_count = components_->records.get_active_record_count();
   statistics.running_task_count = components_->scheduler.get_running_count();
   statistics.queued_task_count =
       std::ssize(components_->scheduler.get_tasks()) - statistics.running_task_count;

@@ -38,7 +38,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
   if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
-      return submit_job(context_, blobs_, loads_, request, std::move(handler));
+      return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));
     case pb::ClientRequest::kGetRun:
       return route_request(context_, request.get_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kCancelRun:
@@ -134,6 +134,7 @@ pb::ClientResponse ClientService::describe_cluster() const {
     *status.mutable_models() = member.process().models();
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;
+    status.set_is_disk_full(member.process().is_disk_full());
     status.set_load(sample.load());
     *status.mutable_model_faults() = member.process().model_faults();
     *status.mutable_unreachable_names() = sample.unreachable_names();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/client/run_listing.h"
+#include "protocol/client/run_reservations.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/slices/blob_restorer.h"
@@ -35,6 +36,7 @@ class ClientService {
   BlobRestorer& copies_;
   const LoadTable& loads_;
   RunLister& lister_;
+  RunReservations reservations_{context_};
 };
 
 }  // namespace parareal

@@ -14,12 +14,13 @@ constexpr Intervals kNeighbourTimeout{1};
 // Merges the neighbours' catalogs, then collects every run's status, a bounded number at a time.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
-  Listing(NodeContext& context, const std::string& referenced_node_name,
+  Listing(NodeContext& context, const pb::ClientRequest::ListRuns& request,
           const std::vector<std::string>& unpublished_run_ids, ResponseHandler handler)
       : context_(context),
         handler_(std::move(handler)),
+        omits_ended_runs_(request.omit_ended_runs()),
         run_ids_(unpublished_run_ids.begin(), unpublished_run_ids.end()) {
-    request_.mutable_get_run()->set_referenced_node_name(referenced_node_name);
+    request_.mutable_get_run()->set_referenced_node_name(request.referenced_node_name());
   }
 
   void ask_neighbours(const std::vector<std::string>& names) {
@@ -57,10 +58,17 @@ class Listing : public std::enable_shared_from_this<Listing> {
           context_.runtime.get_name(), answered_count_, asked_count_)));
       return;
     }
-    response_.set_is_list_exhaustive(
-        have_equal_rosters_ && answered_count_ + 1 == context_.membership.get_roster().size());
-    for (const auto& [run_id, summary] : context_.catalog.get_table().get_entries()) {
-      if (!summary.is_deleted()) run_ids_.insert(run_id);
+    response_.set_is_list_exhaustive(!omits_ended_runs_ && have_equal_rosters_ &&
+                                     answered_count_ + 1 ==
+                                         context_.membership.get_roster().size());
+    if (omits_ended_runs_) {
+      for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
+        run_ids_.insert(run_id);
+      }
+    } else {
+      for (const auto& [run_id, summary] : context_.catalog.get_table().get_entries()) {
+        if (!summary.is_deleted()) run_ids_.insert(run_id);
+      }
     }
     advance_queries();
   }
@@ -83,7 +91,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
 
   void add_run(const std::string& run_id, pb::ClientResponse response) {
     --pending_count_;
-    if (!has_error(response, ErrorCode::kNotFound)) {
+    const bool is_omitted = omits_ended_runs_ && response.run().state() != pb::RUN_STATE_RUNNING;
+    if (!is_omitted && !has_error(response, ErrorCode::kNotFound)) {
       pb::RunStatus& run = *response_.add_runs() = std::move(*response.mutable_run());
       run.set_run_id(run_id);
       run.set_is_unavailable(response.error_code() != 0);
@@ -93,6 +102,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
 
   NodeContext& context_;
   ResponseHandler handler_;
+  bool omits_ended_runs_;
   pb::ClientRequest request_;
   std::set<std::string> run_ids_;
   size_t asked_count_ = 0;
@@ -122,8 +132,8 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
         context_.runtime.get_name(), live_count, roster.size())));
     return;
   }
-  std::make_shared<Listing>(context_, request.referenced_node_name(),
-                            records_.get_unpublished_run_ids(), std::move(handler))
+  std::make_shared<Listing>(context_, request, records_.get_unpublished_run_ids(),
+                            std::move(handler))
       ->ask_neighbours(neighbours_.get_live_names());
 }
 

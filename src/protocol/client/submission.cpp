@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "common/limits.h"
 #include "common/run_id.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/core/failure.h"
@@ -35,21 +34,13 @@ Result<void> check_failure_domains(const Membership& membership) {
       eligible_domains.size(), kRequiredCopyCount);
 }
 
-Result<void> check_capacity(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
-  int active_count = 0;
+Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
   int64_t available_bytes = 0;
-  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
-    if (context.catalog.has_ended(run_id) ||
-        count_surviving_holders(context.membership, summary) == 0) {
-      continue;
+  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *context.catalog.find(run_id);
+    if (count_surviving_holders(context.membership, summary) > 0) {
+      available_bytes -= summary.storage_bytes();
     }
-    ++active_count;
-    available_bytes -= summary.storage_bytes();
-  }
-  if (active_count >= kMaxActiveRunCount) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "the cluster has {} active runs; the limit is {}", active_count,
-                      kMaxActiveRunCount);
   }
   for (const pb::Member* member : context.membership.get_roster()) {
     if (context.membership.is_eligible(member->name())) {
@@ -105,11 +96,12 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   summary = choose_first_holders(context.membership, run_id);
   summary.set_version(1);
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
-  RETURN_IF_ERROR(check_capacity(context, loads, summary.storage_bytes()));
+  RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes()));
   return value;
 }
 
-// Stores the inputs on the first holders, then decides version 1, then has a holder confirm it.
+// Reserves an active run, stores the inputs on the first holders, decides version 1, and has a
+// holder confirm it.
 class Creation : public std::enable_shared_from_this<Creation> {
  public:
   Creation(NodeContext& context, pb::Register value, pb::ClientRequest request,
@@ -119,12 +111,18 @@ class Creation : public std::enable_shared_from_this<Creation> {
         request_(std::move(request)),
         handler_(std::move(handler)) {}
 
-  void copy_inputs() {
+  void start(RunReservations& reservations) {
+    reservations.reserve_run(value_.summary().run_id(),
+                             std::bind_front(&Creation::handle_reservation, shared_from_this()));
+  }
+
+ private:
+  void handle_reservation(pb::ClientResponse response) {
+    if (response.error_code() != 0) return handler_(std::move(response));
     distribute_inputs(context_, value_,
                       std::bind_front(&Creation::handle_inputs, shared_from_this()));
   }
 
- private:
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) return propose(/*round=*/1);
     handler_(make_unavailable_response(context_.membership, value_.summary()));
@@ -162,7 +160,8 @@ class Creation : public std::enable_shared_from_this<Creation> {
 }  // namespace
 
 void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
-                const pb::ClientRequest& request, ResponseHandler handler) {
+                RunReservations& reservations, const pb::ClientRequest& request,
+                ResponseHandler handler) {
   const std::string run_id = compute_run_id(request.submit().request_id());
   if (context.catalog.find(run_id)) {
     route_request(context, run_id, request, std::move(handler));
@@ -174,7 +173,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
     return;
   }
   std::make_shared<Creation>(context, std::move(*value), request, std::move(handler))
-      ->copy_inputs();
+      ->start(reservations);
 }
 
 }  // namespace parareal

@@ -21,6 +21,7 @@ Catalog::Catalog(MetadataWriter& metadata, const StoredState& stored_state)
     : table_("run/", metadata) {
   for (const auto& summary : load_messages<pb::RunSummary>(stored_state, table_.get_key_prefix())) {
     table_.restore(summary.run_id(), summary);
+    if (!has_ended(summary.run_id())) active_run_ids_.insert(summary.run_id());
   }
 }
 
@@ -41,7 +42,13 @@ void Catalog::merge(const pb::RunSummary& summary, bool is_rumor) {
   const bool has_same_state =
       known && known->state() == summary.state() && known->is_deleted() == summary.is_deleted();
   table_.put(summary.run_id(), summary, is_rumor);
+  for (const Listener& listener : summary_listeners_) listener(summary);
   if (has_same_state) return;
+  if (has_ended(summary.run_id())) {
+    active_run_ids_.erase(summary.run_id());
+  } else {
+    active_run_ids_.insert(summary.run_id());
+  }
   for (const Listener& listener : listeners_) listener(summary);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "protocol/membership/gossip_table.h"
@@ -23,14 +24,22 @@ class Catalog {
   // Both are false for an unknown run.
   bool has_ended(const std::string& run_id) const;
   bool is_deleted(const std::string& run_id) const;
+  // The runs that have not ended.
+  const std::set<std::string>& get_active_run_ids() const { return active_run_ids_; }
 
   // `listener` is called when a run appears, ends or is deleted, but not when its holders change.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+  // `listener` is called for every change of a summary.
+  void add_summary_listener(Listener listener) {
+    summary_listeners_.push_back(std::move(listener));
+  }
   void merge(const pb::RunSummary& summary, bool is_rumor);
 
  private:
   GossipTable<pb::RunSummary> table_;
+  std::set<std::string> active_run_ids_;
   std::vector<Listener> listeners_;
+  std::vector<Listener> summary_listeners_;
 };
 
 bool is_holder(const pb::RunSummary& summary, const pb::NodeReference& node);

@@ -1,6 +1,7 @@
 // A persistent table that every node replicates whole.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <set>
@@ -58,7 +59,8 @@ class GossipTable {
 
   // Appends the entries of every bucket whose hash differs from the peer's.
   void collect_differences(const BucketHashes& peer_hashes, Entries& output) const {
-    if (peer_hashes.size() != kBucketCount) return;
+    if (peer_hashes.size() != kBucketCount || std::ranges::equal(peer_hashes, bucket_hashes_))
+      return;
     for (const auto& [key, entry] : entries_) {
       const int index = get_bucket_index(key);
       if (bucket_hashes_[index] != peer_hashes[index]) *output.Add() = entry;

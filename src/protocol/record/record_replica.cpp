@@ -23,15 +23,18 @@ constexpr double kMillisecondsPerDay = 86'400'000;
 }  // namespace
 
 RecordReplica::RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies,
-                             RecordState state, bool is_caught_up)
+                             TickSchedule& ticks, RecordState state, bool is_caught_up)
     : context_(context),
       blobs_(blobs),
       copies_(copies),
+      ticks_(ticks),
       state_(std::move(state)),
       advance_call_(context.runtime, [this] { advance(); }),
       sync_(context, blobs, state_, is_caught_up, advance_call_),
       repair_(context, state_, advance_call_),
-      published_at_(context.runtime.get_time()) {}
+      published_at_(context.runtime.get_time()) {
+  ticks_.resume(state_.get_run_id());
+}
 
 void RecordReplica::adopt_register(const pb::Register& decided) {
   sync_.adopt_register(decided);
@@ -113,7 +116,9 @@ void RecordReplica::handle_tick() {
   const bool has_view_changed = std::exchange(view_version_, view_version) != view_version;
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
   if (is_retry_due) store_inputs();
-  if (is_retry_due || has_view_changed || !sync_.is_idle() || !decisions_.empty()) advance();
+  if (is_retry_due || has_view_changed || are_ticks_suspended_ || !sync_.is_idle() ||
+      !decisions_.empty())
+    advance();
 }
 
 bool RecordReplica::has_expired() const {
@@ -128,6 +133,8 @@ bool RecordReplica::has_expired() const {
 }
 
 void RecordReplica::advance() {
+  // The register was published for as long as ticks were suspended.
+  if (are_ticks_suspended_) published_at_ = context_.runtime.get_time();
   commit_batch_if_due();
   const pb::RunSummary& summary = state_.get_summary();
   const bool exists = is_created(summary) && context_.is_ready;
@@ -149,6 +156,22 @@ void RecordReplica::advance() {
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
   sync_.advance(is_acting);
+
+  are_ticks_suspended_ = can_suspend_ticks(is_acting);
+  if (are_ticks_suspended_) {
+    ticks_.suspend(state_.get_run_id(), is_acting ? get_expiry_time_ms() : std::nullopt);
+  } else {
+    ticks_.resume(state_.get_run_id());
+  }
+}
+
+bool RecordReplica::can_suspend_ticks(bool is_acting) const {
+  const pb::RunSummary& summary = state_.get_summary();
+  if (summary.state() == pb::RUN_STATE_RUNNING || !context_.is_ready) return false;
+  const pb::RunSummary* published = context_.catalog.find(summary.run_id());
+  return published && !is_newer_summary(summary, *published) && !has_expired() && sync_.is_idle() &&
+         sync_.has_inputs() && (!is_acting || repair_.is_idle()) && decisions_.empty() &&
+         context_.runtime.has_elapsed(failed_decision_time_, kRetryPeriod);
 }
 
 bool RecordReplica::is_acting_holder() const {

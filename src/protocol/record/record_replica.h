@@ -9,6 +9,7 @@
 
 #include "protocol/record/record_repair.h"
 #include "protocol/record/record_sync.h"
+#include "protocol/record/tick_schedule.h"
 #include "protocol/slices/blob_restorer.h"
 
 namespace parareal {
@@ -18,8 +19,8 @@ class RecordReplica {
   // Edits the register; returns false if it needs no edit. May be called several times.
   using Change = std::function<bool(pb::Register& value)>;
 
-  RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies, RecordState state,
-                bool is_caught_up);
+  RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies, TickSchedule& ticks,
+                RecordState state, bool is_caught_up);
 
   const RecordState& get_state() const { return state_; }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
@@ -51,6 +52,8 @@ class RecordReplica {
   void commit_batch_if_due();
   void advance();
   bool is_acting_holder() const;
+  // Whether the `advance` that has just run left nothing that a tick could continue.
+  bool can_suspend_ticks(bool is_acting) const;
   // Whether apply_due_change may have something to do, or the register is not published.
   bool needs_decision(bool is_acting);
   void advance_decision();
@@ -66,12 +69,14 @@ class RecordReplica {
   NodeContext& context_;
   BlobTable& blobs_;
   BlobRestorer& copies_;
+  TickSchedule& ticks_;
   RecordState state_;
   DeferredCall advance_call_;
   RecordSync sync_;
   RecordRepair repair_;
   // When the catalog last had this replica's register.
   Instant published_at_;
+  bool are_ticks_suspended_ = false;  // As of the last `advance`.
 
   std::vector<RecordSync::ConfirmationHandler> batched_handlers_;
   std::vector<pb::SavedSlice> batched_slices_;

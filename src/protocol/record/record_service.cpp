@@ -21,7 +21,8 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     const std::string run_id = stored.decided().summary().run_id();
     if (!is_valid_register(stored.decided(), run_id)) continue;
     replicas_[run_id] = std::make_unique<RecordReplica>(
-        context, blobs, copies, RecordState(context.metadata, std::move(stored), stored_state),
+        context, blobs, copies, ticks_,
+        RecordState(context.metadata, std::move(stored), stored_state),
         /*is_caught_up=*/false);
   }
   const auto set_handler = [&](pb::Envelope::BodyCase body_case, auto method) {
@@ -38,14 +39,18 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   set_handler(pb::Envelope::kVoteRequest, &RecordService::handle_vote_request);
   set_handler(pb::Envelope::kRecordReport, &RecordService::handle_report);
   set_handler(pb::Envelope::kForwardedRequest, &RecordService::handle_forwarded_request);
+  context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
+    if (replicas_.contains(summary.run_id())) ticks_.resume(summary.run_id());
+  });
   runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
 }
 
 std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
   std::vector<pb::RunSummary> runs;
-  for (const auto& [run_id, replica] : replicas_) {
+  // Only a published replica suspends its ticks.
+  for (const std::string& run_id : ticks_.get_run_ids()) {
     if (context_.catalog.find(run_id)) continue;
-    const RecordState& state = replica->get_state();
+    const RecordState& state = replicas_.at(run_id)->get_state();
     if (is_created(state.get_summary())) {
       runs.push_back(state.get_summary());
     } else if (state.get_acceptor().has_accepted_value()) {
@@ -70,13 +75,19 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 }
 
 void RecordService::handle_tick() {
-  std::erase_if(replicas_, [](const auto& entry) {
-    RecordReplica& replica = *entry.second;
-    if (!replica.has_expired()) return false;
-    replica.erase();
-    return true;
-  });
-  for (const auto& [run_id, replica] : replicas_) replica->handle_tick();
+  if (ticks_.take_invalidation()) {
+    for (const auto& [run_id, replica] : replicas_) ticks_.resume(run_id);
+  }
+  for (const std::string& run_id : ticks_.get_run_ids()) {
+    RecordReplica& replica = *replicas_.at(run_id);
+    if (replica.has_expired()) {
+      replica.erase();
+      replicas_.erase(run_id);
+      ticks_.suspend(run_id);
+    } else {
+      replica.handle_tick();
+    }
+  }
 }
 
 RecordReplica* RecordService::find_replica(const std::string& run_id) {
@@ -95,7 +106,7 @@ RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::
     return nullptr;
   }
   // Before version 1 there is nothing to catch up with.
-  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_,
+  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_,
                                                  RecordState(context_.metadata, decided),
                                                  !is_created(decided.summary()));
   return (replicas_[run_id] = std::move(replica)).get();

@@ -16,6 +16,7 @@ class RecordService {
                 const StoredState& stored_state);
 
   size_t get_record_count() const { return replicas_.size(); }
+  size_t get_active_record_count() const { return ticks_.get_run_ids().size(); }
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
@@ -45,6 +46,7 @@ class RecordService {
   NodeContext& context_;
   BlobTable& blobs_;
   BlobRestorer& copies_;
+  TickSchedule ticks_{context_};
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
 };
 

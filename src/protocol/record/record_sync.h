@@ -35,7 +35,9 @@ class RecordSync {
   // Whether the holders that have caught up at this version are a majority of `summary`'s.
   bool has_majority_of(const pb::RunSummary& summary) const;
 
-  // Whether a quorum has stored the job's inputs, as of their last replies.
+  // Whether this node has stored the job's inputs.
+  bool has_inputs() const;
+  // Whether a quorum has stored them, as of their last replies.
   bool has_inputs_on_quorum() const;
   // The same for at least one holder that is not retired.
   bool has_inputs_on_any_holder() const;
@@ -83,7 +85,6 @@ class RecordSync {
 
   pb::RecordSync describe_state(uint64_t peer_version, std::span<const uint32_t> peer_revisions,
                                 bool include_slices) const;
-  bool has_inputs() const;
   void merge(const pb::RecordSync& sync);
   void call_peer(const pb::NodeReference& holder, Peer& peer);
   void handle_reply(Peer& peer, uint64_t call_number, const pb::Envelope& reply);

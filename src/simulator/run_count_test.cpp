@@ -1,0 +1,90 @@
+// The limit on active runs, and the cost of ended ones.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "common/limits.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(RunCountTest, ConcurrentSubmissionsFillTheLimitExactly) {
+  Scenario scenario(
+      {.node_count = 3, .problem = {.step_count = 10, .slice_count = 1}, .solve_duration = 1h});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  constexpr int kExcessCount = 30;
+  std::vector<std::string> run_ids;
+  int refusal_count = 0;
+  for (int index = 0; index < kMaxActiveRunCount + kExcessCount; ++index) {
+    cluster.send_request(scenario.get_node(index % 3),
+                         make_submit_request(fmt::format("run-{}", index), scenario.get_job()),
+                         [&](const pb::ClientResponse& response) {
+                           if (response.has_run()) run_ids.push_back(response.run().run_id());
+                           refusal_count += has_error(response, ErrorCode::kResourceExhausted);
+                         });
+  }
+  scenario.get_loop().run_for(5s);
+  ASSERT_EQ(run_ids.size(), kMaxActiveRunCount);
+  EXPECT_EQ(refusal_count, kExcessCount);
+
+  cluster.execute_request(make_cancel_request(run_ids.front()));
+  scenario.get_loop().run_for(1s);
+  EXPECT_TRUE(cluster.execute_request(make_submit_request("next", scenario.get_job())).has_run());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RunCountTest, SubmissionSucceedsWhileTheReservingNodeIsSilent) {
+  Scenario scenario;
+  scenario.get_node(0).crash(CrashKind::kPowerLoss);
+  scenario.get_cluster().send_request(scenario.get_node(1),
+                                      make_submit_request("unreserved", scenario.get_job()),
+                                      [](const pb::ClientResponse&) {});
+  const pb::ClientRequest request = make_submit_request("reserved", scenario.get_job());
+  EXPECT_TRUE(scenario.get_cluster().execute_request(scenario.get_node(1), request).has_run());
+}
+
+TEST(RunCountTest, ListOfActiveRunsSendsNoMessageAboutAnEndedRun) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  const pb::RunStatus active_run =
+      cluster.execute_request(make_submit_request("active", scenario.get_job())).run();
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    EXPECT_NE(parse_envelope(message).run_id(), scenario.get_run_id());
+  });
+  pb::ClientRequest request = make_list_request();
+  request.mutable_list_runs()->set_omit_ended_runs(true);
+  const pb::ClientResponse list = cluster.execute_request(request);
+  ASSERT_EQ(list.runs_size(), 1) << scenario.get_violation();
+  EXPECT_EQ(list.runs(0).run_id(), active_run.run_id());
+}
+
+TEST(RunCountTest, EndedRunGetsNoTicksButIsStillRepairedAndExpires) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  pb::Job job = scenario.get_job();
+  job.set_retention_days(5.0 / (24 * 60));
+  const std::string run_id =
+      cluster.execute_request(make_submit_request("run", job)).run().run_id();
+  cluster.wait_for_outcome(run_id, 10min);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+
+  scenario.get_node(1).crash(CrashKind::kPowerLoss);
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+  const pb::RunStatus run = cluster.execute_request(make_get_request(run_id)).run();
+  EXPECT_EQ(run.state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(run.degraded_slice_count(), 0);
+
+  scenario.get_loop().run_for(3min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
