@@ -111,4 +111,4 @@ def test_page_follows_drains_until_a_run_stalls(browser, start_cluster, make_job
         cluster.run("cluster", "drain", f"node-{index}", "--no-wait")
     browser.wait_for_text("#warnings", "No node accepts work")
     browser.wait_for_text("#warnings", "Stalled: no live, active node")
-    assert browser.get_text("[data-key=node-2] .details") == "not yet safe to stop"
+    assert browser.get_texts("#node-rows .details").count("not yet safe to stop") >= 2

@@ -9,7 +9,12 @@ const DRAIN_CONFIRMATION_COUNT = 2;
 // referred to it. `previousCounts` is the last such result, or null.
 export async function loadDrainConfirmations(nodes, previousCounts) {
   const counts = new Map();
-  for (const { name } of nodes.filter((node) => node.mode === "draining")) {
+  for (const { name, alive } of nodes.filter((node) => node.mode === "draining")) {
+    // A new run's record briefly names a stopped node too, but stores nothing on it.
+    if (!alive && previousCounts?.get(name) >= DRAIN_CONFIRMATION_COUNT) {
+      counts.set(name, DRAIN_CONFIRMATION_COUNT);
+      continue;
+    }
     const { runs } = await fetchJson(`v1/runs?node=${encodeURIComponent(name)}`);
     const isUnreferenced = runs.every((run) => run.node_reference_count === 0);
     counts.set(name, isUnreferenced ? (previousCounts?.get(name) ?? 0) + 1 : 0);

@@ -30,6 +30,7 @@ Members list_candidates(const pb::RunSummary& summary, const Membership& members
     // Replacing a dead domain by more nodes of two others would tolerate no further domain's loss.
     const bool is_awaited = usable_domains.size() < kMinRedundantDomainCount &&
                             !usable_domains.contains(member->process().failure_domain()) &&
+                            member->mode() == pb::NODE_MODE_ACTIVE &&
                             !membership.is_alive(holder) && !membership.is_retired(holder);
     if (is_awaited || !membership.needs_replacement(holder)) {
       candidates.push_back(member);
@@ -45,6 +46,7 @@ bool may_remove_holder(const pb::RunSummary& summary, const Membership& membersh
   if (summary.holders_size() <= kMinHolderCount) return false;
   if (membership.is_retired(holder)) return true;
   if (!membership.is_alive(holder)) {
+    if (membership.find(holder.name())->mode() != pb::NODE_MODE_ACTIVE) return true;
     // A small group keeps the only holder of a failure domain, which may return.
     return summary.holders_size() > kMaxSmallGroupSize ||
            std::ranges::any_of(group, [&](const pb::Member* member) {
@@ -52,9 +54,11 @@ bool may_remove_holder(const pb::RunSummary& summary, const Membership& membersh
                     membership.get_failure_domain(holder.name());
            });
   }
-  return membership.needs_replacement(holder) ||
-         std::ranges::all_of(summary.holders(),
-                             [&](const auto& other) { return membership.is_alive(other); });
+  const int64_t live_count = std::ranges::count_if(
+      summary.holders(), [&](const auto& other) { return membership.is_alive(other); });
+  const bool keeps_live_majority = 2 * (live_count - 1) > summary.holders_size() - 1;
+  return live_count == summary.holders_size() ||
+         (keeps_live_majority && membership.needs_replacement(holder));
 }
 
 }  // namespace

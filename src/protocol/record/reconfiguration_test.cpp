@@ -81,6 +81,19 @@ TEST(ReconfigurationTest, RecordWithoutSpareNodesShrinksToFiveHolders) {
   EXPECT_EQ(value.summary().holders_size(), 5);
 }
 
+TEST(ReconfigurationTest, DrainNeverLeavesARecordWithoutALiveMajority) {
+  TestCluster test(3, 3);
+  Membership& membership = test.context.membership;
+  pb::Register value = make_register(test, 3);
+  test.kill_node("node1");
+  membership.set_mode("node2", pb::NODE_MODE_DRAINING);
+  EXPECT_FALSE(reconfigure_replicas(value, membership));
+
+  membership.set_mode("node1", pb::NODE_MODE_DRAINING);
+  EXPECT_EQ(reconfigure_fully(value, membership), 1);
+  EXPECT_EQ(value.summary().holders(1).name(), "node2");
+}
+
 TEST(ReconfigurationTest, QuorumShrinksOnlyOnceAMajorityIsRetired) {
   TestCluster test(5, 5);
   Membership& membership = test.context.membership;
