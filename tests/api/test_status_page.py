@@ -99,6 +99,8 @@ def test_map_shows_each_state_with_its_date_on_one_scale_and_north_up(browser, s
     browser.wait_for_text("#map-label", "end of slice 1")
     assert browser.get_text("#map-time") == "2024-03-04 22:10"  # 781 steps, and no 29 February.
     assert browser.get_texts(".map-scale span") == ["35.1 °C", "10.1 °C"]
+    browser.get_element("#map-fit").click()
+    assert browser.get_text("#map-maximum") == "30.0 °C"
     assert browser.get_map_pixel(LAND_WIDTH - 1, 0)[3] == 0
     north, south = (browser.get_map_pixel(LAND_WIDTH, y) for y in (0, GRID_SIZE - 1))
     assert north[2] > north[0] and south[0] > south[2]

@@ -91,6 +91,7 @@ export class SurfaceMap {
   #scale = null; // {minimum, maximum}. Only a newly saved slice widens it.
   #followsLastSlice = true;
   #shownIndex = null;
+  #shownLayer = null;
   #lastLoadTimeMs = -Infinity;
   #isLoading = false;
 
@@ -100,10 +101,11 @@ export class SurfaceMap {
       this.#followsLastSlice = this.#slider.value === this.#slider.max;
       this.#loadSelectedState();
     });
+    getElement("map-fit").addEventListener("change", () => this.#drawShownLayer());
   }
 
   clear() {
-    this.#source = this.#scale = this.#shownIndex = null;
+    this.#source = this.#scale = this.#shownIndex = this.#shownLayer = null;
     this.#followsLastSlice = true;
     this.#lastLoadTimeMs = -Infinity;
     drawImage(getElement("map-image"), 1, 1, () => null);
@@ -122,6 +124,12 @@ export class SurfaceMap {
     }
   }
 
+  #drawShownLayer() {
+    if (!this.#shownLayer) return;
+    const scale = getElement("map-fit").checked ? this.#shownLayer : this.#scale;
+    drawLayer(this.#source.run, this.#shownLayer, scale);
+  }
+
   // Loads one selection at a time, and then continues with the latest.
   async #loadSelectedState() {
     const source = this.#source;
@@ -138,7 +146,8 @@ export class SurfaceMap {
       if (isCurrent()) {
         const keepsScale = scale && index < source.slices.length;
         this.#scale = keepsScale ? scale : mergeRanges([layer, ...ranges]);
-        drawLayer(source.run, layer, this.#scale);
+        this.#shownLayer = layer;
+        this.#drawShownLayer();
         setText("map-label", label);
         setText("map-time", formatModelTime(source.run, index));
         this.#slider.ariaValueText = label;
