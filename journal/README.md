@@ -29,6 +29,8 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [real-night](real-night.md) | Where does the time go on real machines? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
+| [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
+| [page-staleness](page-staleness.md) | When may the status page call a cluster healthy? |
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk, or the loss of many machines? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
