@@ -426,9 +426,9 @@ TEST_F(GangAttemptTest, ArtificialCostDoesNotElapseWhileSuspended) {
   run_for(500ms);
   node.members->resume_member(1);
   expect_unsplit_results();
-  EXPECT_GE(Clock::now() - start_time, 1s);
-  EXPECT_GE(node.timings[0].members[1].busy_time, 500ms);
-  EXPECT_LT(node.timings[0].members[1].busy_time, 1s);
+  const auto busy_time = node.timings[0].members[1].busy_time;
+  EXPECT_GE(busy_time, 500ms);
+  EXPECT_GE(Clock::now() - start_time, busy_time + 500ms);
 }
 
 TEST_F(GangAttemptTest, FirstSolveOfEachAttemptHasHints) {
