@@ -1,11 +1,13 @@
 # parareal_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...]
-#                        [LAYERS subdirectory...] [EXCLUDE source...])
+#                        [LAYERS subdirectory...] [EXCLUDE source...] [TEST_SHARD_COUNT count])
 #
 # Builds the current directory as the static library parareal_NAME. Its *.proto files are compiled
 # too, *_main.cpp files are left to the caller, and *_test.cpp files become the test NAME_test.
 # LAYERS adds subdirectories, lowest first. The build fails if one includes a header of a later one.
+# TEST_SHARD_COUNT divides NAME_test among that many processes, which ctest runs in parallel.
 function(parareal_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS;LAYERS;EXCLUDE")
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" TEST_SHARD_COUNT
+                        "DEPENDS;TEST_DEPENDS;LAYERS;EXCLUDE")
   list(TRANSFORM argument_LAYERS APPEND /*.cpp OUTPUT_VARIABLE source_patterns)
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp ${source_patterns})
   list(REMOVE_ITEM sources "" ${argument_EXCLUDE})
@@ -51,7 +53,16 @@ function(parareal_add_component name)
                           ${PROJECT_BINARY_DIR}/test_bin)
     target_link_libraries(${name}_test PRIVATE parareal_${name} ${argument_TEST_DEPENDS}
                           GTest::gmock GTest::gtest_main ${RAPIDCHECK_LIBRARY})
-    add_test(NAME ${name}_test COMMAND ${name}_test)
-    set_tests_properties(${name}_test PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    if(argument_TEST_SHARD_COUNT)
+      math(EXPR last_shard_index "${argument_TEST_SHARD_COUNT} - 1")
+      foreach(shard_index RANGE ${last_shard_index})
+        add_test(NAME ${name}_test_${shard_index} COMMAND ${name}_test)
+        set_property(TEST ${name}_test_${shard_index} PROPERTY ENVIRONMENT RC_PARAMS=seed=1
+                     GTEST_TOTAL_SHARDS=${argument_TEST_SHARD_COUNT} GTEST_SHARD_INDEX=${shard_index})
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+      set_property(TEST ${name}_test PROPERTY ENVIRONMENT RC_PARAMS=seed=1)
+    endif()
   endif()
 endfunction()

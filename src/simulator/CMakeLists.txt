@@ -3,7 +3,7 @@ if(NOT PARAREAL_BUILD_TESTS)
 endif()
 
 parareal_add_component(simulator DEPENDS parareal_protocol parareal_standard_cases parareal_forecast parareal_ocean_heat
-                                         protobuf::libprotobuf)
+                                         protobuf::libprotobuf TEST_SHARD_COUNT 16)
 
 # The protocol's messages have no reflection, so the event log reads their descriptors from a file.
 file(GLOB protocol_schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.proto)
