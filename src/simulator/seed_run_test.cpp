@@ -5,13 +5,16 @@
 namespace parareal::simulator {
 namespace {
 
-TEST(SeedRunTest, FixedSeedsKeepEveryGuarantee) {
-  for (uint64_t seed = 0; seed < 500; ++seed) {
-    EXPECT_EQ(run_seed(seed).violation.value_or(""), "") << "parareal-simulate replay " << seed;
-  }
+// One test per seed, so that the shards divide them.
+using SeedRunTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(FixedSeeds, SeedRunTest, testing::Range(0, 500));
+
+TEST_P(SeedRunTest, KeepsEveryGuarantee) {
+  const int seed = GetParam();
+  EXPECT_EQ(run_seed(seed).violation.value_or(""), "") << "parareal-simulate replay " << seed;
 }
 
-TEST(SeedRunTest, SeedReplaysExactlyWithAndWithoutLog) {
+TEST(SeedReplayTest, SeedReplaysExactlyWithAndWithoutLog) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     std::FILE* log_file = std::tmpfile();
     ASSERT_NE(log_file, nullptr);
