@@ -17,7 +17,8 @@ BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
 TEST_MODEL_ENVIRONMENT = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "end_to_end_models"}
 TIMEOUT_S = 300
 
-SMALL_JOB = {"steps": 4000, "slices": 16, "model": {"grid": [16, 12, 6]}}
+# With splitting, so short a job would use the sequential method, whose error bounds are all 0.
+SMALL_JOB = {"steps": 4000, "slices": 16, "splitting": False, "model": {"grid": [16, 12, 6]}}
 # Saves a slice about every 0.2 s on any number of nodes, and lasts 100 s: for tests that cancel it.
 SLOW_JOB = {
     "steps": 5000,

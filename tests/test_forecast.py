@@ -3,7 +3,13 @@
 import pytest
 from harness import wait_until
 
-JOB = {"steps": 4000, "slices": 1000, "tolerance": 0, "model": {"grid": [48, 40, 6]}}
+JOB = {
+    "splitting": True,
+    "steps": 4000,
+    "slices": 1000,
+    "tolerance": 0,
+    "model": {"grid": [48, 40, 6]},
+}
 COST = {"step_cost_us": 100000, "mode": "sleep"}
 
 

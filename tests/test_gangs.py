@@ -16,6 +16,7 @@ GANG_JOB = {
     "steps": 480,
     "slices": 24,
     "tolerance": 0,
+    "splitting": True,
     "model": {"grid": [48, 40, 6], "convection": True},
 }
 

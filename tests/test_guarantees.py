@@ -38,8 +38,8 @@ def test_zero_tolerance_equals_serial_at_one_fine_solve_per_slice(cluster, make_
 @pytest.mark.parametrize("node_count", [2, 5, 32])
 def test_result_equals_in_process_executor_on_any_node_count(start_cluster, make_job, node_count):
     cluster = start_cluster(node_count)
-    for schedule in ("throughput", "latency"):
-        job = make_job(slices=20, schedule=schedule)
+    for keys in ({"schedule": "throughput"}, {"schedule": "latency"}, {"splitting": True}):
+        job = make_job(slices=20, **keys)
         expected = cluster.read_json("run", "--in-process", job)["slices"]
         events = cluster.get_accepted_events(cluster.submit(job))
         assert [(event["sha256"], event["error_bound"]) for event in events] == [

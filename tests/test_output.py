@@ -8,7 +8,12 @@ import xarray
 from harness import SLOW_JOB, TEST_MODEL_ENVIRONMENT, Client, write_job
 
 # 70 days of 144 steps, in slices that end inside days and months.
-JOB = {"steps": 10080, "slices": 16, "model": {"grid": [24, 16, 6], "start_date": "2021-01-20"}}
+JOB = {
+    "steps": 10080,
+    "slices": 16,
+    "splitting": True,
+    "model": {"grid": [24, 16, 6], "start_date": "2021-01-20"},
+}
 REGION = {"depth_index": [0, 3], "x": [10000, 90000]}
 OUTPUT = {"means": "month", "snapshots": "20 days", "region": REGION}
 SERIES_VARIABLES = ["temperature", "ocean_heat_content", "error_bound"]
