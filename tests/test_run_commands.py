@@ -80,7 +80,7 @@ def test_status_and_list_describe_run(cluster, make_job):
 
 
 def test_plan_and_status_name_the_same_scheme(cluster, make_job):
-    job = make_job(steps=40000, slices=100, tolerance=1e-2)
+    job = make_job(steps=40000, slices=100, tolerance=1e-2, splitting=True)
     [planned] = cluster.read_json("plan", job)["jobs"]
     run_id = cluster.complete_run(job)
     status = cluster.read_json("status", run_id)
