@@ -12,6 +12,7 @@ from pathlib import Path
 from .checker import compute_references, find_violations, summarize_history
 from .client_config import read_client_config
 from .inventory import merge_disk_scans, scan_disk
+from .local_cluster import ClusterOptions
 from .local_run import record_local_history
 from .operations import HistoryWriter, Operation, read_history
 from .recorder import RecorderOptions, record_history
@@ -47,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
         "local", parents=[recording], help="record on a local cluster with faults, and check"
     )
     local.add_argument("--nodes", type=int, default=7, choices=range(5, 129), metavar="5..128")
+    local.add_argument("--solve-slots", type=int, default=3, help="of each node")
     local.add_argument("--heartbeat-interval-ms", type=int, default=200)
     local.add_argument(
         "--corruptions", type=int, help="inject only this many corruptions of data directories"
@@ -115,8 +117,7 @@ def main() -> int:
         record_local_history(
             make_recorder_options(arguments),
             arguments.history,
-            arguments.nodes,
-            arguments.heartbeat_interval_ms,
+            ClusterOptions(arguments.nodes, arguments.solve_slots, arguments.heartbeat_interval_ms),
             lambda injector: (
                 injector.inject_corruptions(arguments.corruptions)
                 if arguments.corruptions

@@ -81,6 +81,11 @@ def find_violations(
     return violations
 
 
+def _get_method(run: RunTimeline) -> str:
+    schemes = (each.fields["scheme"] for each in run.observations if "scheme" in each.fields)
+    return str(next(schemes)["method"])
+
+
 def summarize_history(operations: list[Operation]) -> JsonObject:
     """Returns counts that show what the history covers."""
     runs = build_timelines(operations).values()
@@ -96,6 +101,13 @@ def summarize_history(operations: list[Operation]) -> JsonObject:
         "runs": collections.Counter(run_states),
         "schedules": collections.Counter(run.job["schedule"] for run in runs),
         "models": collections.Counter(run.job["model"]["name"] for run in runs),
+        "methods": collections.Counter(map(_get_method, runs)),
+        # A lower bound: some status showed a gang of several slots.
+        "split_runs": collections.Counter(
+            f"{run.job['model']['name']}/{_get_method(run)}"
+            for run in runs
+            if any(each.fields.get("gang_size", 0) > 1 for each in run.observations)
+        ),
         "grids": collections.Counter(
             "x".join(map(str, run.job["model"]["grid"]))
             for run in runs

@@ -1,6 +1,7 @@
 """A cluster on this host whose nodes are child processes."""
 
 import contextlib
+import dataclasses
 import json
 import subprocess
 import time
@@ -10,6 +11,13 @@ from pathlib import Path
 from .client_config import ClientConfig, read_client_config
 
 _JOIN_TIMEOUT_S = 120
+
+
+@dataclasses.dataclass(frozen=True)
+class ClusterOptions:
+    node_count: int
+    solve_slot_count: int
+    heartbeat_interval_ms: int
 
 
 class LocalNode:
@@ -47,14 +55,18 @@ class LocalNode:
 
 @contextlib.contextmanager
 def open_local_cluster(
-    executable: Path, directory: Path, node_count: int, heartbeat_interval_ms: int
+    executable: Path, directory: Path, options: ClusterOptions
 ) -> Iterator[tuple[ClientConfig, list[LocalNode]]]:
     """Creates a cluster with `cluster up`, and restarts its nodes as children of this process."""
     location = ["--directory", str(directory)]
-    options = ["--nodes", str(node_count), "--heartbeat-interval-ms", str(heartbeat_interval_ms)]
+    arguments = [
+        f"--nodes={options.node_count}",
+        f"--solve-slots={options.solve_slot_count}",
+        f"--heartbeat-interval-ms={options.heartbeat_interval_ms}",
+    ]
     try:
         command = [str(executable), "cluster", "up", "--json", "--cost-scale", "1,1,2"]
-        cluster = json.loads(subprocess.check_output(command + location + options))
+        cluster = json.loads(subprocess.check_output(command + location + arguments))
     finally:
         subprocess.check_output([str(executable), "cluster", "down", *location])
     with contextlib.ExitStack() as stack:

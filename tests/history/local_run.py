@@ -7,7 +7,7 @@ from pathlib import Path
 
 from .cluster_checks import check_deleted_blobs, check_disk_copies
 from .inventory import merge_disk_scans, scan_disk
-from .local_cluster import LocalNode, open_local_cluster
+from .local_cluster import ClusterOptions, LocalNode, open_local_cluster
 from .local_faults import FaultInjector
 from .operations import HistoryWriter, Operation, read_clock, read_history
 from .recorder import RecorderOptions, record_history
@@ -19,8 +19,7 @@ _INVENTORY_INTERVAL_S = 0.5
 def record_local_history(
     options: RecorderOptions,
     history_path: Path,
-    node_count: int,
-    heartbeat_interval_ms: int,
+    cluster_options: ClusterOptions,
     inject_faults: Callable[[FaultInjector], None],
 ) -> None:
     """The nodes' logs and disks remain in `cluster/` beside `history_path`."""
@@ -28,12 +27,10 @@ def record_local_history(
     directory.mkdir()
     with (
         contextlib.closing(HistoryWriter(history_path)) as history,
-        open_local_cluster(options.executable, directory, node_count, heartbeat_interval_ms) as (
-            config,
-            nodes,
-        ),
+        open_local_cluster(options.executable, directory, cluster_options) as (config, nodes),
     ):
-        injector = FaultInjector(nodes, history, options.seed, heartbeat_interval_ms / 1000)
+        heartbeat_interval_s = cluster_options.heartbeat_interval_ms / 1000
+        injector = FaultInjector(nodes, history, options.seed, heartbeat_interval_s)
         record_history(config, options, history, lambda: inject_faults(injector))
         history.append(_wait_for_disks(history_path, nodes, options.recovery_timeout_s))
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from .checker import compute_references, find_violations, summarize_history
+from .local_cluster import ClusterOptions
 from .local_run import record_local_history
 from .operations import Result, read_history
 from .recorder import RecorderOptions
@@ -38,8 +39,7 @@ def operations(tmp_path_factory):
     record_local_history(
         options,
         path,
-        node_count=7,
-        heartbeat_interval_ms=200,
+        ClusterOptions(node_count=7, solve_slot_count=2, heartbeat_interval_ms=200),
         inject_faults=lambda injector: injector.inject_faults(duration_s=15),
     )
     for data_directory in path.parent.glob("cluster/*/data"):
@@ -60,10 +60,16 @@ def test_history_covers_both_schedules_external_models_large_states_and_deletion
     summary = summarize_history(operations)
     assert summary["schedules"].keys() == {"throughput", "latency"}
     assert summary["models"].keys() > {"ocean-heat"}
-    assert summary["grids"].keys() == {"16x16x6", "48x48x16", "96x96x16", "97x95x15"}
+    assert summary["grids"].keys() == {"16x16x6", "48x48x16", "96x96x16", "97x95x15", "23x17x3"}
     assert summary["tolerances"][0.0] > 0
     assert summary["operations"].keys() >= {"watch", "cancel", "delete", "fetch", "verify", "list"}
     assert summary["results"][Result.INDETERMINATE] > 0
+
+
+def test_history_covers_runs_that_a_gang_has_split(operations):
+    summary = summarize_history(operations)
+    assert summary["methods"].keys() >= {"sequential", "single-sweep"}
+    assert summary["split_runs"]
 
 
 class Falsifier:

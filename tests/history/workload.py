@@ -1,4 +1,4 @@
-"""Jobs: the standard night's cases on several grids, in both schedules, and external models."""
+"""Jobs: the standard night's cases on several grids, with every method, and external models."""
 
 import dataclasses
 import itertools
@@ -25,10 +25,13 @@ _SMALL_GRID = [16, 16, 6]
 # files (docs/formats.md). An odd cell count leaves the last chunk uncompressed.
 _LARGE_GRID = [48, 48, 16]
 _ODD_MEGABYTE_GRID = [97, 95, 15]
+# Prime sides give unequal tiles.
+_PLUME_GRID = [23, 17, 3]
 DEFAULT_LARGEST_GRID = (96, 96, 16)
 # Runs at zero tolerance or on a large grid take longer per slice, so they get fewer slices.
 _SHORT_RUN_SLICE_FRACTION = 0.2
-# The count is coprime to that of the clients' interruptions, so every combination occurs.
+# The counts of variants, schemes and the clients' interruptions are coprime, so every combination
+# occurs.
 _VARIANTS = (
     "night",
     "latency",
@@ -36,16 +39,19 @@ _VARIANTS = (
     "exact",
     "night",
     "external",
-    "night",
+    "split_plugin",
     "large",
     "largest",
     "large_latency",
+    "night",
 )
 # These jobs are so short that their default method is the sequential one.
 _SCHEMES: tuple[JsonObject, ...] = (
     {},
     {"scheme": {"method": "multilevel"}},
     {"scheme": {"method": "single-sweep", "max_work_ratio": 3, "window": 8}},
+    {"max_gang_size": 2},
+    {"scheme": {"method": "single-sweep", "max_work_ratio": 3}},
 )
 
 
@@ -76,6 +82,9 @@ class Workload:
         if variant == "external":
             label = generator.choice(_EXTERNAL_MODELS)
             model: JsonObject = {"name": label}
+        elif variant == "split_plugin":
+            label = "plume"
+            model = {"name": label, "grid": _PLUME_GRID, "outfall_x": round(generator.random(), 3)}
         else:
             [label] = generator.choices(list(_NIGHT_CASES), _NIGHT_CASE_WEIGHTS)
             grid = large_grids.get(variant, _SMALL_GRID)
