@@ -158,5 +158,6 @@ def read_random_runs(session: Session, seed: int) -> None:
             )
             if slices.is_ok and slices.response["slices"]:
                 certificate = generator.choice(slices.response["slices"])
-                digest = certificate[generator.choice(("sha256", "start_sha256"))]
+                names = certificate.keys() & {"sha256", "start_sha256", "diagnostics_sha256"}
+                digest = certificate[generator.choice(sorted(names))]
                 session.http.send_request("blob", run | {"sha256": digest})

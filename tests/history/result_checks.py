@@ -51,6 +51,7 @@ def check_fault_free_bytes(run: RunTimeline, reference: Reference) -> Iterator[s
         index = certificate["slice_index"]
         expected = {name: reference.certificates[index][name] for name in _DETERMINISTIC_FIELDS}
         expected["sha256"] = reference.digests[index]
+        expected["diagnostics_sha256"] = reference.certificates[index].get("diagnostics_sha256")
         for name in expected.keys() & certificate.keys():
             if certificate[name] != expected[name]:
                 yield (

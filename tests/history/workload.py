@@ -53,6 +53,8 @@ _SCHEMES: tuple[JsonObject, ...] = (
     {"max_gang_size": 2},
     {"scheme": {"method": "single-sweep", "max_work_ratio": 3}},
 )
+# The periods end inside slices.
+_OUTPUT = {"means": 1000, "sampling": 70, "snapshots": 900}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -68,6 +70,8 @@ class Workload:
         for index in itertools.count(first_index):
             variant = _VARIANTS[index % len(_VARIANTS)]
             job = self._make_job(f"{name_prefix}-{index}", variant, generator)
+            if index % 2 == 0:
+                job["output"] = _OUTPUT
             yield job | _SCHEMES[index % len(_SCHEMES)]
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
