@@ -24,14 +24,15 @@ std::vector<int> find_holder_indexes(int node_count) {
   return indexes;
 }
 
-// Leaves the creation accepted by n0 alone. Returns the answer to the submission.
-pb::ClientResponse interrupt_creation_at_first_node(Scenario& scenario,
-                                                    const pb::ClientRequest& request) {
+// Leaves the creation accepted by one node alone. Returns the answer to the submission.
+pb::ClientResponse interrupt_creation_at_node(Scenario& scenario, int node_index,
+                                              const pb::ClientRequest& request) {
   SimulatedCluster& cluster = scenario.get_cluster();
-  cluster.get_network().set_filter([](const NetworkMessage& message) {
-    return !parse_envelope(message).vote_request().has_value() || message.destination_index == 0;
+  cluster.get_network().set_filter([node_index](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value() ||
+           message.destination_index == node_index;
   });
-  pb::ClientResponse response = cluster.execute_request(scenario.get_node(0), request);
+  pb::ClientResponse response = cluster.execute_request(scenario.get_node(node_index), request);
   cluster.get_network().set_filter(nullptr);
   return response;
 }
@@ -51,13 +52,28 @@ void restore_old_disk(SimulatedNode& node, const DiskImage& image) {
   node.start();
 }
 
-class OldHolderDiskTest : public testing::TestWithParam<std::tuple<int, bool>> {};
+// The next submission through `node_index` decides a value whose holders are the present nodes,
+// although the added nodes vote on it too.
+void grow_cluster_after_proposal(Scenario& scenario, int node_index, int node_count) {
+  const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
+  EXPECT_TRUE(is_retryable(interrupt_creation_at_node(scenario, node_index, request)));
+  scenario.get_node(node_index).pause();
+  SimulatedCluster& cluster = scenario.get_cluster();
+  while (std::ssize(cluster.get_nodes()) < node_count) cluster.add_node();
+  scenario.get_loop().run_for(30s);
+  scenario.get_node(node_index).resume();
+  scenario.get_loop().run_for(30s);
+}
+
+class OldHolderDiskTest : public testing::TestWithParam<std::tuple<int, bool, bool>> {};
 
 TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate) {
-  const auto [node_count, should_cancel] = GetParam();
-  const std::vector<int> holders = find_holder_indexes(node_count);
-  Scenario scenario({.node_count = node_count, .solve_duration = should_cancel ? 1min : 2s});
+  const auto [node_count, should_cancel, has_five_holders] = GetParam();
+  const int initial_count = has_five_holders ? 5 : node_count;
+  const std::vector<int> holders = find_holder_indexes(initial_count);
+  Scenario scenario({.node_count = initial_count, .solve_duration = should_cancel ? 1min : 2s});
   SimulatedCluster& cluster = scenario.get_cluster();
+  if (has_five_holders) grow_cluster_after_proposal(scenario, holders[0], node_count);
   scenario.get_loop().run_for(10s);
   const size_t majority_size = holders.size() / 2 + 1;
   const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
@@ -92,7 +108,11 @@ TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate)
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, OldHolderDiskTest,
-                         testing::Combine(testing::Values(5, 6, 7, 10, 16, 24), testing::Bool()));
+                         testing::Combine(testing::Values(5, 6, 7, 10, 16, 24), testing::Bool(),
+                                          testing::Values(false)));
+INSTANTIATE_TEST_SUITE_P(FiveHolders, OldHolderDiskTest,
+                         testing::Combine(testing::Values(7, 10), testing::Bool(),
+                                          testing::Values(true)));
 
 TEST(CreationFaultTest, RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp) {
   const std::vector<int> holders = find_holder_indexes(5);
@@ -130,6 +150,13 @@ TEST(CreationFaultTest, RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// Nodes that are too few to answer a client show their decision only in their messages.
+void record_decision(const NetworkMessage& message, std::set<int64_t>& decided_times_ms) {
+  const pb::Register decided = parse_envelope(message).record_sync().decided();
+  if (decided.summary().version() > 0)
+    decided_times_ms.insert(decided.definition().submitted_at_ms());
+}
+
 // `side` and the voter accept a creation, which the voter then forgets and submits again.
 void check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_index,
                           bool should_add_node) {
@@ -155,7 +182,9 @@ void check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_inde
            parse_envelope(message).has_forwarded_request();
   });
   if (!delayed_messages.empty()) cluster.get_network().deliver_message(delayed_messages.front());
+  std::set<int64_t> decided_times_ms;
   cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    record_decision(message, decided_times_ms);
     return side.contains(message.source_index) == side.contains(message.destination_index);
   });
   if (should_add_node) {
@@ -166,6 +195,7 @@ void check_old_voter_disk(Scenario& scenario, std::set<int> side, int voter_inde
       cluster.execute_request(scenario.get_node(*side.begin()), request);
   const pb::ClientResponse second =
       cluster.execute_request(scenario.get_node(voter_index), request);
+  EXPECT_LE(decided_times_ms.size(), 1);
   EXPECT_TRUE(is_retryable(first) || is_retryable(second))
       << first.run().submitted_at_ms() << " " << second.run().submitted_at_ms();
   EXPECT_EQ(scenario.get_violation(), "");
@@ -216,13 +246,16 @@ TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRu
   scenario.get_loop().run_for(300ms);
   restore_old_disk(scenario.get_node(voter_index), image);
   scenario.get_loop().run_for(2s);
+  std::set<int64_t> decided_times_ms;
   cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    record_decision(message, decided_times_ms);
     return side.contains(message.source_index) == side.contains(message.destination_index);
   });
   for (const auto& message : delayed_messages) cluster.get_network().deliver_message(message);
   scenario.get_loop().run_for(20s);
   const pb::ClientResponse first = cluster.execute_request(proposer, request);
   const pb::ClientResponse second = cluster.execute_request(scenario.get_node(holders[3]), request);
+  EXPECT_LE(decided_times_ms.size(), 1);
   EXPECT_TRUE(is_retryable(first) || is_retryable(second));
   EXPECT_EQ(scenario.get_violation(), "");
 }
@@ -267,7 +300,7 @@ TEST(CreationFaultTest, InterruptedCreationSurvivesARestartAndALaterLossOfAMinor
     Scenario scenario({.node_count = node_count});
     SimulatedCluster& cluster = scenario.get_cluster();
     const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
-    ASSERT_TRUE(is_retryable(interrupt_creation_at_first_node(scenario, request)));
+    ASSERT_TRUE(is_retryable(interrupt_creation_at_node(scenario, 0, request)));
     scenario.get_node(0).crash(CrashKind::kProcess);
     scenario.get_node(0).start();
     scenario.get_loop().run_for(1min);
@@ -308,7 +341,7 @@ TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedO
   SimulatedCluster& cluster = scenario.get_cluster();
   // Only n0 accepts the first submission, and then misses the handover.
   const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
-  ASSERT_TRUE(is_retryable(interrupt_creation_at_first_node(scenario, request)));
+  ASSERT_TRUE(is_retryable(interrupt_creation_at_node(scenario, 0, request)));
   scenario.get_node(0).pause();
   for (int index = 3; index < kNodeCount; ++index) cluster.add_node();
   scenario.get_loop().run_for(30s);
@@ -328,6 +361,7 @@ TEST(CreationFaultTest, ValueAcceptedUnderAnEarlierRosterDoesNotReplaceADecidedO
   });
   cluster.execute_request(scenario.get_node(3), request);
   ASSERT_TRUE(is_decided);
+  ASSERT_GT(decided_time_ms, 0);  // An error response has submitted_at_ms=0.
   for (const int index : {0, 1, 2}) scenario.get_node(index).resume();
   scenario.get_loop().run_for(30s);
   EXPECT_EQ(cluster.execute_request(scenario.get_node(0), request).run().submitted_at_ms(),

@@ -92,8 +92,8 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
     const double time_s = to_seconds(cluster.get_loop().get_time());
     if (start.run_id != urgent_id) {
       // Vector arithmetic takes milliseconds, and preempts everything.
-      const bool is_solve =
-          start.task.kind() == pb::TASK_KIND_COARSE || start.task.kind() == pb::TASK_KIND_FINE;
+      const bool is_solve = !start.task.is_chain() || start.task.kind() == pb::TASK_KIND_COARSE ||
+                            start.task.kind() == pb::TASK_KIND_FINE;
       preemption_count += is_solve && time_s < urgent_end_times_s[start.node_index];
     } else if (start.task.kind() == pb::TASK_KIND_FINE) {
       urgent_end_times_s[start.node_index] = time_s + start.work_s;
