@@ -63,6 +63,41 @@ TEST(RelayTest, RepairedLinkIsUsedAgain) {
     EXPECT_EQ(get_member_status(scenario, index).unreachable_names_size(), 0);
 }
 
+// The order of the heartbeats decides from which node n0 pulls, so every peer is tried.
+TEST(RelayTest, MissedRefutationArrivesDespiteAOneWayLink) {
+  for (int peer_index = 1; peer_index < 5; ++peer_index) {
+    Scenario scenario;
+    SimulatedCluster& cluster = scenario.get_cluster();
+    break_link(cluster, 0, peer_index, LinkDefect::kOneWay);
+    isolate_node(cluster, 0);
+    scenario.get_loop().run_for(20s);
+    cluster.get_network().unblock_all();
+    cluster.get_network().set_filter([](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      return message.destination_index != 0 || !envelope.has_rumors() || envelope.is_reply();
+    });
+    scenario.get_loop().run_for(30s);
+    const pb::ClientResponse response =
+        cluster.execute_request(scenario.get_node(0), make_cluster_request());
+    EXPECT_TRUE(response.cluster().members(peer_index).is_alive()) << "peer_index=" << peer_index;
+  }
+}
+
+TEST(RelayTest, RefutedSuspicionIsRepeatedOnlyAfterAWholeTimeout) {
+  Scenario scenario;
+  std::set<uint64_t> incarnations;
+  scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    for (const pb::Member& member : envelope.rumors().members()) {
+      if (member.name() == "n1") incarnations.insert(member.process().incarnation());
+    }
+    return !envelope.has_heartbeat() || message.source_index != 1 || message.destination_index != 0;
+  });
+  scenario.get_loop().run_for(35s);
+  EXPECT_GT(incarnations.size(), 2);
+  EXPECT_LE(incarnations.size(), 11);
+}
+
 TEST(RelayTest, UniformlySlowNetworkRelaysAlmostNothing) {
   const auto count_transfers = [](double transfer_s) {
     Scenario scenario(make_long_run_options());
@@ -121,6 +156,30 @@ TEST(FaultyNodeTest, IsolatedNodeDoesNotFailTheRun) {
   scenario.get_loop().run_for(3min);
   scenario.get_cluster().get_network().unblock_all();
   scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// No third node can hedge the solve, and the thief's fault precedes the stall, so the slice stays.
+TEST(FaultyNodeTest, HungThiefLosesItsSolve) {
+  Scenario scenario({.node_count = 2,
+                     .problem = {.step_count = 200, .slice_count = 2, .tolerance = 0},
+                     .solve_duration = 200ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  bool has_thief = false;
+  cluster.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::SolveGrant grant = parse_envelope(message).solve_grant();
+    if (grant.task().slice_index() == 1 && !grant.is_hedge() && !std::exchange(has_thief, true)) {
+      scenario.get_node(message.destination_index).set_worker_defect(WorkerDefect::kHangs);
+    }
+    return true;
+  });
+  // Both runs of some pair have the same owner, so the idle node steals one solve.
+  for (int index = 0; index < 40 && !has_thief; ++index) {
+    cluster.execute_request(make_submit_request(std::to_string(index), scenario.get_job()));
+    if (index % 2 == 1) scenario.get_loop().run_for(2s);
+  }
+  wait_for_recovery(cluster);
+  EXPECT_TRUE(has_thief);
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

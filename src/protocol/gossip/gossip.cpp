@@ -204,8 +204,12 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   } else if (!heartbeat.is_answer()) {
     send_heartbeat(message.sender_address(), /*is_answer=*/true);
   }
+  // No relay leads to a node that counts as dead. If only its own messages arrive, the unanswered
+  // pulls must not displace those that would bring its refutation.
+  Instant& pull_time =
+      context_.membership.is_alive(name) ? last_pull_time_ : last_dead_node_pull_time_;
   if (heartbeat.table_hash() != get_table_hash() &&
-      context_.runtime.restart_if_elapsed(last_pull_time_, {kRetryPeriod.count / 2})) {
+      context_.runtime.restart_if_elapsed(pull_time, {kRetryPeriod.count / 2})) {
     pull_tables(message.sender_address());
   }
 }

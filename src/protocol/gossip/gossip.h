@@ -68,6 +68,7 @@ class Gossip {
   Instant ready_at_{};
   Instant last_heartbeat_time_ = kDistantPast;
   Instant last_pull_time_ = kDistantPast;
+  Instant last_dead_node_pull_time_ = kDistantPast;
   Instant last_seed_check_time_;
   DeferredCall rumor_call_;
 };

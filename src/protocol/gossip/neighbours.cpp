@@ -68,6 +68,7 @@ void Neighbours::handle_tick(Duration pause) {
     } else if (runtime.has_elapsed(last_contact_time, kSuspicionTimeout)) {
       runtime.write_log(LogLevel::kWarning, "suspecting node={}: no heartbeat", name);
       membership.suspect(name);
+      last_contact_time = runtime.get_time();  // The refutation may precede the next tick.
       pb::Envelope message;
       *message.mutable_rumors()->add_members() = *membership.find(name);
       context_.messenger.send(name, std::move(message));
