@@ -183,6 +183,31 @@ TEST(FaultyNodeTest, HungThiefLosesItsSolve) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// No run has timed a solve, so each hung task costs the stall timeout of 15 minutes.
+TEST(FaultyNodeTest, HungNodeDoesNotStealTheSolveOfASliceThatItDeclined) {
+  Scenario scenario(
+      {.node_count = 2, .problem = {.step_count = 100, .slice_count = 1, .tolerance = 0}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  std::vector<int> solving_indexes;
+  cluster.set_task_observer([&](const TaskStart& start) {
+    const bool is_tested_solve =
+        start.run_id == scenario.get_run_id() && start.task.kind() == pb::TASK_KIND_FINE;
+    if (is_tested_solve) solving_indexes.push_back(start.node_index);
+    const bool must_hang = is_tested_solve && start.node_index == solving_indexes[0];
+    scenario.get_node(start.node_index)
+        .set_worker_defect(must_hang ? WorkerDefect::kHangs : WorkerDefect::kNone);
+  });
+  scenario.submit_job();
+  scenario.get_loop().run_for(14min);
+  // The slice's next owner is busy, and offers the solve.
+  pb::Job job = make_job(scenario.get_job().problem(), /*solve_duration=*/3min);
+  job.set_priority(pb::PRIORITY_URGENT);
+  cluster.execute_request(make_submit_request("second", job));
+  scenario.wait_until_complete();
+  EXPECT_EQ(solving_indexes, (std::vector{solving_indexes.at(0), 1 - solving_indexes.at(0)}));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(StallTest, StatusNamesTheCauseUntilTheRunAdvances) {
   Scenario scenario(make_long_run_options());
   SimulatedCluster& cluster = scenario.get_cluster();

@@ -33,6 +33,13 @@ bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
               kLongChainSolveFactor * estimate_delegation_cost(context, task.job->problem()));
 }
 
+// A slice that has left a node, because its task hung or failed there, must not send it back.
+bool has_declined_slice(const Membership& membership, const std::string& name,
+                        const ScheduledTask& task) {
+  return find_declined_slice(*membership.find(name), task.run->get_id(), task.task.slice_index()) !=
+         nullptr;
+}
+
 }  // namespace
 
 Duration estimate_delegation_cost(const NodeContext& context, const pb::Problem& problem) {
@@ -124,6 +131,7 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
                std::max(kHedgeMargin * remote_time,
                         remote_time + estimate_delegation_cost(context_, task.job->problem())) ||
            !context_.membership.can_compute(name, offer.model_id()) ||
+           has_declined_slice(context_.membership, name, task) ||
            demands_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
   });
@@ -271,6 +279,8 @@ void TaskDelegator::handle_steal_request(const pb::Envelope& message) {
   pb::Envelope reply;
   if (candidate.task_id && candidate.offer.task_class() <= request.worst_task_class() &&
       context_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
+      !has_declined_slice(context_.membership, message.sender().name(),
+                          *scheduler_.find_task(candidate.task_id)) &&
       (!is_hedge ||
        kHedgeMargin * request.solve_time_ratio() < candidate.offer.remaining_ratio())) {
     reply = grant_solve(candidate.task_id, candidate.offer, message.sender().name(),
