@@ -99,5 +99,65 @@ TEST(GangTest, LossOfAnyNodeCostsTheDetectionAndAFewSlices) {
   }
 }
 
+TEST(GangTest, RunCompletesAlthoughEverySplitSolveFails) {
+  using Cause = GangFailure::Cause;
+  for (const Cause cause : {Cause::kSolve, Cause::kMember, Cause::kLeader}) {
+    Scenario scenario(make_sequential_options());
+    scenario.get_cluster().set_split_fault_injector(
+        [cause](int, const pb::Task&, bool) { return GangFailure{cause, 0, "injected"}; });
+    scenario.submit_job();
+    EXPECT_LT(get_duration(scenario.wait_until_complete()), 1.1 * kSliceCount * kSolveDuration)
+        << "cause=" << static_cast<int>(cause);
+    EXPECT_GT(scenario.sum_statistic(&NodeStatistics::gang_failure_total), 0);
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+// Only one pair of layouts differs: that of the first check from `min_slice_index` on.
+void inject_split_mismatch(Scenario& scenario, int min_slice_index, int& leader_index) {
+  scenario.get_cluster().set_split_fault_injector(
+      [min_slice_index, &leader_index](int node_index, const pb::Task& task,
+                                       bool must_check_split) -> std::optional<GangFailure> {
+        if (!must_check_split || task.slice_index() < min_slice_index || leader_index >= 0)
+          return std::nullopt;
+        leader_index = node_index;
+        return GangFailure{GangFailure::Cause::kSplitMismatch, -1, "injected"};
+      });
+}
+
+pb::RunStatus wait_for_split_failure(Scenario& scenario) {
+  const pb::RunStatus status =
+      scenario.get_cluster().wait_for_outcome(scenario.get_run_id(), 1h).run();
+  EXPECT_EQ(status.failure().code(), "split_changes_result");
+  return status;
+}
+
+TEST(GangTest, FirstSplitCheckPrecedesEverySplitSlice) {
+  Scenario scenario(make_sequential_options());
+  int leader_index = -1;
+  inject_split_mismatch(scenario, /*min_slice_index=*/0, leader_index);
+  scenario.submit_job();
+  EXPECT_EQ(wait_for_split_failure(scenario).accepted_count(), 0);
+}
+
+TEST(GangTest, SplitMismatchOutlivesTheLeaderThatFoundIt) {
+  for (const bool should_crash : {false, true}) {
+    Scenario scenario(make_sequential_options());
+    SimulatedCluster& cluster = scenario.get_cluster();
+    int leader_index = -1;
+    inject_split_mismatch(scenario, /*min_slice_index=*/1, leader_index);
+    cluster.get_network().set_filter([](const NetworkMessage& message) {
+      return !parse_envelope(message).record_report().has_failure();
+    });
+    scenario.submit_job();
+    cluster.wait_until_clear([&] { return leader_index < 0 ? "no split is checked" : ""; }, 1h);
+    scenario.get_loop().run_for(1s);
+    if (should_crash) scenario.get_node(leader_index).crash(CrashKind::kPowerLoss);
+    scenario.get_loop().run_for(1min);
+    cluster.get_network().set_filter(nullptr);
+    wait_for_split_failure(scenario);
+  }
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -163,7 +163,7 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   if (status.state() != pb::RUN_STATE_FAILED) return;
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
-  loop_.require(run.reference->has_failure() || is_record_loss_allowed_ ||
+  loop_.require(run.reference->has_failure() || is_record_loss_allowed_ || run.has_split_mismatch ||
                     (run.worker_death_count >= kMinFatalWorkerDeathCount &&
                      run.worker_death_node_indexes.size() > 1),
                 "guarantee 6: run {} failed without cause: {}: {}", status.run_id(),

@@ -34,6 +34,7 @@ class HistoryChecker {
     const ReferenceRun* reference = nullptr;  // The candidate that clients have seen.
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
+    bool has_split_mismatch = false;
     int worker_death_count = 0;
     std::set<int> worker_death_node_indexes;
   };
@@ -48,6 +49,7 @@ class HistoryChecker {
   void allow_record_loss() { is_record_loss_allowed_ = true; }
   bool is_record_loss_allowed() const { return is_record_loss_allowed_; }
   void record_worker_death(const std::string& run_id, int node_index);
+  void record_split_mismatch(const std::string& run_id) { runs_[run_id].has_split_mismatch = true; }
 
   KnowledgeSnapshot record_request(const pb::ClientRequest& request);
   void check_response(const pb::ClientRequest& request, const KnowledgeSnapshot& snapshot,

@@ -33,6 +33,9 @@ class SimulatedCluster {
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   SimulatedNode& get_node(const std::string& name);
   void set_task_observer(std::function<void(const TaskStart&)> observer);
+  void set_split_fault_injector(SplitFaultInjector injector) {
+    context_.split_fault_injector = std::move(injector);
+  }
   void set_preparation_observer(std::function<void(int node_index)> observer) {
     context_.preparation_observer = std::move(observer);
   }

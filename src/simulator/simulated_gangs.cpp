@@ -204,6 +204,13 @@ void SimulatedGangs::start_next_task(const AttemptPointer& attempt) {
   if (!attempt->last_result.failure().empty()) {
     return fail_attempt(attempt, {GangFailure::Cause::kSolve, -1, attempt->last_result.failure()});
   }
+  if (context.split_fault_injector && attempt->participants.size() > 1) {
+    if (const auto failure = context.split_fault_injector(node_.index_, task, must_check_split)) {
+      if (failure->cause == GangFailure::Cause::kSplitMismatch)
+        context.checker.record_split_mismatch(attempt->run_id);
+      return fail_attempt(attempt, *failure);
+    }
+  }
 
   const double work = attempt->last_result.work() * (must_check_split ? 2 : 1);
   // About one exchange for each fine step of work, in every solver.

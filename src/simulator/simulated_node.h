@@ -23,6 +23,9 @@ struct TaskStart {
   double work_s;
 };
 
+using SplitFaultInjector = std::function<std::optional<GangFailure>(
+    int leader_index, const pb::Task& task, bool must_check_split)>;
+
 // What the nodes of one cluster share.
 struct NodeContext {
   EventLoop& loop;
@@ -33,6 +36,8 @@ struct NodeContext {
   std::function<void(const TaskStart&)> task_observer;
   // If set, is called for each hint to prepare a model.
   std::function<void(int node_index)> preparation_observer{};
+  // If set, decides whether a task of several members fails.
+  SplitFaultInjector split_fault_injector{};
   // By address, the nodes that have ever had a gang member.
   std::map<std::string, SimulatedGangs*> gang_hosts{};
 };

@@ -14,6 +14,7 @@ constexpr Intervals kSweepLifetime{2.5 * kFailureTimeout.count};
 // A gang without a task keeps its slots for this long, plus half of a task's time.
 constexpr Intervals kIdleTimeout{1};
 constexpr int kMaxFailureCount = 3;
+constexpr int kMaxFallbackCount = 6;
 // The gang works ahead of the slices' owners by this time, within the limits that follow.
 constexpr Intervals kLookaheadTime{2};
 constexpr int64_t kMaxLookaheadCount = 64;
@@ -31,7 +32,12 @@ RunLeader::RunLeader(LeaderServices& services, std::shared_ptr<Run> run, int sli
       recruiter_(context_, services.demands, services.loads, *run_, advance_call_),
       gang_(context_, *run_, queue_, recruiter_, services.last_attempt_id) {
   const pb::RunDemand* known = services.demands.find(run_->get_id());
-  if (known) meter_ = UsageMeter(*known, context_.runtime.get_time());
+  if (known) {
+    meter_ = UsageMeter(*known, context_.runtime.get_time());
+    if (known->has_failure()) *demand_.mutable_failure() = known->failure();
+    demand_.set_fallback_count(known->fallback_count());
+    demand_.set_unsplit_end_index(known->unsplit_end_index());
+  }
   demand_.set_run_id(run_->get_id());
   demand_.set_leader_name(context_.runtime.get_name());
   demand_.set_epoch(known ? known->epoch() + 1 : 0);
@@ -78,7 +84,9 @@ void RunLeader::handle_request(const pb::Envelope& message) {
     // A sequence of fine solves discards whatever a coarse sweep had started beyond it.
     if (end_index > progress_.head_index) progress_.head_index = slice_index;
   }
-  if (unsplit_tasks_.contains({task.kind(), slice_index})) return;
+  if (slice_index < demand_.unsplit_end_index() ||
+      unsplit_tasks_.contains({task.kind(), slice_index}))
+    return;
   latest_task_ = task;
   if (queue_.add_request(task, end_index, now)) gang_.end_attempt();
 }
@@ -94,6 +102,7 @@ void RunLeader::handle_result(const pb::TaskResult& result, const GangTiming& ti
                           context_.runtime.get_time());
   const pb::Task& task = queue_.add_result(result, context_.runtime.get_time()).task();
   failure_count_ = 0;
+  demand_.clear_fallback_count();
   advance_call_.request();
   if (task.kind() == pb::TASK_KIND_COARSE) {
     double& ratio = progress_.coarse_solve_ratio;
@@ -123,24 +132,37 @@ void RunLeader::handle_failure(const GangFailure& failure) {
   gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
   if (!task) return;
   if (failure.cause == GangFailure::Cause::kSplitMismatch) {
-    run_failure_ =
+    *demand_.mutable_failure() =
         make_failure("split_changes_result",
                      fmt::format("slice_index={} gave different results on two layouts of tiles; "
                                  "fix the model's advance_tile, or set max_gang_size = 1",
                                  task->slice_index()));
+    published_at_ = kDistantPast;
   } else if (failure.cause == GangFailure::Cause::kSolve || ++failure_count_ >= kMaxFailureCount) {
     unsplit_tasks_.emplace(task->kind(), task->slice_index());
     queue_.remove_sweeps([&](const auto& sweep) { return is_same_task(sweep.task, *task); });
+    if (failure.cause != GangFailure::Cause::kSolve) record_fallback(task->slice_index());
   }
+}
+
+// If the job itself kills collectors or members, each attempt gives more nodes a model fault and
+// cancels the owner's solve. The attempts therefore back off exponentially, across leaders.
+void RunLeader::record_fallback(int slice_index) {
+  const int count = std::clamp(demand_.fallback_count(), 0, kMaxFallbackCount);
+  if (count > 0) demand_.set_unsplit_end_index(slice_index + (1 << count) - 1);
+  demand_.set_fallback_count(count + 1);
+  published_at_ = kDistantPast;
 }
 
 void RunLeader::advance() {
   if (!is_current()) return;
-  if (run_failure_ || run_->is_duplicate()) {
+  if (demand_.has_failure() || run_->is_duplicate()) {
     dissolve_gang();
+    if (demand_.has_failure()) publish_demand();
     if (!context_.runtime.restart_if_elapsed(failure_reported_at_, kRetryPeriod)) return;
     pb::RecordReport report;
-    *report.mutable_failure() = run_failure_.value_or(make_duplicate_run_failure());
+    *report.mutable_failure() =
+        demand_.has_failure() ? demand_.failure() : make_duplicate_run_failure();
     return run_->report(report, [](bool) {});
   }
   run_->poll_progress(kRetryPeriod);
@@ -242,7 +264,7 @@ void RunLeader::publish_demand() {
 
   // Other gangs should make room at once for a gang that starts, and for an urgent one that grows.
   const bool is_urgent =
-      demand_.sequence() == 0 ||
+      published_at_ == kDistantPast ||
       (demand.max_gang_size() > demand_.max_gang_size() &&
        (demand.priority() == pb::PRIORITY_URGENT || gang_.get_task_time() == Duration(0)));
   demand.mutable_member_node_hashes()->Assign(hashes.begin(), hashes.end());

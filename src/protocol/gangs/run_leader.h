@@ -48,6 +48,7 @@ class RunLeader {
     std::optional<int> answered_gang_size;
   };
 
+  void record_fallback(int slice_index);
   void advance();
   void maintain_sweeps();
   void answer_requests();
@@ -67,14 +68,13 @@ class RunLeader {
   // The kinds and slices of tasks that failed on the gang. Their owners run them on one slot.
   std::set<std::pair<pb::TaskKind, int>> unsplit_tasks_;
   int failure_count_ = 0;  // Since the last result.
-  std::optional<pb::Failure> run_failure_;
   Instant failure_reported_at_ = kDistantPast;
 
   ChainProgress progress_;
   pb::Task latest_task_;
   Instant busy_at_ = kDistantPast;  // When the gang last had a task to do.
   pb::RunDemand demand_;
-  Instant published_at_ = kDistantPast;
+  Instant published_at_ = kDistantPast;  // kDistantPast makes the next publication urgent.
 };
 
 }  // namespace parareal
