@@ -14,6 +14,8 @@ constexpr size_t kMaxSubmittedCount = 3;
 constexpr double kRoundingThreshold = 0.25;
 // A change of size by this factor is worth the loss of a task of unknown length.
 constexpr double kLargeChangeFactor = 1.25;
+// Less growth does not pay for opening every link again.
+constexpr double kMinGrowthFactor = 1.04;
 constexpr int kFreeRestartCount = 4;
 constexpr double kHangFactor = 8;
 constexpr Intervals kHangGracePeriod{30};
@@ -78,6 +80,7 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members) c
 
   const double size = std::ssize(members_);
   const double new_size = std::ssize(ready_members);
+  if (new_size > size && new_size < kMinGrowthFactor * size) return false;
   const Duration elapsed_time = context_.runtime.get_time() - task_started_at_;
   // A size that keeps changing must not keep every task from finishing.
   if (restart_count_ >= kFreeRestartCount &&

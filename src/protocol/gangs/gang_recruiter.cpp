@@ -18,6 +18,8 @@ constexpr Intervals kFailureAvoidanceTime{60};
 // Each refusal lets the next node finish this fraction of a fine solve first. The gang thus finds
 // idle slots if there are any, and otherwise those that are free soonest.
 constexpr double kQueueDelayPerRefusal = 1.0 / 32;
+// Each recruit may need a new connection.
+constexpr double kRecruitCountPerInterval = 128;
 // From this size on, the gathers need much of a core, so a one-slot leader takes no tile.
 constexpr int kDedicatedLeaderSize = 24;
 
@@ -37,7 +39,9 @@ int GangRecruiter::get_size() const {
 bool GangRecruiter::is_forming() const {
   return std::ranges::any_of(members_, [&](const Member& member) {
     return member.state == Report::STATE_QUEUED && !member.is_behind_task &&
-           !context_.runtime.has_elapsed(member.recruited_at, kTickPeriod);
+           !context_.runtime.has_elapsed(
+               member.recruited_at,
+               {kTickPeriod.count + members_.size() / kRecruitCountPerInterval});
   });
 }
 

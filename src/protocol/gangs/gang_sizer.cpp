@@ -12,8 +12,9 @@ constexpr double kHighEfficiency = 0.6;
 constexpr double kLowEfficiency = 0.2;
 // Twice the slots must be at least this much faster.
 constexpr double kMinGainPerDoubling = 0.1;
+constexpr int kMemberCountPerWarmUpTask = 64;
 // An older sample is forgotten, so that its size is tried again.
-constexpr int kSampleLifetimeTaskCount = 96;
+constexpr int kSampleLifetimeTaskCount = 96;  // Plus its size, since a large gang is slow to start.
 
 }  // namespace
 
@@ -24,7 +25,7 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
   if (task_count_++ == 0 || busy_us / work < slot_time_per_work_us_)
     slot_time_per_work_us_ = busy_us / work;
   std::erase_if(samples_, [&](const auto& entry) {
-    return task_count_ - entry.second.task_index > kSampleLifetimeTaskCount;
+    return task_count_ - entry.second.task_index > kSampleLifetimeTaskCount + entry.first;
   });
 
   const int size = std::ssize(timing.members);
@@ -41,8 +42,10 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
     max_size_ = std::max(size / 4, 1);
     return;
   }
-  // The first task of a size also opens its links.
-  if (!is_new || get_efficiency(sample) > kHighEfficiency) max_size_ = choose_max_size(sample);
+  // The first tasks of a size also open its links and find its halo depth.
+  if (++sample.task_count > 1 + size / kMemberCountPerWarmUpTask ||
+      get_efficiency(sample) > kHighEfficiency)
+    max_size_ = choose_max_size(sample);
 }
 
 int GangSizer::choose_max_size(const Sample& latest) const {

@@ -19,6 +19,7 @@ class GangSizer {
     int size = 0;
     double time_per_work_us = 0;
     int task_index = 0;
+    int task_count = 0;
   };
 
   int choose_max_size(const Sample& latest) const;
