@@ -47,3 +47,9 @@ therefore comes from earlier solves and is judged on later ones.
 - **That the daemon should outrank every worker.** On real one-core machines a gang of 11 took 7.2 s per
   slice instead of 4.8. The suspected cause is that a transfer on any member's core stalls them all. Members
   now outrank transfers and collectors. The gain of that change was not measured on this host.
+
+## Slow members
+
+The collector compares the members' busy times since the last heartbeat at which none stood out. It adds
+each other member's longest phase first: otherwise a member at half the speed would be named whenever one
+phase lasts longer than the failure timeout. A gang of one, and a hang in `create`, are left to the leader's timer.
