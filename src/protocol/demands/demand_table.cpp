@@ -63,6 +63,14 @@ void DemandTable::merge(const pb::RunDemand& demand, bool is_urgent) {
   if (is_urgent) send_call_.request();
 }
 
+void DemandTable::send_demand(const std::string& run_id, const std::string& node_name) const {
+  const pb::RunDemand* demand = find(run_id);
+  if (!demand) return;
+  pb::Envelope message;
+  *message.mutable_run_demands()->add_demands() = *demand;
+  context_.messenger.send(node_name, std::move(message));
+}
+
 Intervals DemandTable::get_publication_period() const {
   return {std::max(2.0, entries_.size() / kDemandCountPerHeartbeat)};
 }

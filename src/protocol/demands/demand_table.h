@@ -26,6 +26,8 @@ class DemandTable {
   // Does nothing unless `demand` is later than the known one. It spreads with the heartbeats, or at
   // once if it `is_urgent`.
   void merge(const pb::RunDemand& demand, bool is_urgent);
+  // Does nothing for an unknown run.
+  void send_demand(const std::string& run_id, const std::string& node_name) const;
   // `listener` is called after each urgent change.
   void set_listener(Callback listener) { listener_ = std::move(listener); }
   // The longest time between two publications of a demand. It bounds the traffic of many runs.

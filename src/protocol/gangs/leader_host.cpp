@@ -60,11 +60,7 @@ void LeaderHost::handle_sweep_request(const pb::Envelope& message) {
   if (leader != leaders_.end() && leader->second.is_current())
     return leader->second.handle_request(message);
   // The sender has missed a takeover.
-  if (const pb::RunDemand* demand = services_.demands.find(message.run_id())) {
-    pb::Envelope answer;
-    *answer.mutable_run_demands()->add_demands() = *demand;
-    context_.messenger.send(message.sender().name(), std::move(answer));
-  }
+  services_.demands.send_demand(message.run_id(), message.sender().name());
 }
 
 void LeaderHost::handle_member_report(const pb::Envelope& message) {

@@ -108,6 +108,10 @@ void RunLeader::handle_result(const pb::TaskResult& result, const GangTiming& ti
     double& ratio = progress_.coarse_solve_ratio;
     ratio = std::lerp(ratio, result.work() / run_->get_steps_per_slice(), ratio > 0 ? 0.25 : 1);
   }
+  // In a new cluster, short slices can outrun the gossip, and the next owner would take over.
+  if (!context_.runtime.has_elapsed(claimed_at_, kCallTimeout)) {
+    services_.demands.send_demand(run_->get_id(), run_->get_owner_name(task.slice_index() + 1));
+  }
   // The owner will ask for the output, but possibly only after its predecessor's transfer.
   if (const pb::Member* owner =
           context_.membership.find(run_->get_owner_name(task.slice_index()))) {

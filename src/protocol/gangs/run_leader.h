@@ -74,6 +74,7 @@ class RunLeader {
   pb::Task latest_task_;
   Instant busy_at_ = kDistantPast;  // When the gang last had a task to do.
   pb::RunDemand demand_;
+  const Instant claimed_at_ = context_.runtime.get_time();
   Instant published_at_ = kDistantPast;  // kDistantPast makes the next publication urgent.
 };
 
