@@ -122,11 +122,11 @@ void TaskDelegator::push_chain_solves() {
 void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) {
   const pb::Offer offer = make_offer(task);
   const Duration solve_time = task.estimate_time();
-  const auto local_time =
-      scheduler_.estimate_queue_delay(task) + scheduler_.get_solve_time_ratio() * solve_time;
   std::vector<std::string> names = choose_peers();
+  const double own_ratio = estimate_own_solve_time_ratio(names);
+  const auto local_time = scheduler_.estimate_queue_delay(task) + own_ratio * solve_time;
   std::erase_if(names, [&](const std::string& name) {
-    const auto remote_time = get_neighbour_solve_time_ratio(name) * solve_time;
+    const auto remote_time = find_solve_time_ratio(name).value_or(own_ratio) * solve_time;
     return local_time <=
                std::max(kHedgeMargin * remote_time,
                         remote_time + estimate_delegation_cost(context_, task.job->problem())) ||
@@ -138,7 +138,8 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
   if (names.empty()) return;
   // The fastest neighbour would be the choice of many nodes at once.
   const std::string& name = names[context_.runtime.pick_index(names.size())];
-  pb::Envelope message = grant_solve(task_id, offer, name, get_neighbour_solve_time_ratio(name));
+  pb::Envelope message =
+      grant_solve(task_id, offer, name, find_solve_time_ratio(name).value_or(own_ratio));
   const auto handler =
       std::bind_front(&TaskDelegator::handle_push_reply, this, message.solve_grant().grant_id());
   context_.messenger.call(name, std::move(message), handler, kTickPeriod);
@@ -228,13 +229,24 @@ double TaskDelegator::estimate_remaining_ratio(TaskId task_id, const ScheduledTa
   return solve_time_ratio - active_time.count() / fastest_us;
 }
 
-// A neighbour is assumed to be as fast as this node until both have timed a solve.
-double TaskDelegator::get_neighbour_solve_time_ratio(const std::string& name) const {
-  const double solve_time_ratio =
-      loads_.get_sample(*context_.membership.find(name)).solve_time_ratio();
-  return solve_time_ratio >= 1 && scheduler_.get_measured_solve_time_ratio() > 0
-             ? solve_time_ratio
-             : scheduler_.get_solve_time_ratio();
+std::optional<double> TaskDelegator::find_solve_time_ratio(const std::string& name) const {
+  const double ratio = loads_.get_sample(*context_.membership.find(name)).solve_time_ratio();
+  return ratio >= 1 ? std::optional(ratio) : std::nullopt;
+}
+
+// Until it has timed a solve, this node is assumed to be as slow as the mean of its timed peers.
+double TaskDelegator::estimate_own_solve_time_ratio(
+    const std::vector<std::string>& peer_names) const {
+  if (scheduler_.get_measured_solve_time_ratio() > 0) return scheduler_.get_solve_time_ratio();
+  double ratio_sum = 0;
+  int timed_count = 0;
+  for (const std::string& name : peer_names) {
+    if (const std::optional<double> ratio = find_solve_time_ratio(name)) {
+      ratio_sum += *ratio;
+      ++timed_count;
+    }
+  }
+  return timed_count > 0 ? ratio_sum / timed_count : 1;
 }
 
 pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,

@@ -54,7 +54,9 @@ class TaskDelegator {
   Candidate find_late_solve() const;
   Candidate find_candidate() const;
   double estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const;
-  double get_neighbour_solve_time_ratio(const std::string& name) const;
+  // Empty until that node has timed a solve.
+  std::optional<double> find_solve_time_ratio(const std::string& name) const;
+  double estimate_own_solve_time_ratio(const std::vector<std::string>& peer_names) const;
   pb::Envelope grant_solve(TaskId task_id, const pb::Offer& offer, const std::string& thief_name,
                            double thief_solve_time_ratio);
   void handle_push_reply(uint64_t grant_id, const pb::Envelope* reply);
