@@ -204,6 +204,8 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   } else if (!heartbeat.is_answer()) {
     send_heartbeat(message.sender_address(), /*is_answer=*/true);
   }
+  // A peer whose pull is unanswered must not use up the rate limit that the other peers share.
+  if (pulling_addresses_.contains(message.sender_address())) return;
   // No relay leads to a node that counts as dead. If only its own messages arrive, the unanswered
   // pulls must not displace those that would bring its refutation.
   Instant& pull_time =
