@@ -80,6 +80,12 @@ not the fastest. It must save more than a fixed estimate of two transfers. On th
 transfers, the three changes then neither gain nor lose (0.410 h). With 160 nodes the chain is the limit:
 3.44 h became 3.35 h, and with unequal speeds 3.54 h became 3.01 h, since the chains move to fast nodes.
 
+A node that had timed no solve at first assumed that its peers were as fast as itself. When W fell from
+1.40 to 1.14, nodes were timed later, and one run on 64 simulated nodes (`night --runs 1 --grid 12 12 4
+--steps 50000 --slices 128 --no-splitting`, mean of five seeds) took 0.924 h with speeds spread 2x against
+0.907 h with equal speeds. Assuming the mean of the timed peers gives 0.905 h (0.889 to 0.925). Ten such
+runs on 128 nodes went from 1.089 h to 1.081 h (three seeds), which is within their spread.
+
 With all changes in this file, the 512-node night takes 3.49 h, and 3.50 h with speeds spread 2x.
 
 On 128 real node processes (`benchmarks/night --nodes 128 --runs 10 --no-check`, one sample each on a busy
