@@ -99,7 +99,9 @@ template <typename Function>
 int32_t call_coarse_solver(void* pointer, int32_t solver_index, const Function& function) {
   Instance& instance = get_instance(pointer);
   if (solver_index < 0 || solver_index >= std::ssize(instance.coarse.solvers)) return kFailure;
-  const size_t reduced_count = instance.info.coarse_solvers[solver_index].reduced_value_count;
+  const bool is_accuracy_level = solver_index >= instance.info.coarse_solver_count;
+  const size_t reduced_count =
+      is_accuracy_level ? 0 : instance.info.coarse_solvers[solver_index].reduced_value_count;
   function(instance, *instance.coarse.solvers[solver_index],
            reduced_count == 0 ? instance.get_value_count() : reduced_count);
   return kSuccess;
