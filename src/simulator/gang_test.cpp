@@ -113,13 +113,12 @@ TEST(GangTest, RunCompletesAlthoughEverySplitSolveFails) {
   }
 }
 
-// Only one pair of layouts differs: that of the first check from `min_slice_index` on.
-void inject_split_mismatch(Scenario& scenario, int min_slice_index, int& leader_index) {
+// Only one pair of layouts differs: that of the second check.
+void inject_split_mismatch(Scenario& scenario, int& leader_index) {
   scenario.get_cluster().set_split_fault_injector(
-      [min_slice_index, &leader_index](int node_index, const pb::Task& task,
-                                       bool must_check_split) -> std::optional<GangFailure> {
-        if (!must_check_split || task.slice_index() < min_slice_index || leader_index >= 0)
-          return std::nullopt;
+      [&leader_index](int node_index, const pb::Task& task,
+                      bool must_check_split) -> std::optional<GangFailure> {
+        if (!must_check_split || task.slice_index() == 0 || leader_index >= 0) return std::nullopt;
         leader_index = node_index;
         return GangFailure{GangFailure::Cause::kSplitMismatch, -1, "injected"};
       });
@@ -134,8 +133,10 @@ pb::RunStatus wait_for_split_failure(Scenario& scenario) {
 
 TEST(GangTest, FirstSplitCheckPrecedesEverySplitSlice) {
   Scenario scenario(make_sequential_options());
-  int leader_index = -1;
-  inject_split_mismatch(scenario, /*min_slice_index=*/0, leader_index);
+  scenario.get_cluster().set_split_fault_injector([](int, const pb::Task&, bool must_check_split) {
+    EXPECT_TRUE(must_check_split);
+    return GangFailure{GangFailure::Cause::kSplitMismatch, -1, "injected"};
+  });
   scenario.submit_job();
   EXPECT_EQ(wait_for_split_failure(scenario).accepted_count(), 0);
 }
@@ -145,7 +146,7 @@ TEST(GangTest, SplitMismatchOutlivesTheLeaderThatFoundIt) {
     Scenario scenario(make_sequential_options());
     SimulatedCluster& cluster = scenario.get_cluster();
     int leader_index = -1;
-    inject_split_mismatch(scenario, /*min_slice_index=*/1, leader_index);
+    inject_split_mismatch(scenario, leader_index);
     cluster.get_network().set_filter([](const NetworkMessage& message) {
       return !parse_envelope(message).record_report().has_failure();
     });
