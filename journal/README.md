@@ -62,3 +62,4 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [stored-runs](stored-runs.md) | How do stored runs stay usable when the scheme and the coarse solvers change? |
 | [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
+| [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |

@@ -31,8 +31,8 @@ class Executable:
 
     def run_command(
         self, command: str, operand: str, options: Mapping[str, object]
-    ) -> dict[str, Any]:
-        """Returns the command's JSON output.
+    ) -> list[dict[str, Any]]:
+        """Returns the command's JSON output, one document per line.
 
         An option whose value is True is a flag; one whose value is False or None is omitted.
         """
@@ -57,7 +57,7 @@ class Executable:
             check=False,
         )
         if process.returncode == 0:
-            return dict(json.loads(process.stdout))
+            return [json.loads(line) for line in process.stdout.splitlines()]
         # Progress lines may precede the error.
         message = ("\n" + process.stderr).rpartition("\nerror: ")[2].strip()
         error_type = _ERRORS_BY_EXIT_CODE.get(process.returncode, PararealError)

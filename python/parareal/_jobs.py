@@ -3,10 +3,13 @@
 import getpass
 import json
 import os
+import re
 from collections.abc import Mapping
 from typing import Any
 
 from parareal.errors import RefusedError
+
+_PATH_KEY_PATTERN = re.compile(r"(ensemble\.values\.)?(continue_from|model\.inputs\..+)\.path")
 
 
 def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
@@ -20,19 +23,28 @@ def normalize_job(job: Mapping[str, object]) -> dict[str, Any]:
 
 
 def needs_executable(job: Mapping[str, Any]) -> bool:
-    """Whether the job refers to files or to an earlier run."""
+    """Whether the job refers to files or to an earlier run, or is an ensemble."""
     model = job.get("model")
     has_files = isinstance(model, dict) and ("inputs" in model or "region" in model)
-    return has_files or "continue_from" in job
+    return has_files or "continue_from" in job or "ensemble" in job
 
 
 def format_job_file(job: dict[str, Any]) -> str:
     """Returns TOML that means the same in any directory."""
-    inputs = job["model"].get("inputs") if isinstance(job.get("model"), dict) else None
-    for entry in (job.get("continue_from"), *(inputs.values() if isinstance(inputs, dict) else ())):
-        if isinstance(entry, dict) and isinstance(entry.get("path"), str):
-            entry["path"] = os.path.join(os.getcwd(), entry["path"])
-    return "".join(f"{_format_toml(key)} = {_format_toml(value)}\n" for key, value in job.items())
+    return "".join(
+        f"{_format_toml(key)} = {_format_toml(_resolve_paths(value, key))}\n"
+        for key, value in job.items()
+    )
+
+
+def _resolve_paths(value: object, dotted_key: str) -> object:
+    if isinstance(value, dict):
+        return {key: _resolve_paths(item, f"{dotted_key}.{key}") for key, item in value.items()}
+    if isinstance(value, list):
+        return [_resolve_paths(item, dotted_key) for item in value]
+    if isinstance(value, str) and _PATH_KEY_PATTERN.fullmatch(dotted_key):
+        return os.path.join(os.getcwd(), value)
+    return value
 
 
 def _format_toml(value: object) -> str:

@@ -58,15 +58,18 @@ class Client:
             request_id: The same job with the same ID is the same run, so a restarted workflow
                 does not submit twice. Another job with that ID is refused.
         """
-        if request_id == "":
-            raise RefusedError("request_id is empty; expected None or a non-empty string")
-        if isinstance(job, Mapping):
-            answer = self._submit_mapping(normalize_job(job), request_id)
-        else:
-            answer = self._submit_file(job, request_id)
-        for message in answer.get("warnings", []):
-            warnings.warn(message, SubmissionWarning, stacklevel=2)
-        return Run(answer["run_id"], self._transport, self._executable, answer["problem_sha256"])
+        (run,) = self._submit_runs(job, request_id, allows_ensemble=False)
+        return run
+
+    def submit_ensemble(
+        self, job: Mapping[str, object] | str | os.PathLike[str], *, request_id: str | None = None
+    ) -> list[Run]:
+        """Returns one run per member of the job's `ensemble`, in member order.
+
+        The arguments are those of `submit_job`. Nothing is submitted if a member is invalid. After
+        any other error, a call with the same `request_id` submits only the missing members.
+        """
+        return self._submit_runs(job, request_id, allows_ensemble=True)
 
     def get_run(self, run_id: str) -> Run:
         """Returns a handle. An unknown `run_id` is refused when the handle is first used."""
@@ -77,25 +80,49 @@ class Client:
         runs = self._transport.request_json("GET", "/v1/runs")["runs"]
         return [RunStatus.parse_json(run) for run in runs]
 
-    def _submit_file(self, path: str | os.PathLike[str], request_id: str | None) -> dict[str, Any]:
+    def _submit_runs(
+        self,
+        job: Mapping[str, object] | str | os.PathLike[str],
+        request_id: str | None,
+        allows_ensemble: bool,
+    ) -> list[Run]:
+        if request_id == "":
+            raise RefusedError("request_id is empty; expected None or a non-empty string")
+        if isinstance(job, Mapping):
+            answers = self._submit_mapping(normalize_job(job), request_id, allows_ensemble)
+        else:
+            answers = self._submit_file(job, request_id, allows_ensemble)
+        for answer in answers:
+            for message in answer.get("warnings", []):
+                warnings.warn(message, SubmissionWarning, stacklevel=3)
+        return [
+            Run(answer["run_id"], self._transport, self._executable, answer["problem_sha256"])
+            for answer in answers
+        ]
+
+    def _submit_file(
+        self, path: str | os.PathLike[str], request_id: str | None, allows_ensemble: bool
+    ) -> list[dict[str, Any]]:
         # Without an ID, the executable draws one whose voters are up.
-        return self._executable.run_command(
-            "submit", str(Path(path).absolute()), {"request-id": request_id}
-        )
+        options = {"request-id": request_id, "no-ensemble": not allows_ensemble}
+        return self._executable.run_command("submit", str(Path(path).absolute()), options)
 
     def _has_dead_node(self) -> bool:
         nodes = self._transport.request_json("GET", "/v1/cluster")["nodes"]
         return any(not node["alive"] and node["mode"] != "removed" for node in nodes)
 
-    def _submit_mapping(self, job: dict[str, Any], request_id: str | None) -> dict[str, Any]:
+    def _submit_mapping(
+        self, job: dict[str, Any], request_id: str | None, allows_ensemble: bool
+    ) -> list[dict[str, Any]]:
         if needs_executable(job) or (
             request_id is None and self._executable.is_installed() and self._has_dead_node()
         ):
             with tempfile.TemporaryDirectory() as directory:
                 path = Path(directory, "job.toml")
                 path.write_text(format_job_file(job), encoding="utf-8")
-                return self._submit_file(path, request_id)
+                return self._submit_file(path, request_id, allows_ensemble)
         body = json.dumps({"request_id": request_id or str(uuid.uuid4()), "job": job}).encode()
-        return self._transport.request_json(
+        answer = self._transport.request_json(
             "POST", "/v1/runs", body, extra_timeout_s=_VALIDATION_TIMEOUT_S
         )
+        return [answer]

@@ -13,6 +13,7 @@ namespace {
 
 struct ModelCheckCommand {
   Connection connection;
+  MemberSelection member_selection;
   std::string job_path;
   model_check::Options options;
 
@@ -20,6 +21,7 @@ struct ModelCheckCommand {
     command.add_required("JOB", job_path, "Job file that names the model");
     command.add_number("--slices", options.slice_count, 1, kMaxSliceCount,
                        "Leading slices to use; by default about 5 s of serial time, at least 8");
+    member_selection.add_options(command);
     connection.add_options(command);
   }
 
@@ -35,7 +37,7 @@ struct ModelCheckCommand {
   }
 
   Result<ExitCode> execute() {
-    const Result<LoadedJob> job = read_job_file(job_path, connection);
+    const Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
     const Result<const PararealModel*> model =
         load_model(job->get_problem().model().name(), get_default_model_directory());

@@ -56,6 +56,7 @@ Result<void> check_deadline(int64_t deadline_ms, json& plan) {
 
 struct PlanCommand {
   Connection connection;
+  MemberSelection member_selection;
   std::vector<std::string> job_paths;
   std::string deadline;
 
@@ -64,6 +65,7 @@ struct PlanCommand {
         .add_option(
             "--deadline", deadline,
             "Exit with 1 unless the jobs should end by then: 07:00, 2030-01-31T07:00 or 8h");
+    member_selection.add_options(command);
     connection.add_options(command);
   }
 
@@ -71,7 +73,8 @@ struct PlanCommand {
     const Result<std::time_t> deadline_s =
         deadline.empty() ? std::time_t{0} : parse_deadline(deadline, std::time(nullptr));
     RETURN_IF_ERROR(deadline_s);
-    const Result<std::vector<LoadedJob>> jobs = read_job_files(job_paths, connection);
+    const Result<std::vector<LoadedJob>> jobs =
+        read_job_files(job_paths, connection, member_selection);
     RETURN_IF_ERROR(jobs);
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);

@@ -43,6 +43,7 @@ std::vector<std::string> make_file_stems(const std::vector<LoadedJob>& jobs) {
 
 struct RunCommand {
   Connection connection;
+  MemberSelection member_selection;
   std::vector<std::string> job_paths;
   std::optional<int> node_count;
   std::string output_directory;
@@ -57,11 +58,13 @@ struct RunCommand {
         .add_option("--raw", raw_directory, "Write NAME/slice_*.f64 into this directory")
         .add_flag("--in-process", is_in_process,
                   "Use no cluster and no artificial cost; the result has the same bits");
+    member_selection.add_options(command);
     connection.add_options(command, kLongRetryTimeoutS);
   }
 
   Result<ExitCode> execute() {
-    const Result<std::vector<LoadedJob>> jobs = read_job_files(job_paths, connection);
+    const Result<std::vector<LoadedJob>> jobs =
+        read_job_files(job_paths, connection, member_selection);
     RETURN_IF_ERROR(jobs);
     const bool needs_cluster = !is_in_process && !connection.is_configured();
     if (needs_cluster && output_directory.empty() && raw_directory.empty()) {

@@ -9,17 +9,19 @@ namespace {
 
 struct SerialCommand {
   Connection connection;
+  MemberSelection member_selection;
   std::string job_path;
   OutputOptions output_options;
 
   void add_options(Command& command) {
     command.add_required("JOB", job_path, "Job file");
     output_options.add_options(command);
+    member_selection.add_options(command);
     connection.add_options(command);
   }
 
   Result<ExitCode> execute() {
-    Result<LoadedJob> job = read_job_file(job_path, connection);
+    Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
     RETURN_IF_ERROR(output_options.require_destination());
     const Result<nlohmann::json> summary = solve_job_serially(*std::move(job), output_options);

@@ -9,19 +9,23 @@ namespace {
 
 struct SubmitCommand {
   Connection connection;
+  MemberSelection member_selection;
   std::vector<std::string> job_paths;
   std::string request_id;
 
   void add_options(Command& command) {
     command.add_required("JOB", job_paths, "Job files")
-        .add_option(
-            "--request-id", request_id,
-            "The same job with the same ID is the same run. Later jobs get ID/1, ID/2, ...");
+        .add_option("--request-id", request_id,
+                    "The same job with the same ID is the same run. Later jobs get ID/1, ID/2, ...")
+        .add_flag("--no-ensemble", member_selection.is_single_job_required,
+                  "Refuse a job file that has an [ensemble], unless --member is given");
+    member_selection.add_options(command);
     connection.add_options(command);
   }
 
   Result<ExitCode> execute() {
-    const Result<std::vector<LoadedJob>> jobs = read_job_files(job_paths, connection);
+    const Result<std::vector<LoadedJob>> jobs =
+        read_job_files(job_paths, connection, member_selection);
     RETURN_IF_ERROR(jobs);
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);

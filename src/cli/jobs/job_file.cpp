@@ -4,9 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "cli/jobs/continuation.h"
 #include "cli/jobs/current_adjuster.h"
+#include "cli/jobs/ensemble.h"
 #include "cli/jobs/input_cache.h"
 #include "cli/jobs/model_inheritance.h"
 #include "cli/jobs/ocean_job.h"
@@ -34,6 +37,7 @@ std::string get_user_name() {
 struct BatchCaches {
   InputCache inputs;
   CurrentAdjuster currents;
+  std::set<std::string> printed_warnings;  // Of the current file, whose members repeat them.
 };
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
@@ -65,18 +69,93 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
   RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
-  print_warnings(job.source, warnings);
-  print_warnings(job.source, find_ineffective_keys(given_document.at("model"), document["model"]));
+  std::ranges::move(find_ineffective_keys(given_document.at("model"), document["model"]),
+                    std::back_inserter(warnings));
+  for (const std::string& warning : warnings) {
+    if (caches.printed_warnings.insert(warning).second) print_warnings(job.source, {warning});
+  }
   return validate_problem(job.get_problem());
 }
 
-Result<LoadedJob> load_job_file(const fs::path& path, Connection& connection, BatchCaches& caches) {
+// The number of threads that may create the models of `jobs` concurrently.
+int choose_thread_count(const std::vector<LoadedJob>& jobs) {
+  return std::ranges::all_of(jobs, is_model_reentrant)
+             ? std::min(get_core_count(), kMaxValidationThreadCount)
+             : 1;
+}
+
+// Loads the members with the indexes in [first_index, end_index), and each variant only once.
+Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_index,
+                                            int end_index, const fs::path& path,
+                                            Connection& connection, BatchCaches& caches) {
+  const size_t variant_count = ensemble.variants.size();
+  std::map<size_t, LoadedJob> variant_jobs;
+  std::vector<LoadedJob> members;
+  for (int index = first_index; index < end_index; ++index) {
+    RETURN_IF_ERROR(check_interrupt());
+    const auto [entry, is_new] = variant_jobs.try_emplace(index % variant_count);
+    auto& [variant_index, job] = *entry;
+    job.source = fmt::format("{} --member {}", path.string(), index);
+    if (is_new) {
+      const Result<void> loaded =
+          load_document(ensemble.variants[variant_index], path, connection, caches, job);
+      if (!loaded) return job.attribute_error(loaded.error());
+      caches.inputs.share_arrays(job);
+    }
+    members.emplace_back(job).job.set_name(fmt::format("{}-{:03}", job.job.name(), index));
+    // The suffix may take the name past its size limit.
+    const Result<pb::Job> parsed_job = parse_job(format_job(members.back().job));
+    if (!parsed_job) return job.attribute_error(parsed_job.error());
+  }
+  if (ensemble.perturbations.empty()) return members;
+  const auto perturb_member = [&](int offset) {
+    return perturb_initial_state(ensemble.perturbations[(first_index + offset) / variant_count],
+                                 members[offset]);
+  };
+  RETURN_IF_ERROR(
+      run_in_parallel(end_index - first_index, choose_thread_count(members), perturb_member));
+  return members;
+}
+
+Result<void> check_selection(const MemberSelection& selection, bool is_ensemble, int member_count) {
+  if (selection.index && !is_ensemble) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--member {} is invalid, because the job has no [ensemble]",
+                      *selection.index);
+  }
+  if (selection.index && *selection.index >= member_count) {
+    return make_error(ErrorCode::kInvalidArgument, "--member {} is invalid; expected 0 to {}",
+                      *selection.index, member_count - 1);
+  }
+  if (!selection.index && is_ensemble && selection.is_single_job_required) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "[ensemble] defines {} members; expected a single job. Select one with "
+                      "--member 0 to {}, or use Client.submit_ensemble in Python",
+                      member_count, member_count - 1);
+  }
+  return {};
+}
+
+Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberSelection& selection,
+                                             Connection& connection, BatchCaches& caches) {
   Result<json> document = read_toml_file(path);
   RETURN_IF_ERROR(document);
+  caches.printed_warnings.clear();
   LoadedJob job{path, {}, {}, {}};
+  const Result<Ensemble> ensemble = parse_ensemble(*document);
+  if (!ensemble) return job.attribute_error(ensemble.error());
+  const bool is_ensemble = document->contains("ensemble");
+  const Result<void> checked =
+      check_selection(selection, is_ensemble, ensemble->get_member_count());
+  if (!checked) return job.attribute_error(checked.error());
+  if (is_ensemble) {
+    const int first_index = selection.index.value_or(0);
+    const int end_index = selection.index ? first_index + 1 : ensemble->get_member_count();
+    return load_members(*ensemble, first_index, end_index, path, connection, caches);
+  }
   const Result<void> loaded = load_document(*std::move(document), path, connection, caches, job);
   if (!loaded) return job.attribute_error(loaded.error());
-  return job;
+  return std::vector{std::move(job)};
 }
 
 Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) {
@@ -86,29 +165,38 @@ Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) 
     if (is_model_installed(copy)) RETURN_IF_ERROR(create_model(copy));
     return {};
   };
-  const int thread_count = std::ranges::all_of(jobs, is_model_reentrant)
-                               ? std::min(get_core_count(), kMaxValidationThreadCount)
-                               : 1;
-  return run_in_parallel(static_cast<int>(jobs.size()), thread_count, validate_job);
+  return run_in_parallel(static_cast<int>(jobs.size()), choose_thread_count(jobs), validate_job);
 }
 
 }  // namespace
 
-Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection) {
+void MemberSelection::add_options(Command& command) {
+  command.add_number("--member", index, 0, kMaxMemberCount - 1,
+                     "Only the member of the job's [ensemble] with this index");
+}
+
+Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
+                                MemberSelection selection) {
+  selection.is_single_job_required = true;
   BatchCaches caches;
-  return load_job_file(path, connection, caches);
+  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
+  RETURN_IF_ERROR(jobs);
+  return std::move(jobs->front());
 }
 
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
-                                              Connection& connection) {
+                                              Connection& connection,
+                                              const MemberSelection& selection) {
   std::vector<LoadedJob> jobs;
   BatchCaches caches;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<LoadedJob> job = load_job_file(path, connection, caches);
-    RETURN_IF_ERROR(job);
-    caches.inputs.share_arrays(*job);
-    jobs.push_back(*std::move(job));
+    Result<std::vector<LoadedJob>> members = load_job_file(path, selection, connection, caches);
+    RETURN_IF_ERROR(members);
+    for (LoadedJob& job : *members) {
+      caches.inputs.share_arrays(job);
+      jobs.push_back(std::move(job));
+    }
   }
   RETURN_IF_ERROR(validate_with_installed_models(jobs));
   return jobs;

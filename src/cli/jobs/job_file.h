@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,12 +11,23 @@
 
 namespace parareal::cli {
 
-// Reads the file and its inputs, and checks every key but those of the model. `connection` is used
-// only for a job that continues a run.
-Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& connection);
+// The members of a job file's [ensemble] that a command uses: by default, all.
+struct MemberSelection {
+  std::optional<int> index;
+  bool is_single_job_required = false;  // Refuses an ensemble unless `index` is set.
 
-// Also lets each model that this host has check its keys.
+  // Adds --member.
+  void add_options(Command& command);
+};
+
+// Reads the file and its inputs, and checks every key but those of the model. `connection` is used
+// only for a job that continues a run. An ensemble requires `selection.index`.
+Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& connection,
+                                MemberSelection selection);
+
+// Returns one job per selected member, and also lets each model that this host has check its keys.
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
-                                              Connection& connection);
+                                              Connection& connection,
+                                              const MemberSelection& selection);
 
 }  // namespace parareal::cli
