@@ -6,6 +6,7 @@ import json
 import math
 import os
 import signal
+import time
 import urllib.request
 from pathlib import Path
 
@@ -116,3 +117,15 @@ def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, 
         os.kill(signalled_pids[-1], signal_number)
         wait_until(lambda count=attempt_count: sum_metric(cluster, "gang_attempts_total") > count)
     assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
+
+
+def test_solve_of_several_slots_excludes_other_solves(start_cluster, make_job, tmp_path):
+    cluster = start_cluster(2, "--solve-slots", 3)
+    job_path = make_job(**GANG_JOB, slots_per_solve=2, cost=make_cost(1))
+    start_time_s = time.monotonic()
+    run_ids = [cluster.submit(job_path) for _ in range(6)]
+    cluster.run("wait", *run_ids)
+    # A node has room for one such solve, so six runs of 1 s need 3 s.
+    assert time.monotonic() - start_time_s >= 3
+    expected_digests = compute_serial_digests(job_path, tmp_path / "serial")
+    assert get_run_digests(cluster, run_ids[0]) == expected_digests

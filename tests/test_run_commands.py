@@ -59,6 +59,9 @@ def test_same_request_id_is_same_run_and_refuses_another_job(cluster, make_job):
     assert run_ids == [status["run_id"] for status in second]
     assert cluster.run("submit", jobs[1], "--request-id", "batch/1").stdout.split() == run_ids[1:]
     cluster.run("submit", jobs[1], "--request-id", "batch", exit_code=2)
+    split_status = cluster.read_json("submit", make_job(splitting=True), "--request-id", "split")
+    run_ids.append(split_status["run_id"])
+    cluster.run("submit", make_job(splitting=False), "--request-id", "split", exit_code=2)
     cluster.run("wait", *run_ids)
 
 

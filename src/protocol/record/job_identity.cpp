@@ -25,6 +25,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   problem.set_slice_count(original.slice_count());
   problem.set_tolerance(original.tolerance());
   problem.set_schedule(original.schedule());
+  problem.set_is_splitting_disabled(original.is_splitting_disabled());
+  if (original.slots_per_solve() > 1) problem.set_slots_per_solve(original.slots_per_solve());
   *problem.mutable_scheme_options() = original.scheme_options();
   if (original.has_output_request()) *problem.mutable_output_request() = original.output_request();
   pb::ModelSpecification& model = *problem.mutable_model();
