@@ -42,8 +42,7 @@ SweepAnswer SweepClient::request_task(const std::shared_ptr<Run>& run, pb::Sweep
   if (get_max_split_count(job, task.kind(), task.solver_index()) == 1) {
     // The run's one gang is kept for the tasks that can use all its slots.
     if (get_max_split_count(job, pb::TASK_KIND_FINE, 0) > 1 ||
-            job.problem().slots_per_solve() > 1 || &,
-        *run, task)) {
+        job.problem().slots_per_solve() > 1 || !gains_from_residence(context_, *run, task)) {
       return {};
     }
     request.set_sweep_end_index(request.sweep_end_index() - kUnsplitTailCount);
