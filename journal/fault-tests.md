@@ -313,3 +313,35 @@ solve of 4.5 s or more waits until the node counts as dead, which takes about 6 
 A power loss on all machines can slow the runs that it interrupts. A node finds a torn intermediate state
 only when it reads it, so the slices that were in progress may be recomputed one after another. The
 further run's last 16 slices took 94 s after the restart, with 3.9 s fine solves.
+
+## Checking gangs, relays and the group of 16
+
+**Real processes.** Ten runs on seven slots leave no room for gangs, so the local cluster now has several
+slots per node, and the summary counts the split runs. Three histories on one overloaded host
+(`local --solve-s 0.3 --readers 2`, seeds 101 to 103, 5 or 6 analysts, 90 to 180 s) had 254 runs, of which 203
+were split, and 2,885 slices. There were 116 kills, 113 pauses and 175 corrupt data directories, and no violation.
+
+**Stalls.** Three of 11,000 new seeds failed, on three successive builds. So did two fixed seeds, once a fix had
+changed their random streams. Reading the gang's code and failing every split solve gave the last two rows.
+
+| Fault | Fix |
+|---|---|
+| A hung thief renewed its grant forever, and no third node could hedge. | A grant has a time limit. |
+| A hung node stole back the solve of the slice that had just left it. | No grant goes to a node that declined the slice. |
+| A node missed a peer's refutation and pulled tables only from that peer, over a one-way link. The two named different owners. | Pulls from dead nodes no longer displace the others. |
+| In that seed, a suspicion refuted within one tick was repeated three times a second. | A suspicion restarts the timeout. |
+| The replay of an ended run has no timing, so a hung node gets the stall timeout of 15 minutes. The simulated client gives up after 5. | **None yet**; see below. |
+| A leader that was replaced before the record had its `split_changes_result` lost it. | The demand carries it to the next leader. |
+| When every collector failed, 22 slices took as long as 45 serial solves, and node after node got a model fault. | Gangs back off across leaders: at most 1.1 times the serial time. |
+
+A stall timeout of 30 s for a fetch without a timing fixed that seed, and was reverted. A saved slice's former
+owner cancels its task 10 s after the move, so the replay of two 80 s solves went from 206 s to over 300 s.
+The record should keep the solve time instead.
+
+**Rewritten tests.** Planted bugs measured their strictness better than reading did. With seven holders, a side of
+three can answer no client, so "one of the two sides gets an error" held even when both had decided a value, and
+`large-odd-group-needs-only-a-majority` went undetected. Those tests now count the decisions in the messages.
+`OldHolderDiskTest` missed `holder-with-an-old-disk-starts-afresh`. We guessed that it lacked voters that are no
+holders, but adding them changed nothing: the holder's merge of the others' votes masks that bug there.
+`RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp` detects it. Relays masked no planted bug;
+`read-without-write-back` is detected at seed 1,436.
