@@ -57,7 +57,7 @@ Result<std::vector<cli::LoadedJob>> load_jobs(const Options& options) {
   std::vector<cli::LoadedJob> jobs;
   cli::Connection connection;
   for (const std::string& path : options.job_paths) {
-    Result<cli::LoadedJob> job = cli::read_job_file(path, connection);
+    Result<cli::LoadedJob> job = cli::read_job_file(path, connection, {});
     RETURN_IF_ERROR(job);
     jobs.push_back(*std::move(job));
   }
