@@ -88,12 +88,14 @@ def test_sigterm_under_load_exits_with_0_and_run_completes(start_cluster, make_j
     cluster.run("verify", run_id, "--serial")
 
 
-def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster):
+def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster, make_job):
     cluster = start_cluster(3)
     directory = get_node_directory(cluster, 2)
     cluster.kill_node(2)
     (directory / "data").rename(directory / "snapshot")
     cluster.start_nodes()
+    # `cluster up` may return before the retirement is gossiped. The rumor of a run carries it.
+    cluster.make_client(2).complete_run(make_job())
     cluster.kill_node(2)
     shutil.rmtree(directory / "data")
     (directory / "snapshot").rename(directory / "data")
