@@ -1,5 +1,7 @@
 """Input files for tests, and serial solves that read them."""
 
+import re
+
 import numpy as np
 import xarray
 from harness import Client, format_toml
@@ -26,13 +28,15 @@ def make_input(variable="thetao", **keys):
 
 
 def solve_job(directory, model, *options, exit_code=0, **keys):
-    """Returns the result, or None if the job is refused, and the standard error."""
+    """Returns the result, or None if the job is refused, and the warnings and errors."""
     job_path, result_path = directory / "job.toml", directory / "result.nc"
     job_path.write_text(format_toml({"steps": 1, "slices": 1, "model": model} | keys))
     process = Client().run(
         "serial", job_path, "--output", result_path, *options, exit_code=exit_code
     )
-    return (None if exit_code else xarray.load_dataset(result_path)), process.stderr
+    # A solve that takes over 2 s also prints progress bars.
+    messages = re.sub(r"(?m)^\w+ \[[#.]+\] \d+/\d+\n", "", process.stderr)
+    return (None if exit_code else xarray.load_dataset(result_path)), messages
 
 
 def read_initial_state(directory, dataset, input_keys=None, exit_code=0, **model):
