@@ -11,8 +11,9 @@ namespace parareal {
 
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "parareal-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent_directory) {
+    std::string pattern = parent_directory / "parareal-test-XXXXXX";
     CHECK(mkdtemp(pattern.data()) != nullptr, "mkdtemp failed for {}", pattern);
     path_ = pattern;
   }

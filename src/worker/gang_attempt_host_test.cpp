@@ -174,7 +174,8 @@ class GangAttemptTest : public testing::Test {
     expect_unsplit_results();
   }
 
-  const TemporaryDirectory pid_directory_;
+  // Members write here during a solve, so a busy disk would add to their measured busy time.
+  const TemporaryDirectory pid_directory_{"/dev/shm"};
   const TestCredentials credentials_;
   GangTestNodeOptions options_{.command = {TILED_MODEL_DIRECTORY, WORKER_EXECUTABLE}};
   boost::asio::io_context loop_;
