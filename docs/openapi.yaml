@@ -403,6 +403,9 @@ components:
         splitting: { type: boolean, default: true }
         max_gang_size: { type: integer, minimum: 1, maximum: 1000000 }
         slots_per_solve: { type: integer, minimum: 1, maximum: 1000000 }
+        tolerances:
+          type: object
+          additionalProperties: { type: number, minimum: 1.0e-30, maximum: 1.0e+30 }
         retention_days: { type: number, minimum: 0.000001, maximum: 36500 }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
@@ -504,6 +507,17 @@ components:
         state_shape:
           { type: array, items: { type: integer }, description: The last index varies fastest. }
         state_units: { type: string }
+        state_variables:
+          description: In the state's order. Empty for one variable without an entry in `tolerances`.
+          type: array
+          items:
+            type: object
+            required: [name, units, shape, scale]
+            properties:
+              name: { type: string }
+              units: { type: string }
+              shape: { type: array, items: { type: integer } }
+              scale: { type: number, description: Converts an error bound to this variable's units. }
         error_budgets:
           description: The largest error bound with which each slice may accept; empty if all are 0.
           type: array

@@ -21,6 +21,7 @@ module parareal_model
     type(c_funptr) :: report_error
     integer(c_int32_t) :: slots_per_solve
     integer(c_int64_t) :: first_step_index
+    type(c_funptr) :: get_variable_scale
   end type
 
   type, bind(c), public :: parareal_coarse_solver

@@ -59,6 +59,12 @@ struct PararealConfig {
 
   int32_t slots_per_solve;  /* The job's key of that name, or 0 if the model may choose. */
   int64_t first_step_index; /* The run starts at this step index. */
+
+  /* Returns the scale of the state variable `name`: the largest power of two whose product with
+   * `tolerance` is at most the job's tolerances.NAME, or 1 without that key. Every max norm in this
+   * file divides each variable by its scale. By calling this function, the model declares that its
+   * error bounds hold with that scale; the service refuses tolerances.NAME otherwise. */
+  double (*get_variable_scale)(const PararealConfig* config, const char* name);
 };
 
 typedef struct PararealCoarseSolver {
@@ -86,7 +92,7 @@ typedef struct PararealTiling {
 typedef struct PararealModelInfo {
   int64_t value_count; /* Doubles in one state. Required. */
   /* The states for which `get_error_bounds` holds: the serial trajectory at every step, widened by
-   * the tolerance. Both 0 means every finite state. */
+   * the tolerance times each variable's scale. Both 0 means every finite state. */
   double minimum_value;
   double maximum_value;
   /* In order of preference: solver 0 is the default. */
@@ -111,6 +117,9 @@ typedef struct PararealModelInfo {
   int32_t slots_per_solve;
 } PararealModelInfo;
 
+/* Several fields with the role STATE divide the state into consecutive variables, in the order of
+ * their description. A mask or an integral then belongs to the last variable described before it.
+ */
 typedef enum PararealFieldRole {
   PARAREAL_FIELD_STATE = 0,      /* Names and shapes the state; `array.values` is NULL. */
   PARAREAL_FIELD_COORDINATE = 1, /* One-dimensional, named after its dimension. */

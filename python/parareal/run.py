@@ -108,6 +108,18 @@ class Run:
         )
         return memoryview(content).cast("d", self._details["state_shape"])
 
+    def read_variables(self, accepted_slice: AcceptedSlice) -> dict[str, memoryview]:
+        """As `read_state`, for a model with several variables: each by name, in its own shape."""
+        if not self._details.get("state_variables"):
+            raise ValueError("the run's state has one variable; expected several: use read_state")
+        content = self.read_state(accepted_slice).cast("B")
+        variables = {}
+        for variable in self._details["state_variables"]:
+            size_bytes = 8 * math.prod(variable["shape"])
+            variables[variable["name"]] = content[:size_bytes].cast("d", variable["shape"])
+            content = content[size_bytes:]
+        return variables
+
     def fetch_netcdf(
         self,
         path: str | os.PathLike[str],

@@ -8,6 +8,7 @@
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::api {
 namespace {
@@ -105,6 +106,13 @@ json format_run(const pb::RunStatus& run) {
 }
 
 json format_job_details(const pb::Job& job) {
+  json variables = json::array();
+  for (const pb::StateVariable& variable : job.problem().state_variables()) {
+    variables.push_back({{"name", variable.name()},
+                         {"units", variable.units()},
+                         {"shape", variable.shape()},
+                         {"scale", get_variable_scale(job.problem(), variable.name())}});
+  }
   return {{"job", format_job(job)},
           {"model_version", job.problem().model().version()},
           {"problem", format_hex(serialize_canonical_problem(job.problem()))},
@@ -113,6 +121,7 @@ json format_job_details(const pb::Job& job) {
           {"state_size_bytes", job.problem().state_size_bytes()},
           {"state_shape", job.problem().state_shape()},
           {"state_units", job.problem().state_units()},
+          {"state_variables", variables},
           {"error_budgets", job.problem().error_bounds().budgets()}};
 }
 

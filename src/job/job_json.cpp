@@ -32,6 +32,7 @@ constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
 constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
 constexpr int kMaxSlotCount = 1'000'000;
 constexpr double kDefaultTolerance = 1e-3;
+constexpr double kMinVariableTolerance = 1e-30;
 constexpr double kMaxTolerance = 1e30;
 constexpr double kMinRetentionDays = 1e-6;
 constexpr double kMaxRetentionDays = 36'500;
@@ -122,6 +123,20 @@ void read_model(JsonReader& job, pb::ModelSpecification& model) {
   }
 }
 
+void read_variable_tolerances(JsonReader& job, pb::Problem& problem) {
+  JsonReader table = job.get_object("tolerances");
+  const std::vector<std::string> names = table.get_unread_keys();
+  if (names.size() > kMaxParameterCount) {
+    job.refuse_value("tolerances", fmt::format("a table of at most {} keys", kMaxParameterCount));
+    return;
+  }
+  for (const std::string& name : names) {
+    pb::VariableTolerance& variable = *problem.add_variable_tolerances();
+    variable.set_name(name);
+    variable.set_tolerance(table.get_number(name, kMinVariableTolerance, kMaxTolerance));
+  }
+}
+
 void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_step_count(job.get_integer("steps", 1, kMaxStepCount));
   problem.set_first_step_index(job.get_integer("first_step", 0, kMaxStepCount, 0));
@@ -132,6 +147,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_is_splitting_disabled(!job.get_boolean("splitting", true));
   problem.set_slots_per_solve(
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
+  read_variable_tolerances(job, problem);
   read_model(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
@@ -221,6 +237,9 @@ json format_job(const pb::Job& job) {
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());
+  for (const pb::VariableTolerance& variable : problem.variable_tolerances()) {
+    document["tolerances"][variable.name()] = variable.tolerance();
+  }
   if (problem.has_output_request()) {
     document["output"] = format_output_request(problem.output_request());
   }

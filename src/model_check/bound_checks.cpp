@@ -4,6 +4,7 @@
 
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/growth_probe.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::model_check {
 
@@ -14,18 +15,22 @@ Finding check_value_range(const ModelInstance& model, const pb::Problem& problem
   if (info.minimum_value == 0 && info.maximum_value == 0) {
     return {kName, Verdict::kSkipped, "the model declares no range"};
   }
-  const double tolerance = problem.tolerance();
   for (const Sample& sample : samples) {
     for (const State* state : {&sample.start_state, &sample.output}) {
-      const auto [minimum, maximum] = std::ranges::minmax(*state);
-      if (minimum - tolerance >= info.minimum_value && maximum + tolerance <= info.maximum_value) {
-        continue;
+      for (const VariableSpan& variable : list_variable_spans(problem, info.value_count)) {
+        const double tolerance = problem.tolerance() * variable.scale;
+        const auto [minimum, maximum] = std::ranges::minmax(variable.select_values(*state));
+        if (minimum - tolerance >= info.minimum_value &&
+            maximum + tolerance <= info.maximum_value) {
+          continue;
+        }
+        return {
+            kName, Verdict::kFailed,
+            fmt::format("slice {} has values from {} to {}; expected them within [{}, {}] with a "
+                        "margin of tolerance={}",
+                        sample.slice_index, minimum, maximum, info.minimum_value,
+                        info.maximum_value, tolerance)};
       }
-      return {kName, Verdict::kFailed,
-              fmt::format("slice {} has values from {} to {}; expected them within [{}, {}] with a "
-                          "margin of tolerance={}",
-                          sample.slice_index, minimum, maximum, info.minimum_value,
-                          info.maximum_value, tolerance)};
     }
   }
   return {kName, Verdict::kPassed,

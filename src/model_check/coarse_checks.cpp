@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::model_check {
 namespace {
@@ -31,8 +32,8 @@ Result<CoarseSolve> solve_coarse(ModelInstance& model, int solver_index, const S
   return CoarseSolve{*std::move(state), *work, duration.count()};
 }
 
-Result<CoarseSolverReport> measure_solver(ModelInstance& model, int solver_index,
-                                          std::span<const Sample> samples,
+Result<CoarseSolverReport> measure_solver(ModelInstance& model, const pb::Problem& problem,
+                                          int solver_index, std::span<const Sample> samples,
                                           double slice_duration_s) {
   CoarseSolverReport report{.name = model.get_info().coarse_solvers[solver_index].name};
   const auto sample_count = static_cast<double>(samples.size());
@@ -52,7 +53,8 @@ Result<CoarseSolverReport> measure_solver(ModelInstance& model, int solver_index
                         "output and work",
                         report.name, sample.slice_index);
     }
-    report.max_defect = std::max(report.max_defect, compute_distance(first->output, sample.output));
+    report.max_defect = std::max(report.max_defect,
+                                 compute_weighted_distance(problem, first->output, sample.output));
     report.cost_ratio += first->work / static_cast<double>(sample.steps.step_count) / sample_count;
     report.time_ratio += second->duration_s / slice_duration_s / sample_count;
   }
@@ -61,15 +63,15 @@ Result<CoarseSolverReport> measure_solver(ModelInstance& model, int solver_index
 
 }  // namespace
 
-CoarseFinding check_coarse_solvers(ModelInstance& model, std::span<const Sample> samples,
-                                   double slice_duration_s) {
+CoarseFinding check_coarse_solvers(ModelInstance& model, const pb::Problem& problem,
+                                   std::span<const Sample> samples, double slice_duration_s) {
   constexpr const char* kName = "coarse_solvers";
   CoarseFinding result{{kName, Verdict::kPassed, "each is finite and repeatable"}, {}};
   const int solver_count = model.get_info().coarse_solver_count;
   if (solver_count == 0) result.finding = {kName, Verdict::kSkipped, "the model has none"};
   for (int solver_index = 0; solver_index < solver_count; ++solver_index) {
     Result<CoarseSolverReport> report =
-        measure_solver(model, solver_index, samples, slice_duration_s);
+        measure_solver(model, problem, solver_index, samples, slice_duration_s);
     if (report) {
       result.solvers.push_back(*std::move(report));
     } else {

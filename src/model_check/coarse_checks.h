@@ -15,7 +15,7 @@ struct CoarseFinding {
 };
 
 // `slice_duration_s` is the time of one fine solve.
-CoarseFinding check_coarse_solvers(ModelInstance& model, std::span<const Sample> samples,
-                                   double slice_duration_s);
+CoarseFinding check_coarse_solvers(ModelInstance& model, const pb::Problem& problem,
+                                   std::span<const Sample> samples, double slice_duration_s);
 
 }  // namespace parareal::model_check

@@ -93,7 +93,8 @@ class Checker {
   // The coarse solvers run first, so that any effect they have on the fine solver is detected.
   Result<void> check_solvers() {
     RETURN_IF_ERROR(options_.on_progress("checks", 0, 2));
-    CoarseFinding coarse = check_coarse_solvers(*instance_, samples_, report_.slice_duration_s);
+    CoarseFinding coarse =
+        check_coarse_solvers(*instance_, problem_, samples_, report_.slice_duration_s);
     for (const auto check : {check_repeatability, check_split_solves}) {
       Result<Finding> finding = check(*instance_, samples_);
       RETURN_IF_ERROR(finding);

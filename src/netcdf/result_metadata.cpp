@@ -43,6 +43,10 @@ struct CertificateTable {
 
 }  // namespace
 
+std::string get_norm_units(const ResultDescription& description) {
+  return description.problem.state_variables().empty() ? description.fields.front().units : "";
+}
+
 void write_provenance(OutputFile& file, const ResultDescription& description) {
   const pb::Problem& problem = description.problem;
   const std::string title = description.title.empty() ? problem.model().name() : description.title;
@@ -78,12 +82,15 @@ void write_certificates(OutputFile& file, const ResultDescription& description,
       kGlobalAttributes,
       {{"certificate",
         fmt::format("At every step of a slice, the state differs from the serial fine solve by at "
-                    "most slice_error_bound in the max norm. A nonzero bound relies on the "
+                    "most slice_error_bound in the max norm{}. A nonzero bound relies on the "
                     "Lipschitz and rounding bounds declared by model {} version {}.",
+                    problem.state_variables().empty()
+                        ? ""
+                        : ", with each variable divided by its error_scale",
                     problem.model().name(), problem.model().version())}});
 
   using Row = const pb::Certificate&;
-  const std::string& units = description.fields.front().units;
+  const std::string units = get_norm_units(description);
   const CertificateTable table{file, certificates};
   table.write_numbers("slice", ValueType::kInt64, {{"long_name", "slice index"}},
                       &pb::Certificate::slice_index);

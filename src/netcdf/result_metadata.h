@@ -8,6 +8,9 @@
 
 namespace parareal::netcdf {
 
+// The units of the certificates' jumps and error bounds. A weighted norm has none.
+std::string get_norm_units(const ResultDescription& description);
+
 void write_provenance(OutputFile& file, const ResultDescription& description);
 
 void write_certificates(OutputFile& file, const ResultDescription& description,

@@ -14,6 +14,7 @@
 #include "scheme/output/interval.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -25,6 +26,12 @@ double round_up(double nearest) { return std::nextafter(nearest, HUGE_VAL); }
 
 double add_bounds(double first, double second) {
   return first == 0 || second == 0 ? first + second : round_up(first + second);
+}
+
+// `scale` is a power of two, so only a subnormal product is rounded.
+double scale_bound(double bound, double scale) {
+  const double product = bound * scale;
+  return product / scale < bound ? round_up(product) : product;
 }
 
 double compute_magnitude_sum(std::span<const double> weights) {
@@ -64,6 +71,8 @@ Result<void> check_variable_names(const ResultDescription& description) {
   return {};
 }
 
+std::string get_bound_name(const ModelField& field) { return field.name + "_error_bound"; }
+
 std::string format_cell_methods(const ResultDescription& description) {
   if (description.series != Series::kMeans)
     return description.series == Series::kStates ? "" : "time: point";
@@ -82,10 +91,13 @@ struct ResultWriter::State {
     const ModelField* field;
     int64_t offset;  // In a record's values.
     int variable;    // -1 unless it is selected.
+    double scale;
+    int bound_variable = -1;  // -1 unless it is selected and has_variable_bounds().
     std::span<const double> mask{};
   };
   struct Integral {
     int64_t offset;
+    double scale;  // Of its state variable.
     std::span<const double> weights;
     int variable;
     int bound_variable = -1;
@@ -99,6 +111,7 @@ struct ResultWriter::State {
   bool is_float32() const {
     return is_output_series() && description.problem.output_request().is_float32();
   }
+  bool has_variable_bounds() const { return !description.problem.state_variables().empty(); }
   bool is_selected(const ModelField& field) const {
     return description.variable_names.empty() ||
            std::ranges::count(description.variable_names, field.name) > 0;
@@ -143,17 +156,31 @@ struct ResultWriter::State {
     }
     file.set_fill_value(variable, kFillValue);
     const ModelField* area = find_field(PARAREAL_FIELD_CELL_AREA);
-    file.set_text_attributes(variable, {{"ancillary_variables", "error_bound"},
-                                        {"cell_measures", area ? "area: " + area->name : ""},
-                                        {"cell_methods", format_cell_methods(description)}});
+    file.set_text_attributes(
+        variable,
+        {{"ancillary_variables", has_variable_bounds() ? get_bound_name(field) : "error_bound"},
+         {"cell_measures", area ? "area: " + area->name : ""},
+         {"cell_methods", format_cell_methods(description)}});
     return variable;
+  }
+
+  int define_bound_variable(const ModelField& field) {
+    return file.define_variable(
+        get_bound_name(field), ValueType::kFloat64, {time_dimension},
+        {{"long_name", "bound on the difference from the serial fine solve"},
+         {"units", field.units}});
   }
 
   void define_state_variables() {
     for (const ModelField& field : description.fields) {
       if (field.role != PARAREAL_FIELD_STATE) continue;
-      variables.push_back(
-          {&field, value_count, is_selected(field) ? define_state_variable(field) : -1});
+      variables.push_back({&field, value_count,
+                           is_selected(field) ? define_state_variable(field) : -1,
+                           get_variable_scale(description.problem, field.name)});
+      if (StateVariable& added = variables.back(); is_selected(field) && has_variable_bounds()) {
+        file.set_float_attribute(added.variable, "error_scale", added.scale);
+        added.bound_variable = define_bound_variable(field);
+      }
       value_count += field.count_values();
     }
     step_variable = file.define_variable("step", ValueType::kInt64, {time_dimension},
@@ -161,26 +188,22 @@ struct ResultWriter::State {
     error_bound_variable = file.define_variable(
         "error_bound", ValueType::kFloat64, {time_dimension},
         {{"long_name", "bound on the max-norm difference from the serial fine solve"},
-         {"units", description.fields.front().units}});
+         {"units", get_norm_units(description)}});
     if (description.series != Series::kMeans) return;
     sample_count_variable =
         file.define_variable("sample_count", ValueType::kInt64, {time_dimension},
                              {{"long_name", "samples in the mean"}});
   }
 
-  void define_integral(const ModelField& field, int64_t offset) {
-    integrals.push_back(
-        {offset, field.values, define_field(file, field, ValueType::kFloat64, {time_dimension})});
+  void define_integral(const ModelField& field, const StateVariable& source) {
+    integrals.push_back({source.offset, source.scale, field.values,
+                         define_field(file, field, ValueType::kFloat64, {time_dimension})});
     if (!is_output_series()) return;
     Integral& integral = integrals.back();
-    const std::string bound_name = field.name + "_error_bound";
-    file.set_text_attributes(
-        integral.variable,
-        {{"ancillary_variables", bound_name}, {"cell_methods", format_cell_methods(description)}});
-    integral.bound_variable =
-        file.define_variable(bound_name, ValueType::kFloat64, {time_dimension},
-                             {{"long_name", "bound on the difference from the serial fine solve"},
-                              {"units", field.units}});
+    file.set_text_attributes(integral.variable,
+                             {{"ancillary_variables", get_bound_name(field)},
+                              {"cell_methods", format_cell_methods(description)}});
+    integral.bound_variable = define_bound_variable(field);
     integral.weight_magnitude_sum = compute_magnitude_sum(field.values);
   }
 
@@ -191,7 +214,7 @@ struct ResultWriter::State {
         if (field.role == PARAREAL_FIELD_MASK) {
           variable.mask = field.values;
         } else if (is_selected(field)) {
-          define_integral(field, variable.offset);
+          define_integral(field, variable);
         }
       }
     }
@@ -241,11 +264,23 @@ struct ResultWriter::State {
       const RecordSummary& summary = summaries[record_index];
       const Result<double> trajectory_bound = find_trajectory_bound(summary.period, certificates);
       RETURN_IF_ERROR(trajectory_bound);
-      const double float64_bound = add_bounds(*trajectory_bound, summary.summation_bound);
-      const double bound = add_bounds(float64_bound, summary.float32_error);
+      const auto compute_float64_bound = [&](double scale) {
+        return add_bounds(scale_bound(*trajectory_bound, scale), summary.summation_bound);
+      };
+      double bound = 0;
+      for (size_t index = 0; index < variables.size(); ++index) {
+        const StateVariable& variable = variables[index];
+        const double variable_bound =
+            add_bounds(compute_float64_bound(variable.scale), summary.float32_errors[index]);
+        if (variable.bound_variable >= 0) {
+          write_scalar(variable.bound_variable, record_index, variable_bound);
+        }
+        bound = std::max(bound, scale_bound(variable_bound, 1 / variable.scale));
+      }
       write_scalar(error_bound_variable, record_index, bound);
       max_error_bound = std::max(max_error_bound, bound);
       for (size_t index = 0; index < summary.integral_rounding_bounds.size(); ++index) {
+        const double float64_bound = compute_float64_bound(integrals[index].scale);
         write_scalar(integrals[index].bound_variable, record_index,
                      add_bounds(round_up(integrals[index].weight_magnitude_sum * float64_bound),
                                 summary.integral_rounding_bounds[index]));
@@ -301,12 +336,13 @@ Record ResultWriter::prepare_record(OutputRecord source) const {
   }
   for (const State::StateVariable& variable : state_->variables) {
     const std::span values =
-        std::span(record.values).subspan(variable.offset, variable.mask.size());
+        std::span(record.values).subspan(variable.offset, variable.field->count_values());
     std::ranges::transform(
         values, variable.mask, values.begin(),
         [](double value, double is_defined) { return is_defined != 0 ? value : kFillValue; });
+    record.summary.float32_errors.push_back(state_->is_float32() ? measure_float32_error(values)
+                                                                 : 0);
   }
-  if (state_->is_float32()) record.summary.float32_error = measure_float32_error(record.values);
   return record;
 }
 

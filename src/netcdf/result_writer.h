@@ -34,7 +34,7 @@ struct ResultDescription {
 struct RecordSummary {
   PlannedRecord period{};
   double summation_bound = 0;
-  double float32_error = 0;
+  std::vector<double> float32_errors{};            // Of each state variable.
   std::vector<double> integral_rounding_bounds{};  // Empty for Series::kStates.
 };
 

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "job/job_json.h"
+#include "scheme/output/region.h"
 
 namespace parareal::cli {
 namespace {
@@ -18,15 +19,23 @@ Result<std::vector<double>> compute_perturbed_state(const Perturbation& perturba
   if (!written) return job.attribute_error(written.error());
   const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
   if (!fields) return job.attribute_error(fields.error());
-  const auto mask = std::ranges::find(*fields, PARAREAL_FIELD_MASK, &ModelField::role);
 
   // The C++ standard specifies the output of seed_seq and mt19937_64, but not of its distributions.
   std::seed_seq seeds{perturbation.seed, perturbation.realization_index};
   std::mt19937_64 generator(seeds);
-  for (size_t index = 0; index < state.size(); ++index) {
-    const double noise = static_cast<double>(generator() >> 11) * 0x1p-52 - 1;
-    const bool is_defined = mask == fields->end() || mask->values[index] != 0;
-    if (is_defined) state[index] += perturbation.amplitude * noise;
+  int64_t offset = 0;
+  for (const ModelField& variable : *fields) {
+    if (variable.role != PARAREAL_FIELD_STATE) continue;
+    const auto mask = std::ranges::find_if(*fields, [&](const ModelField& field) {
+      return field.role == PARAREAL_FIELD_MASK && find_state_field(*fields, field) == &variable;
+    });
+    const int64_t value_count = variable.count_values();
+    for (int64_t index = 0; index < value_count; ++index) {
+      const double noise = static_cast<double>(generator() >> 11) * 0x1p-52 - 1;
+      const bool is_defined = mask == fields->end() || mask->values[index] != 0;
+      if (is_defined) state[offset + index] += perturbation.amplitude * noise;
+    }
+    offset += value_count;
   }
   return state;
 }

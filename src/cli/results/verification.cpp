@@ -6,9 +6,11 @@
 #include "scheme/certificate/certificate_chain.h"
 #include "scheme/output/packing.h"
 #include "scheme/output/record_assembler.h"
+#include "scheme/output/region.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::cli {
 namespace {
@@ -82,6 +84,18 @@ Result<void> check_growth_bound(const SavedResult& result, const pb::Certificate
       derived->lipschitz_bound, derived->rounding_bound);
 }
 
+// A record of [output] holds one box of each variable.
+std::vector<VariableSpan> list_record_variables(const pb::Problem& problem, int64_t value_count) {
+  std::vector<VariableSpan> variables = list_variable_spans(problem, value_count);
+  int64_t offset = 0;
+  for (int index = 0; index < std::ssize(variables); ++index) {
+    variables[index].offset = offset;
+    variables[index].value_count = count_box_values(problem.output_plan().boxes(index));
+    offset += variables[index].value_count;
+  }
+  return variables;
+}
+
 Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& slice,
                                  std::span<const double> serial_diagnostics) {
   if (are_certified_diagnostics(slice, serial_diagnostics)) return {};
@@ -89,20 +103,24 @@ Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& 
   const double magnitude_sum = slice.diagnostics.back() + serial_diagnostics.back();
   int64_t record_index = 0;
   for (const PlannedRecord& record : list_planned_records(problem, certificate.slice_index())) {
-    const double error =
-        compute_distance(unpack_record(problem, slice.diagnostics, record_index),
-                         unpack_record(problem, serial_diagnostics, record_index)) /
-        static_cast<double>(record.sample_count);
+    const std::vector<double> sums = unpack_record(problem, slice.diagnostics, record_index);
+    const std::vector<double> serial_sums =
+        unpack_record(problem, serial_diagnostics, record_index);
     ++record_index;
     const double bound = certificate.error_bound();
     const double rounding_bound = compute_summation_bound(record.sample_count, magnitude_sum) +
                                   compute_packing_bound(problem, magnitude_sum);
-    if (bound > 0 && error <= bound + rounding_bound) continue;
-    return make_error(
-        ErrorCode::kDataLoss,
-        "slice_index={}: the diagnostics differ from the serial solve's, by {} in the "
-        "record that ends at step_index={}, which contradicts error_bound={}",
-        certificate.slice_index(), error, record.end_step_index, bound);
+    for (const VariableSpan& variable : list_record_variables(problem, std::ssize(slice.output))) {
+      const double error =
+          compute_distance(variable.select_values(sums), variable.select_values(serial_sums)) /
+          static_cast<double>(record.sample_count);
+      if (bound > 0 && error <= bound * variable.scale + rounding_bound) continue;
+      return make_error(
+          ErrorCode::kDataLoss,
+          "slice_index={}: the diagnostics differ from the serial solve's, by {} in the "
+          "record that ends at step_index={}, which contradicts error_bound={}",
+          certificate.slice_index(), error, record.end_step_index, bound);
+    }
   }
   return {};
 }
@@ -111,13 +129,13 @@ Result<void> compare_diagnostics(const pb::Problem& problem, const SliceStates& 
 Result<double> compare_with_serial(const SavedResult& result, const SliceStates& slice,
                                    std::vector<double>& serial_state) {
   const pb::Certificate& certificate = *slice.certificate;
-  const double start_error = compute_distance(slice.start_state, serial_state);
   const pb::Problem& problem = result.get_job().get_problem();
+  const double start_error = compute_weighted_distance(problem, slice.start_state, serial_state);
   const Result<std::vector<double>> serial_diagnostics =
       advance_and_sample(problem, certificate.slice_index(), serial_state,
                          std::bind_front(&ModelInstance::advance_fine, result.get_model()));
   RETURN_IF_ERROR(serial_diagnostics);
-  const double end_error = compute_distance(slice.output, serial_state);
+  const double end_error = compute_weighted_distance(problem, slice.output, serial_state);
   const double bound = certificate.error_bound();
   if (!(start_error <= bound && end_error <= bound)) {
     return make_error(ErrorCode::kDataLoss,

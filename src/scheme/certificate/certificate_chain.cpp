@@ -4,6 +4,7 @@
 
 #include "scheme/certificate/certificate.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal {
 
@@ -28,9 +29,10 @@ Result<void> CertificateChainChecker::check_next(const pb::Certificate& certific
                       format_hex(certificate.predecessor_output_digest()),
                       format_hex(predecessor_digest_));
   }
-  const double jump = certificate.start_state().digest() == predecessor_digest_
-                          ? 0
-                          : compute_jump(compute_distance(start_state, predecessor_output_));
+  const double jump =
+      certificate.start_state().digest() == predecessor_digest_
+          ? 0
+          : compute_jump(compute_weighted_distance(problem_, start_state, predecessor_output_));
   const double error_bound =
       compute_error_bound(get_growth_bound(problem_, slice_index_), predecessor_bound_, jump);
   if (certificate.jump() != jump || certificate.error_bound() != error_bound) {

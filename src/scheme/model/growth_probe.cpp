@@ -7,6 +7,7 @@
 
 #include "scheme/certificate/certificate.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal {
 namespace {
@@ -18,9 +19,8 @@ constexpr size_t kShortPartCount = 2;
 constexpr std::array<const char*, pb::Perturbation_ARRAYSIZE> kPerturbationNames = {
     "last-bit", "uniform", "single-value", "random", "evolved"};
 
-double get_magnitude(std::span<const double> state) {
-  const auto [minimum, maximum] = std::ranges::minmax(state);
-  return std::max(-minimum, maximum);
+double compute_norm(const pb::Problem& problem, std::span<const double> state) {
+  return compute_weighted_distance(problem, state, State(state.size()));
 }
 
 class GrowthProbe {
@@ -29,23 +29,28 @@ class GrowthProbe {
               std::span<const double> start_state,
               std::span<const pb::Perturbation> long_perturbations)
       : model_(model),
+        problem_(problem),
         slice_index_(slice_index),
         start_state_(start_state),
         long_perturbations_(long_perturbations),
         bound_(get_growth_bound(problem, slice_index)),
         parts_(split_steps(get_step_range(problem, slice_index))),
-        magnitude_(get_magnitude(start_state)),
+        magnitude_(compute_norm(problem, start_state)),
         size_(std::max({problem.tolerance(), 1e-9 * magnitude_, 1e-30})) {}
 
   Result<GrowthProbeResult> run_perturbations() {
     const size_t count = start_state_.size();
     std::mt19937_64 engine(slice_index_);
-    State signs(count), impulse(count);
-    for (double& sign : signs) sign = engine() % 2 == 0 ? 1 : -1;
+    State scales;
+    for (const VariableSpan& variable : list_variable_spans(problem_, std::ssize(start_state_))) {
+      scales.insert(scales.end(), variable.value_count, variable.scale);
+    }
+    State signs = scales, impulse(count);
+    for (double& sign : signs) sign *= engine() % 2 == 0 ? 1 : -1;
     impulse[engine() % count] = -1;
     RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_LAST_BIT, signs, 0x1p-52 * magnitude_));
     result_.max_growth = 0;  // Rounding dominates that solve.
-    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_UNIFORM, State(count, 1.0), size_));
+    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_UNIFORM, scales, size_));
     RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_SINGLE_VALUE, impulse, size_));
     // The evolved difference approaches the fastest-growing direction.
     const Result<State> evolved = solve_perturbed(pb::PERTURBATION_RANDOM, signs, size_);
@@ -55,17 +60,17 @@ class GrowthProbe {
   }
 
  private:
-  // Adds `direction`, scaled to the max norm `size`. Returns the difference after the last step.
+  // Adds `direction`, scaled to the norm `size`. Returns the difference after the last step.
   Result<State> solve_perturbed(pb::Perturbation perturbation, const State& direction,
                                 double size) {
-    const double norm = get_magnitude(direction);
+    const double norm = compute_norm(problem_, direction);
     if (norm == 0) return direction;
     State state(start_state_.begin(), start_state_.end());
     for (size_t index = 0; index < direction.size(); ++index) {
       state[index] += size * (direction[index] / norm);
     }
     clamp_state(state, model_.get_value_range());
-    const double start_distance = compute_distance(state, start_state_);
+    const double start_distance = compute_weighted_distance(problem_, state, start_state_);
     if (start_distance == 0) return State(state.size());
     const size_t part_count = std::ranges::count(long_perturbations_, perturbation) > 0
                                   ? parts_.size()
@@ -73,7 +78,8 @@ class GrowthProbe {
     RETURN_IF_ERROR(extend_references(part_count));
     for (size_t index = 0; index < part_count; ++index) {
       RETURN_IF_ERROR(advance_state(state, parts_[index]));
-      record_distance(perturbation, start_distance, compute_distance(state, references_[index]),
+      record_distance(perturbation, start_distance,
+                      compute_weighted_distance(problem_, state, references_[index]),
                       parts_[index]);
     }
     std::ranges::transform(state, references_[part_count - 1], state.begin(), std::minus<>());
@@ -110,6 +116,7 @@ class GrowthProbe {
   }
 
   ModelInstance& model_;
+  const pb::Problem& problem_;
   int slice_index_;
   std::span<const double> start_state_;
   std::span<const pb::Perturbation> long_perturbations_;

@@ -11,7 +11,9 @@
 #include <utility>
 
 #include "common/limits.h"
+#include "scheme/model/field_layout.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal {
 namespace {
@@ -23,6 +25,8 @@ struct ConfigHost {
   ParameterReader& reader;
   std::map<std::string, PararealArray> inputs;
   std::set<std::string> read_input_names;
+  const pb::Problem& problem;
+  std::set<std::string> scaled_variable_names;
 };
 
 ConfigHost& get_host(const PararealConfig* config) {
@@ -66,6 +70,11 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
                          const char* message) { get_host(config).reader.report_error(message); },
       .slots_per_solve = problem.slots_per_solve(),
       .first_step_index = problem.first_step_index(),
+      .get_variable_scale =
+          [](Config config, const char* name) {
+            get_host(config).scaled_variable_names.insert(name);
+            return get_variable_scale(get_host(config).problem, name);
+          },
   };
 }
 
@@ -100,6 +109,17 @@ Result<void> check_inputs_read(const ConfigHost& host) {
     return make_error(ErrorCode::kInvalidArgument,
                       "unknown input model.inputs.{}; the model reads: [{}]", name,
                       fmt::join(host.read_input_names, ", "));
+  }
+  return {};
+}
+
+// A bound in the unweighted norm need not hold in a weighted one.
+Result<void> check_scales_read(const ConfigHost& host) {
+  for (const pb::VariableTolerance& variable : host.problem.variable_tolerances()) {
+    if (host.scaled_variable_names.contains(variable.name())) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown key tolerances.{}; the model calls get_variable_scale for: [{}]",
+                      variable.name(), fmt::join(host.scaled_variable_names, ", "));
   }
   return {};
 }
@@ -175,8 +195,7 @@ void collect_field(void* host, const PararealField* field) {
     copy.shape.push_back(array.shape[axis]);
   }
   if (has_values) copy.values.assign(array.values, array.values + multiply_extents(copy.shape));
-  collector.fields.insert(has_values ? collector.fields.end() : collector.fields.begin(),
-                          std::move(copy));
+  collector.fields.push_back(std::move(copy));
 }
 
 }  // namespace
@@ -186,7 +205,7 @@ Result<void> visit_model_config(const pb::Problem& problem,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
   RETURN_IF_ERROR(validate_problem(problem));
   ParameterReader reader("model", problem.model().parameters());
-  ConfigHost host{reader, {}, {}};
+  ConfigHost host{reader, {}, {}, problem, {}};
   RETURN_IF_ERROR(add_inputs(problem, inputs, host));
   Result<void> status = visit(make_config(host, problem));
   RETURN_IF_ERROR(reader.get_first_error());
@@ -206,7 +225,7 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   RETURN_IF_ERROR(validate_problem(problem));
   RETURN_IF_ERROR(validate_model(model, problem));
   std::unique_ptr<ModelInstance> instance(new ModelInstance(model, problem));
-  ConfigHost host{instance->reader_, {}, {}};
+  ConfigHost host{instance->reader_, {}, {}, problem, {}};
   RETURN_IF_ERROR(add_inputs(problem, inputs, host));
 
   const PararealConfig config = make_config(host, problem);
@@ -223,6 +242,7 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
     RETURN_IF_ERROR(instance->set_initial_state(*state));
   }
   RETURN_IF_ERROR(check_inputs_read(host));
+  RETURN_IF_ERROR(check_scales_read(host));
   return instance;
 }
 
@@ -345,26 +365,7 @@ Result<std::vector<ModelField>> ModelInstance::describe_fields() {
                                  "describe_fields"));
     RETURN_IF_ERROR(collector.status);
   }
-  std::vector<ModelField>& fields = collector.fields;
-  if (fields.empty() || fields.front().role != PARAREAL_FIELD_STATE) {
-    fields.insert(fields.begin(),
-                  {PARAREAL_FIELD_STATE, "state", "", "", {"index"}, {info_.value_count}, {}});
-  }
-  if (fields.size() > 1 && fields[1].role == PARAREAL_FIELD_STATE) {
-    return make_error(ErrorCode::kModelFailure,
-                      "fields {} and {} both describe the state; expected one", fields[1].name,
-                      fields[0].name);
-  }
-  for (const ModelField& field : fields) {
-    const bool has_state_shape = field.role == PARAREAL_FIELD_STATE ||
-                                 field.role == PARAREAL_FIELD_MASK ||
-                                 field.role == PARAREAL_FIELD_INTEGRAL;
-    if (!has_state_shape || multiply_extents(field.shape) == info_.value_count) continue;
-    return make_error(ErrorCode::kModelFailure,
-                      "field {} has shape=[{}]; expected a product of value_count={}", field.name,
-                      fmt::join(field.shape, ", "), info_.value_count);
-  }
-  return std::move(fields);
+  return arrange_fields(std::move(collector.fields), info_.value_count);
 }
 
 Result<void> ModelInstance::write_initial_state(std::span<double> state) {

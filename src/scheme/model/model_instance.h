@@ -47,7 +47,7 @@ class ModelInstance {
   const PararealModelInfo& get_info() const;
   // The declared range, or that of all finite values.
   ValueRange get_value_range() const;
-  // The first field has the role PARAREAL_FIELD_STATE, also if the model describes none.
+  // The state's variables come first, in order. There is one even if the model describes none.
   Result<std::vector<ModelField>> describe_fields();
   Result<void> write_initial_state(std::span<double> state);
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);

@@ -8,6 +8,7 @@
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal {
 namespace {
@@ -103,7 +104,7 @@ class TaskExecution {
   Result<void> measure_distance() {
     RETURN_IF_ERROR(check_full_inputs(2));
     add_work(kAlgebraPassWork);
-    output_.result.add_scalars(compute_distance(inputs_[0], inputs_[1]));
+    output_.result.add_scalars(compute_weighted_distance(problem_, inputs_[0], inputs_[1]));
     return {};
   }
 

@@ -133,6 +133,7 @@ const ModelField* find_state_field(std::span<const ModelField> fields, const Mod
   for (const ModelField& state : fields) {
     if (state.role != PARAREAL_FIELD_STATE || state.count_values() != field.count_values())
       continue;
+    if (!field.variable_name.empty() && field.variable_name != state.name) continue;
     if (state.dimension_names == field.dimension_names) return &state;
     if (first_match == nullptr) first_match = &state;
   }
@@ -198,11 +199,13 @@ std::vector<RegionSegment> clip_segments(std::span<const RegionSegment> segments
   return clipped;
 }
 
+int64_t count_box_values(const pb::OutputBox& box) {
+  return std::reduce(box.extents().begin(), box.extents().end(), int64_t{1}, std::multiplies());
+}
+
 int64_t count_region_values(const RegionBoxes& boxes) {
   int64_t count = 0;
-  for (const pb::OutputBox& box : boxes) {
-    count += std::reduce(box.extents().begin(), box.extents().end(), int64_t{1}, std::multiplies());
-  }
+  for (const pb::OutputBox& box : boxes) count += count_box_values(box);
   return count;
 }
 

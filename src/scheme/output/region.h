@@ -40,6 +40,7 @@ std::vector<RegionSegment> list_segments(const RegionBoxes& boxes);
 std::vector<RegionSegment> clip_segments(std::span<const RegionSegment> segments,
                                          const PararealTiling& tiling, const PararealTile& tile);
 
+int64_t count_box_values(const pb::OutputBox& box);
 int64_t count_region_values(const RegionBoxes& boxes);
 int64_t count_segment_values(std::span<const RegionSegment> segments);
 std::vector<double> extract_segments(std::span<const RegionSegment> segments,

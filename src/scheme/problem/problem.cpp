@@ -33,6 +33,21 @@ Result<void> validate_input(const pb::ModelInput& input) {
                     kMaxBlobSizeBytes >> 20);
 }
 
+Result<void> validate_variable_tolerances(const pb::Problem& problem) {
+  constexpr double kMaxRatio = 1e30;
+  for (const pb::VariableTolerance& variable : problem.variable_tolerances()) {
+    if (problem.tolerance() == 0 || (variable.tolerance() <= problem.tolerance() * kMaxRatio &&
+                                     problem.tolerance() <= variable.tolerance() * kMaxRatio)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tolerances.{}={} is invalid; expected a number within a factor of {} of "
+                      "tolerance={}",
+                      variable.name(), variable.tolerance(), kMaxRatio, problem.tolerance());
+  }
+  return {};
+}
+
 }  // namespace
 
 StepRange get_step_range(const pb::Problem& problem, int slice_index) {
@@ -67,6 +82,7 @@ Result<void> validate_problem(const pb::Problem& problem) {
                       "tolerance={} is invalid; expected a finite number >= 0",
                       problem.tolerance());
   }
+  RETURN_IF_ERROR(validate_variable_tolerances(problem));
   if (!pb::Schedule_IsValid(problem.schedule())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "schedule={} is invalid; expected throughput or latency",

@@ -57,6 +57,35 @@ void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
   }
 }
 
+Result<void> set_state_layout(std::span<const ModelField> fields, int64_t value_count,
+                              pb::Problem& problem) {
+  const std::span variables =
+      fields.first(std::ranges::count(fields, PARAREAL_FIELD_STATE, &ModelField::role));
+  for (const pb::VariableTolerance& entry : problem.variable_tolerances()) {
+    if (std::ranges::count(variables, entry.name(), &ModelField::name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown key tolerances.{}; the model describes no such state variable",
+                      entry.name());
+  }
+  std::vector<int64_t> shape = variables.front().shape;
+  if (std::ranges::count(variables, shape, &ModelField::shape) != std::ssize(variables)) {
+    shape = {value_count};
+  } else if (variables.size() > 1) {
+    shape.insert(shape.begin(), std::ssize(variables));
+  }
+  problem.mutable_state_shape()->Assign(shape.begin(), shape.end());
+  problem.set_state_units(variables.size() == 1 ? variables.front().units : "");
+  problem.clear_state_variables();
+  if (variables.size() == 1 && problem.variable_tolerances().empty()) return {};
+  for (const ModelField& field : variables) {
+    pb::StateVariable& variable = *problem.add_state_variables();
+    variable.set_name(field.name);
+    variable.set_units(field.units);
+    variable.mutable_shape()->Assign(field.shape.begin(), field.shape.end());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
@@ -74,8 +103,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   problem.set_state_size_bytes(model.get_info().value_count * int64_t{sizeof(double)});
   const Result<std::vector<ModelField>> fields = model.describe_fields();
   RETURN_IF_ERROR(fields);
-  problem.mutable_state_shape()->Assign(fields->front().shape.begin(), fields->front().shape.end());
-  problem.set_state_units(fields->front().units);
+  RETURN_IF_ERROR(set_state_layout(*fields, model.get_info().value_count, problem));
   RETURN_IF_ERROR(complete_output_plan(*fields, model.get_info().step_duration_s, problem));
   set_budgets(problem.scheme().upfront_budget(), problem);
   return {};
