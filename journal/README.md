@@ -63,3 +63,4 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
+| [own-models](own-models.md) | How do models get several variables, and run in Python? |

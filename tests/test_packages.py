@@ -43,6 +43,14 @@ def test_package_runs_example_jobs(package_directory, tmp_path, unpack):
     arguments = ["run", *jobs, "--nodes", "2", "--output", "results"]
     run_command("parareal", *arguments, cwd=tmp_path, env=environment)
     assert len(list(tmp_path.glob("results/*.nc"))) == 2
+    model_directory = prefix / "share/parareal/models/estuary"
+    environment |= {
+        "PARAREAL_MODEL_DIRECTORY": model_directory,
+        "PARAREAL_PYTHON": "/usr/bin/python3",
+    }
+    arguments = ["run", model_directory / "estuary.toml", "--nodes", "2", "--output", "estuary"]
+    run_command("parareal", *arguments, cwd=tmp_path, env=environment)
+    assert len(list(tmp_path.glob("estuary/*.nc"))) == 1
     script = "import parareal; print(parareal.__file__)"
     process = run_command("/usr/bin/python3", "-c", script, cwd=tmp_path, env=environment)
     assert process.stdout.startswith(str(prefix))

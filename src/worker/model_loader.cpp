@@ -8,11 +8,14 @@
 #include <set>
 
 #include "ocean_heat/ocean_heat.h"
+#include "worker/python_model.h"
 
 namespace parareal {
 namespace {
 
 constexpr size_t kMaxModelNameLength = 64;
+constexpr const char* kLibrarySuffix = ".so";
+constexpr const char* kPythonSuffix = ".model.py";
 
 // The name becomes a file name, so it has no slash or dot.
 bool is_valid_model_name(std::string_view name) {
@@ -62,7 +65,13 @@ Result<const PararealModel*> load_model(const std::string& name,
         ErrorCode::kInvalidArgument, "model.name={:?} is not installed in {}; expected one of: {}",
         name.substr(0, kMaxModelNameLength), model_directory.string(), fmt::join(names, ", "));
   }
-  const std::filesystem::path path = model_directory / (name + ".so");
+  const std::filesystem::path path = model_directory / (name + kLibrarySuffix);
+  const std::filesystem::path python_path = model_directory / (name + kPythonSuffix);
+  if (std::error_code ignored_error; std::filesystem::exists(python_path, ignored_error)) {
+    if (!std::filesystem::exists(path, ignored_error)) return load_python_model(name, python_path);
+    return make_error(ErrorCode::kInvalidArgument, "{} and {} both exist; expected one",
+                      path.string(), python_path.string());
+  }
   auto model = load_model_library(path);
   if (model && name != (*model)->name) {
     return make_error(ErrorCode::kInvalidArgument, "{} declares name={:?}; expected {:?}",
@@ -75,8 +84,10 @@ std::vector<std::string> list_model_names(const std::filesystem::path& model_dir
   std::set<std::string> names = {ocean_heat::get_model().name};
   std::error_code ignored_error;  // A missing directory holds no models.
   for (const auto& entry : std::filesystem::directory_iterator(model_directory, ignored_error)) {
-    const std::string name = entry.path().stem();
-    if (entry.path().extension() == ".so" && is_valid_model_name(name)) names.insert(name);
+    const std::string file_name = entry.path().filename();
+    const std::string name = file_name.substr(0, file_name.find('.'));
+    const bool is_model = file_name == name + kLibrarySuffix || file_name == name + kPythonSuffix;
+    if (is_model && is_valid_model_name(name)) names.insert(name);
   }
   return {names.begin(), names.end()};
 }

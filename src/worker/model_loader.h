@@ -11,8 +11,8 @@
 
 namespace parareal {
 
-// Returns the built-in model `name`, or loads NAME.so from `model_directory`. The library stays
-// loaded until the process exits.
+// Returns the built-in model `name`, or loads NAME.so or NAME.model.py from `model_directory`. The
+// model stays loaded until the process exits.
 Result<const PararealModel*> load_model(const std::string& name,
                                         const std::filesystem::path& model_directory);
 
