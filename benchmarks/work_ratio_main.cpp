@@ -15,7 +15,7 @@
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/serial.h"
 #include "scheme/problem/problem.h"
-#include "scheme/problem/state_algebra.h"
+#include "scheme/problem/state_variables.h"
 #include "scheme/selection/method.h"
 #include "standard_cases/standard_cases.h"
 
@@ -88,10 +88,11 @@ Result<InProcessRun> run_and_compare(const Options& options, ModelInstance& mode
   const auto compare = [&](const pb::Certificate& certificate, std::span<const double> start_state,
                            std::span<const double> output) -> Result<void> {
     if (options.skips_serial) return {};
-    const double start_error = compute_distance(start_state, *serial_state);
+    const double start_error = compute_weighted_distance(problem, start_state, *serial_state);
     const StepRange steps = get_step_range(problem, certificate.slice_index());
     RETURN_IF_ERROR(model.advance_fine(*serial_state, steps.first_step_index, steps.step_count));
-    const double error = std::max(start_error, compute_distance(output, *serial_state));
+    const double error =
+        std::max(start_error, compute_weighted_distance(problem, output, *serial_state));
     true_error = std::max(true_error, error);
     if (error <= certificate.error_bound()) return {};
     return make_error(ErrorCode::kModelFailure, "slice_index={} has error={} above error_bound={}",
