@@ -332,8 +332,8 @@ components:
     RunState:
       enum: [queued, running, complete, failed, cancelled]
       description: >
-        A run starts when it is submitted, so `queued` is reserved. Its tasks may still wait for a
-        solve slot, which `activity` shows.
+        A `queued` run waits for the run `predecessor_run_id`; its problem is provisional. The tasks
+        of a `running` run may still wait for a solve slot, which `activity` shows.
     Error:
       type: object
       required: [code, message]
@@ -395,6 +395,13 @@ components:
         name: { type: string, maxLength: 200 }
         steps: { type: integer, minimum: 1, maximum: 1000000000000 }
         first_step: { type: integer, minimum: 0, maximum: 1000000000000, default: 0 }
+        predecessor_run_id: { $ref: "#/components/schemas/RunId" }
+        awaits_predecessor:
+          type: boolean
+          default: false
+          description: >
+            Queues the run until its predecessor is complete, whose final state then becomes the
+            input `initial_state`. `first_step` must be the step at which the predecessor ends.
         slices: { type: integer, minimum: 1, maximum: 4096 }
         tolerance: { type: number, minimum: 0, default: 0.001 }
         schedule: { enum: [throughput, latency], default: throughput }
@@ -486,6 +493,7 @@ components:
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
           { type: integer, description: Those with fewer than two copies on live nodes. }
+        predecessor_run_id: { $ref: "#/components/schemas/RunId" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
         node_reference_count:
           { type: integer, description: The copies and records that the node in `node` holds. }

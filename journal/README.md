@@ -64,3 +64,4 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
 | [own-models](own-models.md) | How do models get several variables, and run in Python? |
+| [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |

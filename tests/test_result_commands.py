@@ -107,8 +107,8 @@ def test_partial_result_needs_option_and_is_labelled(cluster, make_job, tmp_path
     cluster.wait_for_slices(run_id, 2)
     destinations = ["--raw", tmp_path / "raw", "--output", tmp_path / "a.nc"]
     assert "--partial" in cluster.run("fetch", run_id, *destinations, exit_code=2).stderr
-    cluster.run("submit", make_job(continue_from=run_id), exit_code=2)
     cluster.run("cancel", run_id)
+    cluster.run("submit", make_job(continue_from=run_id), exit_code=2)
     cluster.run("fetch", run_id, *destinations, exit_code=1)
     cluster.run("verify", run_id, exit_code=1)
     cluster.run("fetch", run_id, "--partial", "--step", 5000, exit_code=2)

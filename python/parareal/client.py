@@ -96,7 +96,13 @@ class Client:
             for message in answer.get("warnings", []):
                 warnings.warn(message, SubmissionWarning, stacklevel=3)
         return [
-            Run(answer["run_id"], self._transport, self._executable, answer["problem_sha256"])
+            Run(
+                answer["run_id"],
+                self._transport,
+                self._executable,
+                # The problem of a queued run is provisional.
+                None if answer["state"] == "queued" else answer["problem_sha256"],
+            )
             for answer in answers
         ]
 

@@ -193,21 +193,25 @@ class Run:
         self, first_slice_index: int, timeout_s: float | None
     ) -> Iterator[list[AcceptedSlice]]:
         deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
-        checker = CertificateChecker(self._details)
+        checker: CertificateChecker | None = None
         while True:
             wait_s = min(_LONG_POLL_S, max(0, deadline - time.monotonic()))
-            target = f"{self._target}/slices?from={checker.checked_count}&wait_s={wait_s:.3f}"
+            checked_count = checker.checked_count if checker else 0
+            target = f"{self._target}/slices?from={checked_count}&wait_s={wait_s:.3f}"
             answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
-            for entry in answer["slices"]:
-                checker.check_next(entry)
-            yield [
-                AcceptedSlice.parse_json(entry)
-                for entry in answer["slices"]
-                if entry["slice_index"] >= first_slice_index
-            ]
-            if answer["state"] == "complete":
-                checker.check_complete()
-                return
+            # The problem of a queued run is provisional.
+            if answer["state"] != "queued":
+                checker = checker or CertificateChecker(self._details)
+                for entry in answer["slices"]:
+                    checker.check_next(entry)
+                yield [
+                    AcceptedSlice.parse_json(entry)
+                    for entry in answer["slices"]
+                    if entry["slice_index"] >= first_slice_index
+                ]
+                if answer["state"] == "complete":
+                    checker.check_complete()
+                    return
             if answer["state"] in FINAL_STATES:
                 raise RunFailedError(self._describe_failure(answer))
             if time.monotonic() >= deadline:

@@ -81,8 +81,8 @@ void add_server_metrics(MetricWriter& writer, const Service& service) {
 }
 
 void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
-  CountsByLabel run_counts{
-      {"running", 0}, {"complete", 0}, {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
+  CountsByLabel run_counts{{"queued", 0}, {"running", 0},   {"complete", 0},
+                           {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
   int64_t degraded_slice_count = 0;
   int64_t remaining_slice_count = 0;
   int stalled_run_count = 0;

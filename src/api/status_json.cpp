@@ -80,6 +80,7 @@ bool is_active(const pb::RunStatus& run) {
 
 std::string_view format_run_state(const pb::RunStatus& run) {
   if (run.is_unavailable()) return "unavailable";
+  if (run.is_queued()) return "queued";
   return get_choice_name(kRunStateNames, run.state());
 }
 
@@ -99,6 +100,7 @@ json format_run(const pb::RunStatus& run) {
                    {"error_bound", run.error_bound()},
                    {"work_ratio", run.work_ratio()},
                    {"degraded_slice_count", run.degraded_slice_count()}});
+  if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();

@@ -49,7 +49,7 @@ void Workload::refresh_cache(const std::function<void()>& callback) {
 
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
-  if (!is_active(run)) {
+  if (!is_active(run) || run.is_queued()) {
     active_runs_.erase(run.run_id());
     return;
   }
@@ -114,7 +114,7 @@ void Workload::record_run_list(const pb::ClientResponse& list,
   for (const pb::RunStatus& run : list.runs()) {
     listed_ids.insert(run.run_id());
     record_run(run);
-    if (is_active(run) && !active_runs_.contains(run.run_id())) {
+    if (is_active(run) && !run.is_queued() && !active_runs_.contains(run.run_id())) {
       ids_without_job.push_back(run.run_id());
     }
   }

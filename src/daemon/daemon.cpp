@@ -12,6 +12,7 @@
 
 #include "api/server.h"
 #include "daemon/api_backend.h"
+#include "daemon/continuation_starter.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
 #include "daemon/process_settings.h"
@@ -249,6 +250,7 @@ class Daemon {
           sample_job(event_loop_.get_executor(), *store_, problem_completer_->get_command(),
                      config_.cost_scale, job, callback);
         }});
+    continuation_starter_.emplace(event_loop_, *backend_);
     const api::ServerConfig server_config{
         .node_name = node_config.name,
         .listen_host = config_.api_listen_address.host,
@@ -302,6 +304,7 @@ class Daemon {
   std::unique_ptr<Transport> transport_;
   std::optional<NodeHost> host_;
   std::optional<ApiBackend> backend_;
+  std::optional<ContinuationStarter> continuation_starter_;
   std::unique_ptr<api::Server> server_;
 };
 

@@ -156,6 +156,14 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   }
 }
 
+void read_predecessor(JsonReader& reader, pb::Job& job) {
+  job.set_predecessor_run_id(reader.get_text("predecessor_run_id", kMaxNameSizeBytes, ""));
+  job.set_awaits_predecessor(reader.get_boolean("awaits_predecessor", false));
+  if (job.awaits_predecessor() && job.predecessor_run_id().empty()) {
+    reader.refuse_value("predecessor_run_id", "a run ID, since awaits_predecessor is true");
+  }
+}
+
 void read_cost(JsonReader table, pb::Job& job) {
   job.set_step_cost_us(table.get_number("step_cost_us", 0, kMaxStepCostUs, 0));
   job.set_cost_mode(
@@ -211,6 +219,7 @@ Result<pb::Job> parse_job(const json& document) {
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
   job.set_max_gang_size(static_cast<int>(reader.get_integer("max_gang_size", 1, kMaxSlotCount, 0)));
+  read_predecessor(reader, job);
   read_cost(reader.get_object("cost"), job);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -232,6 +241,8 @@ json format_job(const pb::Job& job) {
                  {{"step_cost_us", format_number(job.step_cost_us())},
                   {"mode", get_choice_name(kCostModeNames, job.cost_mode())}}}};
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
+  if (!job.predecessor_run_id().empty()) document["predecessor_run_id"] = job.predecessor_run_id();
+  if (job.awaits_predecessor()) document["awaits_predecessor"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();

@@ -12,7 +12,6 @@
 namespace parareal {
 namespace {
 
-constexpr Duration kUploadLifetime = std::chrono::minutes(10);
 // A node takes no new work below this many states of free space, and takes it again at twice that.
 constexpr int64_t kReservedStateCount = 4;
 

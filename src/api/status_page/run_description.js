@@ -28,6 +28,10 @@ export function describeProgress(run, findRun) {
     return [`Cancelled after ${formatQuantity(run.accepted_count, "slice")}.`];
   }
   if (run.stall_cause) return [`Stalled: ${run.stall_cause}.`];
+  if (run.state === "queued") {
+    const predecessorId = run.predecessor_run_id;
+    return ["Queued until run ", createRunLink(predecessorId, predecessorId), " is complete."];
+  }
   const frontier = run.activity.find((slice) => slice.phase !== "saving") ?? run.activity[0];
   if (!frontier) return [`Slice ${run.accepted_count} has not reported its activity.`];
   const solvingCount = run.activity.filter((slice) => slice.phase === "solving").length;

@@ -19,12 +19,14 @@ const GRACE_MS = 8000;
 // Returns {run, slices}. Fetches the job once, and each slice once.
 async function loadRun(runId, previous) {
   const path = `v1/runs/${encodeURIComponent(runId)}`;
-  const run = await fetchJson(`${path}?activity=1&job=${previous ? 0 : 1}`);
+  // The problem of a queued run is provisional.
+  const cachedRun = previous?.run.state === "queued" ? undefined : previous?.run;
+  const run = await fetchJson(`${path}?activity=1&job=${cachedRun ? 0 : 1}`);
   let slices = previous?.slices ?? [];
   if (slices.length < run.accepted_count) {
     slices = slices.concat((await fetchJson(`${path}/slices?from=${slices.length}`)).slices);
   }
-  const { job, scheme, state_shape, state_units, error_budgets } = previous?.run ?? run;
+  const { job, scheme, state_shape, state_units, error_budgets } = cachedRun ?? run;
   return { run: { job, scheme, state_shape, state_units, error_budgets, ...run }, slices };
 }
 

@@ -6,6 +6,7 @@
 #include "cli/cluster/local_cluster.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/run_report.h"
+#include "cli/jobs/continuation.h"
 #include "cli/jobs/job_file.h"
 #include "cli/jobs/submission.h"
 #include "cli/results/fetch.h"
@@ -113,6 +114,7 @@ struct RunCommand {
 
   static Result<ExitCode> run_in_process(const std::vector<LoadedJob>& jobs,
                                          const std::vector<OutputOptions>& outputs) {
+    for (const LoadedJob& job : jobs) RETURN_IF_ERROR(require_initial_state(job, "--in-process"));
     ExitCode exit_code = ExitCode::kSuccess;
     for (size_t index = 0; index < jobs.size(); ++index) {
       const Result<json> status = solve_job_in_process(jobs[index], outputs[index]);
@@ -130,7 +132,9 @@ struct RunCommand {
     std::vector<ReadOptions> read_options;
     RETURN_IF_ERROR(submit_jobs(**client, jobs, "", [&](const json& status) {
       run_ids.push_back(status.at("run_id"));
-      read_options.emplace_back().problem_sha256 = status.at("problem_sha256");
+      ReadOptions& options = read_options.emplace_back();
+      // The problem of a queued run is provisional.
+      if (status.at("state") != "queued") options.problem_sha256 = status.at("problem_sha256");
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     }));

@@ -60,6 +60,9 @@ std::string format_status(const json& status) {
                                    {"finished_at_ms", "finished"}}) {
     if (status.contains(key)) text += fmt::format("\n{} {}", label, format_time(status[key]));
   }
+  if (status.at("state") == "queued") {
+    text += "\nwaits for run " + status.at("predecessor_run_id").get<std::string>();
+  }
   if (status.contains("stall_cause"))
     text += "\nstalled: " + status["stall_cause"].get<std::string>();
   if (const int count = status.at("degraded_slice_count"); count > 0) {

@@ -33,7 +33,7 @@ Result<Continuation> read_state_file(const json& source,
         "--raw writes it",
         path.string());
   }
-  Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}};
+  Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}, {}};
   std::memcpy(start.state.data(), bytes->data(), bytes->size());
   return start;
 }
@@ -41,21 +41,25 @@ Result<Continuation> read_state_file(const json& source,
 Result<Continuation> download_final_state(const RemoteRun& run) {
   const Result<json> status = run.get_status("?job=1");
   RETURN_IF_ERROR(status);
-  if (status->at("state") != "complete") {
-    return make_error(ErrorCode::kConflict, "continue_from=\"{}\" is {}; expected a complete run",
-                      run.get_id(), status->at("state").get<std::string>());
+  const std::string run_state = status->at("state");
+  if (is_final_state(run_state) && run_state != "complete") {
+    return make_error(ErrorCode::kConflict,
+                      "continue_from=\"{}\" is {}; expected a queued, running or complete run",
+                      run.get_id(), run_state);
   }
   Result<LoadedJob> earlier_job = download_job(run, *status);
   RETURN_IF_ERROR(earlier_job);
   const pb::Problem& problem = earlier_job->get_problem();
+  const int64_t step_index = problem.first_step_index() + problem.step_count();
+  if (run_state != "complete")
+    return Continuation{step_index, {}, *std::move(earlier_job), run.get_id()};
   const Result<std::vector<SavedSlice>> slices =
       list_checked_slices(run, problem, /*is_complete=*/true);
   RETURN_IF_ERROR(slices);
   Result<std::vector<double>> state =
       run.download_blob(slices->back().certificate.output(), slices->back().holder_urls);
   RETURN_IF_ERROR(state);
-  const int64_t step_index = problem.first_step_index() + problem.step_count();
-  return Continuation{step_index, *std::move(state), *std::move(earlier_job)};
+  return Continuation{step_index, *std::move(state), *std::move(earlier_job), run.get_id()};
 }
 
 }  // namespace
@@ -86,11 +90,25 @@ Result<std::optional<Continuation>> read_continuation(const json& document,
 Result<void> apply_continuation(Continuation continuation, json& document, LoadedJob& job) {
   document.erase("continue_from");
   document["first_step"] = continuation.step_index;
-  const std::vector<int64_t> shape{std::ssize(continuation.state)};
-  document["model"]["inputs"][kInitialStateInputName] =
-      job.add_array(shape, std::move(continuation.state));
+  if (continuation.state.empty()) {
+    document["awaits_predecessor"] = true;
+    document["model"].emplace("inputs", json::object());
+  } else {
+    const std::vector<int64_t> shape{std::ssize(continuation.state)};
+    document["model"]["inputs"][kInitialStateInputName] =
+        job.add_array(shape, std::move(continuation.state));
+  }
   if (!continuation.earlier_job) return {};
+  document["predecessor_run_id"] = continuation.run_id;
   return inherit_model(*std::move(continuation.earlier_job), document, job);
+}
+
+Result<void> require_initial_state(const LoadedJob& job, std::string_view operation) {
+  if (!job.job.awaits_predecessor()) return {};
+  return job.attribute_error(make_error(ErrorCode::kConflict,
+                                        "continue_from=\"{}\" is still active; expected a complete "
+                                        "run, because {} needs its final state",
+                                        job.job.predecessor_run_id(), operation));
 }
 
 }  // namespace parareal::cli

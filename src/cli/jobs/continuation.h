@@ -11,8 +11,9 @@ namespace parareal::cli {
 
 struct Continuation {
   int64_t step_index;
-  std::vector<double> state;
+  std::vector<double> state;             // Empty if the earlier run is still active.
   std::optional<LoadedJob> earlier_job;  // Absent for a state file.
+  std::string run_id;                    // Empty for a state file.
 };
 
 // Empty if `document` has no `continue_from`. A path is relative to `job_directory`.
@@ -22,7 +23,11 @@ Result<std::optional<Continuation>> read_continuation(const nlohmann::json& docu
 
 // Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model] keys
 // and inputs of the earlier job that `document` lacks. The values of the inputs go to `job`.
+// Without a state, the job inherits the earlier job's initial state until the cluster replaces it.
 Result<void> apply_continuation(Continuation continuation, nlohmann::json& document,
                                 LoadedJob& job);
+
+// Refuses a job whose initial state is not known yet. `operation` names what needs it.
+Result<void> require_initial_state(const LoadedJob& job, std::string_view operation);
 
 }  // namespace parareal::cli

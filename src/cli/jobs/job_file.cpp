@@ -108,6 +108,9 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     if (!parsed_job) return job.attribute_error(parsed_job.error());
   }
   if (ensemble.perturbations.empty()) return members;
+  for (const LoadedJob& member : members) {
+    RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
+  }
   const auto perturb_member = [&](int offset) {
     return perturb_initial_state(ensemble.perturbations[(first_index + offset) / variant_count],
                                  members[offset]);
@@ -181,6 +184,7 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
   BatchCaches caches;
   Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
   RETURN_IF_ERROR(jobs);
+  RETURN_IF_ERROR(require_initial_state(jobs->front(), "a local solve"));
   return std::move(jobs->front());
 }
 

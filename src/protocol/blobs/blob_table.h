@@ -12,6 +12,7 @@ namespace parareal {
 
 inline constexpr const char* kPinKeyPrefix = "pin/";
 inline constexpr Intervals kUnusedBlobLifetime{10};
+inline constexpr Duration kUploadLifetime = std::chrono::minutes(10);
 
 // A blob is kept while it is pinned, and otherwise for kUnusedBlobLifetime after its last `touch`.
 class BlobTable {

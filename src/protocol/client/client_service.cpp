@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "protocol/client/input_distribution.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/model_versions.h"
@@ -31,6 +32,19 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
 
 }  // namespace
 
+ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
+                             BlobRestorer& copies, const LoadTable& loads, RunLister& lister)
+    : context_(context),
+      gossip_(gossip),
+      blobs_(blobs),
+      copies_(copies),
+      loads_(loads),
+      lister_(lister) {
+  context.messenger.set_run_handler(
+      pb::Envelope::kStartRunRequest,
+      [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
+}
+
 void ClientService::handle_request(const pb::ClientRequest& request, ResponseHandler handler) {
   // The roster shows an operator why a node that has joined serves nothing else.
   const Result<void> readiness =
@@ -45,6 +59,10 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return route_request(context_, request.cancel_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kDeleteRun:
       return delete_run(request, std::move(handler));
+    case pb::ClientRequest::kDequeueRun:
+      return dequeue_run(request, std::move(handler));
+    case pb::ClientRequest::kTakeStartRequests:
+      return handler(take_start_requests());
     case pb::ClientRequest::kListRuns:
       return lister_.list_runs(request.list_runs(), std::move(handler));
     case pb::ClientRequest::kFetchBlob:
@@ -73,8 +91,44 @@ void ClientService::delete_run(const pb::ClientRequest& request, ResponseHandler
   route_request(context_, run_id, request, handle_response);
 }
 
+void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandler handler) {
+  const std::string& run_id = request.dequeue_run().run_id();
+  const pb::RunSummary* summary = context_.catalog.find(run_id);
+  if (!summary) {
+    return handler(make_error_response(
+        make_error(ErrorCode::kUnavailable, "run_id={} is not in this node's catalog", run_id)));
+  }
+  if (context_.catalog.has_ended(run_id)) {
+    return route_request(context_, run_id, request, std::move(handler));
+  }
+  // As in a creation, a majority has the inputs before the register names them.
+  pb::Register value;
+  *value.mutable_summary() = *summary;
+  *value.mutable_definition()->mutable_job()->mutable_problem() = request.dequeue_run().problem();
+  const auto handle_inputs = [this, request, holders = *summary,
+                              handler = std::move(handler)](bool is_on_majority) {
+    if (!is_on_majority) return handler(make_unavailable_response(context_.membership, holders));
+    route_request(context_, holders.run_id(), request, handler);
+  };
+  distribute_inputs(context_, value, handle_inputs);
+}
+
+pb::ClientResponse ClientService::take_start_requests() {
+  pb::ClientResponse response;
+  for (const std::string& run_id : std::exchange(start_request_run_ids_, {})) {
+    response.add_runs()->set_run_id(run_id);
+  }
+  return response;
+}
+
 void ClientService::fetch_blob(const pb::ClientRequest::FetchBlob& request,
                                ResponseHandler handler) {
+  if (request.is_retained()) {
+    handler = [this, digest = request.digest(), respond = handler](pb::ClientResponse response) {
+      blobs_.touch(digest, kUploadLifetime);
+      respond(std::move(response));
+    };
+  }
   if (blobs_.is_pinned(request.run_id(), request.digest())) {
     handler({});
     return;

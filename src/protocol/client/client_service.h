@@ -1,6 +1,9 @@
 // Answers the requests of client.proto. Any node can answer any of them.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "protocol/client/run_listing.h"
 #include "protocol/client/run_reservations.h"
 #include "protocol/gossip/gossip.h"
@@ -12,19 +15,15 @@ namespace parareal {
 class ClientService {
  public:
   ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs, BlobRestorer& copies,
-                const LoadTable& loads, RunLister& lister)
-      : context_(context),
-        gossip_(gossip),
-        blobs_(blobs),
-        copies_(copies),
-        loads_(loads),
-        lister_(lister) {}
+                const LoadTable& loads, RunLister& lister);
 
   // `handler` runs once, perhaps before the function returns.
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
 
  private:
   void delete_run(const pb::ClientRequest& request, ResponseHandler handler);
+  void dequeue_run(const pb::ClientRequest& request, ResponseHandler handler);
+  pb::ClientResponse take_start_requests();
   void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
   void copy_blob(const pb::RunStatus& run, const Digest& digest, const ResponseHandler& handler);
   pb::ClientResponse describe_cluster() const;
@@ -37,6 +36,7 @@ class ClientService {
   const LoadTable& loads_;
   RunLister& lister_;
   RunReservations reservations_{context_};
+  std::set<std::string> start_request_run_ids_;
 };
 
 }  // namespace parareal

@@ -3,6 +3,8 @@
 #include <set>
 #include <string>
 
+#include "scheme/model/model_instance.h"
+
 namespace parareal {
 namespace {
 
@@ -19,6 +21,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   const pb::Problem& original = job.problem();
   pb::Job copy = job;
   pb::Problem& problem = *copy.mutable_problem();
+  copy.clear_predecessor_run_id();
+  copy.clear_awaits_predecessor();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
   problem.set_step_count(original.step_count());
@@ -49,9 +53,16 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
     added_keys.erase(parameter.key());
   }
-  return serialize_submitted_fields(submission.job(), added_keys,
-                                    find_added_input_names(stored_job.problem())) ==
-         serialize_submitted_fields(stored_job, {}, {});
+  std::set<std::string> ignored_input_names;
+  // The predecessor identifies an initial state that one of the jobs does not have yet.
+  if (submission.job().awaits_predecessor() || stored_job.awaits_predecessor()) {
+    if (submission.job().predecessor_run_id() != stored_job.predecessor_run_id()) return false;
+    ignored_input_names.insert(kInitialStateInputName);
+  }
+  const std::string stored_fields = serialize_submitted_fields(stored_job, {}, ignored_input_names);
+  ignored_input_names.merge(find_added_input_names(stored_job.problem()));
+  return serialize_submitted_fields(submission.job(), added_keys, ignored_input_names) ==
+         stored_fields;
 }
 
 }  // namespace parareal

@@ -14,6 +14,8 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kPromptPeriod{2};
+// The catalog never shows the end of a predecessor whose record is lost.
+constexpr Intervals kPredecessorPollPeriod{30};
 // The shortest time between two batches. Each costs every holder a call and an fsync.
 constexpr Intervals kBatchPeriod{0.5};
 // One refusal per kRetryPeriod, from every surviving holder.
@@ -69,6 +71,8 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
 
 void RecordReplica::handle_report(const pb::Envelope& message) {
   const pb::RecordReport& report = message.record_report();
+  // This holder has not learned of the start yet, so the sender must call another one.
+  if (state_.get_job().awaits_predecessor()) return context_.messenger.reply(Caller(message), {});
   bool may_end_run = true;
   if (are_different_definitions(message.progress().definition_hash(),
                                 state_.get_definition_hash())) {
@@ -307,7 +311,29 @@ std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
          static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
 }
 
+void RecordReplica::check_model_version() {
+  // A node that has just started may have an old roster, so the first observation does not count.
+  const auto failure = find_version_failure(context_.membership, state_.get_job().problem());
+  if (std::exchange(has_version_changed_, failure.has_value()) && failure)
+    reported_failure_ = failure;
+}
+
+void RecordReplica::request_start() {
+  const bool is_due =
+      context_.catalog.has_ended(state_.get_job().predecessor_run_id())
+          ? context_.runtime.restart_if_elapsed(start_requested_at_, kPromptPeriod)
+          : context_.runtime.restart_if_elapsed(predecessor_polled_at_, kPredecessorPollPeriod);
+  if (!is_due) return;
+  check_model_version();
+  pb::Envelope message = make_envelope(state_.get_run_id());
+  message.mutable_start_run_request();
+  context_.messenger.send(find_slice_owner(context_.membership, state_.get_run_id(),
+                                           state_.get_register().definition(), 0),
+                          std::move(message));
+}
+
 void RecordReplica::prompt_frontier() {
+  if (state_.get_job().awaits_predecessor()) return request_start();
   const int saved_count = state_.get_saved_count();
   if (std::exchange(prompted_saved_count_, saved_count) != saved_count) {
     prompted_at_ = context_.runtime.get_time();
@@ -316,10 +342,7 @@ void RecordReplica::prompt_frontier() {
       !context_.runtime.restart_if_elapsed(prompted_at_, kPromptPeriod)) {
     return;
   }
-  // A node that has just started may have an old roster, so the first observation does not count.
-  const auto failure = find_version_failure(context_.membership, state_.get_job().problem());
-  if (std::exchange(has_version_changed_, failure.has_value()) && failure)
-    reported_failure_ = failure;
+  check_model_version();
   pb::Envelope message = make_envelope(state_.get_run_id(), saved_count);
   message.mutable_progress()->set_saved_count(sync_.get_confirmed_count());
   message.mutable_progress()->set_definition_hash(state_.get_definition_hash());

@@ -64,6 +64,8 @@ class RecordReplica {
   bool is_input_lost() const;
   std::optional<int64_t> get_expiry_time_ms() const;
   void prompt_frontier();
+  void request_start();
+  void check_model_version();
   void store_inputs();
 
   NodeContext& context_;
@@ -94,6 +96,8 @@ class RecordReplica {
   std::optional<pb::Failure> reported_failure_;
   bool has_version_changed_ = false;  // At the last prompt.
   int prompted_saved_count_ = 0;
+  Instant start_requested_at_ = kDistantPast;
+  Instant predecessor_polled_at_ = kDistantPast;
   Instant prompted_at_ = kDistantPast;
   Instant maintained_at_ = kDistantPast;
   uint64_t view_version_ = 0;

@@ -196,7 +196,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
     }
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
     if (request.get_run().include_activity() && response.has_run() &&
-        response.run().state() == pb::RUN_STATE_RUNNING &&
+        response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&
         *saved_count < response.run().slice_count()) {
       add_activity(replica->get_state(), caller, std::move(response));
     } else {
@@ -212,6 +212,12 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
         answer);
   } else if (request.has_delete_run()) {
     replica->decide([now_ms](pb::Register& value) { return set_deleted(value, now_ms); }, answer);
+  } else if (request.has_dequeue_run()) {
+    replica->decide(
+        [request, now_ms](pb::Register& value) {
+          return dequeue_run(value, request.dequeue_run(), now_ms);
+        },
+        answer);
   } else if (request.get_run().is_long_poll()) {
     replica->confirm_in_batch(answer);
   } else {

@@ -91,7 +91,9 @@ void RecordState::erase() {
 void RecordState::update_definition() {
   if (!is_created(get_summary())) return;
   const uint64_t hash = compute_definition_hash(get_register().definition());
-  if (std::exchange(definition_hash_, hash) == hash) return;
+  if (std::exchange(definition_hash_, hash) == hash &&
+      std::ssize(slices_) == get_job().problem().slice_count())
+    return;
   erase_slices();
   slices_.assign(get_job().problem().slice_count(), {});
   saved_count_ = 0;

@@ -13,6 +13,22 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
   return true;
 }
 
+bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& request,
+                 int64_t wall_time_ms) {
+  pb::Job& job = *value.mutable_definition()->mutable_job();
+  if (value.summary().state() != pb::RUN_STATE_RUNNING || !job.awaits_predecessor()) return false;
+  if (request.has_failure()) {
+    return set_outcome(value, pb::RUN_STATE_FAILED, wall_time_ms, request.failure());
+  }
+  if (request.problem().slice_count() != job.problem().slice_count() ||
+      request.problem().step_count() != job.problem().step_count()) {
+    return false;
+  }
+  *job.mutable_problem() = request.problem();
+  job.clear_awaits_predecessor();
+  return true;
+}
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms) {
   if (value.summary().is_deleted()) return false;
   set_outcome(value, pb::RUN_STATE_CANCELLED, wall_time_ms);

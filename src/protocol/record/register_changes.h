@@ -11,6 +11,10 @@ namespace parareal {
 bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
                  const pb::Failure& failure = {});
 
+// Changes only a queued run, so the first of several requests wins.
+bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& request,
+                 int64_t wall_time_ms);
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
 
 }  // namespace parareal

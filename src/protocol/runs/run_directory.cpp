@@ -29,6 +29,7 @@ bool is_valid_definition(const pb::RunDefinition& definition) {
 }
 
 uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
+  if (definition.job().awaits_predecessor()) return 0;
   return compute_hash(definition.job().SerializeAsString()) | 1;
 }
 
@@ -190,6 +191,7 @@ void Run::adopt_information(const pb::RunInformation& information) {
   if (!information.holders().empty()) holders_ = information.holders();
   if (!is_valid_definition(information.definition())) return;
   const uint64_t hash = compute_definition_hash(information.definition());
+  if (hash == 0) return;  // The sender has not learned of the queued run's start.
   if (definition_) {
     if (hash == progress_.definition_hash()) adopt_placement(information.definition());
     return;

@@ -12,7 +12,8 @@
 namespace parareal {
 
 bool is_valid_definition(const pb::RunDefinition& definition);
-// Covers only the job: no value depends on the placement or the submission time.
+// Covers only the job: no value depends on the placement or the submission time. It is 0, which
+// means unknown, while the job awaits its predecessor.
 uint64_t compute_definition_hash(const pb::RunDefinition& definition);
 // Whether both hashes are known and differ: the run was created for two jobs, whose values
 // must never be mixed.

@@ -1,0 +1,170 @@
+#include "daemon/continuation_starter.h"
+
+#include <nlohmann/json.hpp>
+
+#include "job/job_json.h"
+#include "protocol/core/failure.h"
+#include "scheme/model/model_instance.h"
+
+namespace parareal {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod{250};
+// One refusal may be that of a worker that was killed.
+constexpr int kMaxRefusalCount = 3;
+
+// Steps increase along a chain, so this also refuses a cycle.
+Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Problem& earlier_problem = predecessor.job().problem();
+  const int64_t step_index = earlier_problem.first_step_index() + earlier_problem.step_count();
+  if (job.problem().first_step_index() != step_index ||
+      job.problem().model().name() != earlier_problem.model().name()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "first_step={} and model.name={} do not continue run {}; expected {} and {}",
+                      job.problem().first_step_index(), job.problem().model().name(),
+                      predecessor.run_id(), step_index, earlier_problem.model().name());
+  }
+  return {};
+}
+
+// The job that a client would submit now that `predecessor` is complete.
+Result<pb::Job> resolve_initial_state(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Blob& state = predecessor.slices().rbegin()->certificate().output();
+  nlohmann::json document = format_job(job);
+  document["model"]["inputs"][kInitialStateInputName] = {
+      {"shape", nlohmann::json::array({state.size_bytes() / int64_t{sizeof(double)}})},
+      {"sha256", format_hex(state.digest())}};
+  return parse_job(document);
+}
+
+pb::ClientRequest make_job_request(const std::string& run_id) {
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(run_id);
+  request.mutable_get_run()->set_include_job(true);
+  return request;
+}
+
+}  // namespace
+
+ContinuationStarter::ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend)
+    : timer_(event_loop), backend_(backend) {
+  schedule_poll();
+}
+
+void ContinuationStarter::schedule_poll() {
+  timer_.expires_after(kPollPeriod);
+  timer_.async_wait([this](boost::system::error_code error) {
+    if (error) return;
+    schedule_poll();
+    poll_start_requests();
+  });
+}
+
+void ContinuationStarter::poll_start_requests() {
+  pb::ClientRequest request;
+  request.mutable_take_start_requests();
+  backend_.send_request(request, [this](const pb::ClientResponse& response) {
+    for (const pb::RunStatus& run : response.runs()) {
+      if (attempted_run_ids_.insert(run.run_id()).second) read_run(run.run_id());
+    }
+  });
+}
+
+void ContinuationStarter::read_run(const std::string& run_id) {
+  backend_.send_request(make_job_request(run_id),
+                        [this, run_id](const pb::ClientResponse& response) {
+                          if (!response.run().is_queued()) return end_attempt(run_id);
+                          read_predecessor(response.run());
+                        });
+}
+
+void ContinuationStarter::read_predecessor(const pb::RunStatus& run) {
+  pb::ClientRequest request = make_job_request(run.predecessor_run_id());
+  request.mutable_get_run()->set_include_slices(true);
+  backend_.send_request(request,
+                        std::bind_front(&ContinuationStarter::handle_predecessor, this, run));
+}
+
+void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
+                                             const pb::ClientResponse& response) {
+  const auto fail_for_predecessor = [&](const std::string& code, const std::string& outcome) {
+    fail_run(
+        run.run_id(), code,
+        fmt::format("run {}, which this run continues, {}", run.predecessor_run_id(), outcome));
+  };
+  if (has_error(response, ErrorCode::kNotFound)) {
+    return fail_for_predecessor("predecessor_deleted",
+                                response.is_run_deleted() ? "was deleted" : "is unknown");
+  }
+  const pb::RunStatus& predecessor = response.run();
+  if (predecessor.state() == pb::RUN_STATE_CANCELLED) {
+    return fail_for_predecessor("predecessor_cancelled", "was cancelled");
+  }
+  if (predecessor.state() == pb::RUN_STATE_FAILED) {
+    return fail_for_predecessor("predecessor_failed",
+                                "failed with " + predecessor.failure().code());
+  }
+  if (!predecessor.has_job()) return end_attempt(run.run_id());
+  if (const Result<void> checked = check_continuity(run.job(), predecessor); !checked) {
+    return fail_run(run.run_id(), "invalid_continuation", checked.error().message);
+  }
+  if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
+  const Result<pb::Job> job = resolve_initial_state(run.job(), predecessor);
+  if (!job) return fail_run(run.run_id(), "invalid_continuation", job.error().message);
+  fetch_inputs(run.run_id(), *job, /*input_index=*/0);
+}
+
+void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
+                                       int input_index) {
+  const auto& inputs = job.problem().model().inputs();
+  if (input_index == inputs.size()) {
+    return validator_.complete_jobs(
+        {job}, std::bind_front(&ContinuationStarter::handle_validation, this, run_id));
+  }
+  const pb::ModelInput& input = inputs[input_index];
+  pb::ClientRequest request;
+  pb::ClientRequest::FetchBlob& fetch = *request.mutable_fetch_blob();
+  fetch.set_run_id(input.name() == kInitialStateInputName ? job.predecessor_run_id() : run_id);
+  fetch.set_digest(input.blob().digest());
+  fetch.set_is_retained(true);
+  backend_.send_request(request,
+                        [this, run_id, job, input_index](const pb::ClientResponse& response) {
+                          if (response.error_code() != 0) return end_attempt(run_id);
+                          fetch_inputs(run_id, job, input_index + 1);
+                        });
+}
+
+void ContinuationStarter::handle_validation(const std::string& run_id,
+                                            const Result<std::vector<pb::Job>>& jobs) {
+  if (jobs) {
+    pb::ClientRequest request;
+    *request.mutable_dequeue_run()->mutable_problem() = jobs->front().problem();
+    return dequeue_run(run_id, std::move(request));
+  }
+  if (jobs.error().code == ErrorCode::kUnavailable ||
+      ++refusal_counts_[run_id] < kMaxRefusalCount) {
+    return end_attempt(run_id);
+  }
+  fail_run(run_id, "invalid_continuation",
+           "the job is refused with its predecessor's final state: " + jobs.error().message);
+}
+
+void ContinuationStarter::fail_run(const std::string& run_id, const std::string& code,
+                                   const std::string& message) {
+  pb::ClientRequest request;
+  *request.mutable_dequeue_run()->mutable_failure() = make_failure(code, message);
+  dequeue_run(run_id, std::move(request));
+}
+
+void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientRequest request) {
+  refusal_counts_.erase(run_id);
+  request.mutable_dequeue_run()->set_run_id(run_id);
+  backend_.send_request(request,
+                        [this, run_id](const pb::ClientResponse&) { end_attempt(run_id); });
+}
+
+void ContinuationStarter::end_attempt(const std::string& run_id) {
+  attempted_run_ids_.erase(run_id);
+}
+
+}  // namespace parareal

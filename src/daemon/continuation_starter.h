@@ -1,0 +1,43 @@
+// Starts the queued runs for which the record holders have chosen this node. This is outside the
+// protocol, because completing a problem needs a worker process.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+#include <set>
+#include <string>
+
+#include "api/job_validator.h"
+
+namespace parareal {
+
+// An attempt that meets a transient error just ends: the holders repeat their request for as long
+// as the run is queued.
+class ContinuationStarter {
+ public:
+  ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend);
+
+ private:
+  void schedule_poll();
+  void poll_start_requests();
+
+  // The steps of an attempt, in order.
+  void read_run(const std::string& run_id);
+  void read_predecessor(const pb::RunStatus& run);
+  void handle_predecessor(const pb::RunStatus& run, const pb::ClientResponse& response);
+  void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
+  void handle_validation(const std::string& run_id, const Result<std::vector<pb::Job>>& jobs);
+
+  void fail_run(const std::string& run_id, const std::string& code, const std::string& message);
+  void dequeue_run(const std::string& run_id, pb::ClientRequest request);
+  void end_attempt(const std::string& run_id);
+
+  boost::asio::steady_timer timer_;
+  api::Backend& backend_;
+  api::JobValidator validator_{backend_};
+  std::set<std::string> attempted_run_ids_;
+  std::map<std::string, int> refusal_counts_;  // By run ID.
+};
+
+}  // namespace parareal

@@ -1,0 +1,104 @@
+"""A continuation of an active run is queued, and the cluster starts or fails it."""
+
+import parareal
+import pytest
+from harness import BINARY_DIRECTORY, SLOW_JOB, wait_until
+
+pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
+
+# Lasts at least 5 s, during which the continuations are submitted.
+FIRST_JOB = SLOW_JOB | {"steps": 250, "slices": 25}
+LATER_JOB = {"steps": 400, "slices": 4, "model": {}}
+
+
+def submit_queued_job(cluster, job_path, *options):
+    status = cluster.read_json("submit", job_path, *options)
+    assert status["state"] == "queued"
+    return status["run_id"]
+
+
+def wait_for_error_code(cluster, run_id):
+    return wait_until(lambda: cluster.read_json("status", run_id).get("error"))["code"]
+
+
+def list_digests(cluster, run_id):
+    return [event["sha256"] for event in cluster.get_accepted_events(run_id)]
+
+
+def restart_all_nodes(cluster, run_id):
+    for node_index in range(len(cluster.nodes)):
+        cluster.kill_node(node_index)
+    cluster.start_nodes()
+    kill_first_holder(cluster, run_id)
+    # Each of three restarted holders needs both others to catch up.
+    cluster.start_nodes()
+
+
+def kill_first_holder(cluster, run_id):
+    holder_name = cluster.read_json("status", run_id)["record_holders"][0]
+    cluster.kill_node([node["name"] for node in cluster.nodes].index(holder_name))
+
+
+@pytest.mark.parametrize("inject_fault", [restart_all_nodes, kill_first_holder])
+def test_chain_survives_crashes_and_equals_later_submissions(start_cluster, make_job, inject_fault):
+    cluster = start_cluster(3)
+    run_ids = [cluster.submit(make_job(**FIRST_JOB))]
+    for index in range(2):
+        job_path = make_job(**LATER_JOB, name="later", continue_from=run_ids[index])
+        run_ids.append(submit_queued_job(cluster, job_path, "--request-id", f"chain-{index}"))
+    inject_fault(cluster, run_ids[2])
+
+    cluster.run("wait", run_ids[2])
+    for index, run_id in enumerate(run_ids[1:]):
+        job_path = make_job(**LATER_JOB, name="later", continue_from=run_ids[index])
+        repeated = cluster.read_json("submit", job_path, "--request-id", f"chain-{index}")
+        assert (repeated["run_id"], repeated["state"]) == (run_id, "complete")
+        expected = cluster.read_json("submit", job_path)
+        assert repeated["problem_sha256"] == expected["problem_sha256"]
+        assert list_digests(cluster, run_id) == list_digests(cluster, expected["run_id"])
+        cluster.run("verify", run_id)
+
+
+def test_attached_clients_get_the_result_of_a_queued_run(cluster, make_job, tmp_path):
+    client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
+    first_id = cluster.submit(make_job(**FIRST_JOB, model={"name": "soil-heat", "layers": 20}))
+    job = LATER_JOB | {"continue_from": first_id}
+    with cluster.start("run", make_job(**job, name="later"), "--output", tmp_path) as process:
+        run = client.submit_job(job)
+        assert run.get_status().state == "queued"
+        cancelled_run = client.submit_job(job)
+        assert cancelled_run.cancel().state == "cancelled"
+        assert len(list(run.iterate_states(timeout_s=60))) == LATER_JOB["slices"]
+        process.communicate(timeout=60)
+    assert process.returncode == 0
+    assert (tmp_path / "later.nc").exists()
+    status = cancelled_run.get_status()
+    assert (status.state, status.accepted_count) == ("cancelled", 0)
+    cluster.run("delete", first_id)
+    cluster.run("verify", run.run_id)
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_code"),
+    [("cancel", "predecessor_cancelled"), ("delete", "predecessor_deleted")],
+)
+def test_failure_propagates_along_a_chain(cluster, make_job, command, expected_code):
+    first_id = cluster.submit(make_job(**SLOW_JOB))
+    second_id = submit_queued_job(cluster, make_job(**LATER_JOB, continue_from=first_id))
+    third_id = submit_queued_job(cluster, make_job(**LATER_JOB, continue_from=second_id))
+    cluster.run(command, first_id)
+    assert wait_for_error_code(cluster, second_id) == expected_code
+    assert wait_for_error_code(cluster, third_id) == "predecessor_failed"
+
+
+def test_operation_that_needs_the_final_state_is_refused(cluster, make_job, tmp_path):
+    first_id = cluster.submit(make_job(**SLOW_JOB))
+    for command, options, keys in (
+        ("serial", ["--raw", tmp_path / "raw"], {}),
+        ("run", ["--in-process"], {}),
+        ("submit", [], {"ensemble": {"perturbation": {"count": 2, "amplitude": 0.1}}}),
+    ):
+        job_path = make_job(**LATER_JOB, **keys, continue_from=first_id)
+        result = cluster.run(command, job_path, *options, exit_code=2)
+        assert "needs its final state" in result.stderr
+    cluster.run("cancel", first_id)
