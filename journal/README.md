@@ -35,6 +35,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
 | [workers](workers.md) | How do models run in child processes? |
+| [gang-scheduling](gang-scheduling.md) | Who runs a gang, and how large is it? |
 | [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
 
 ## Interfaces

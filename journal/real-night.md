@@ -103,7 +103,7 @@ are left out. Times are in ms.
 ## 512 machines again
 
 At 1ad9e1a, with those three changes, pushed chain solves, and the new seeds 8001 to 8040.
-[The figures](../docs/performance.md#512-real-machines) are in the docs. We expected a shorter night and
+The figures are in docs/performance.md at 0dc9f34. We expected a shorter night and
 got a longer one: 1,707 s against 1,620 s. The seeds and the machines differ, so the two are no
 comparison of the versions.
 
