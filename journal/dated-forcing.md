@@ -47,13 +47,36 @@ The heat flux costs other jobs one branch per group of columns, and the boundary
 `ocean_heat_benchmark 24 24 50` under callgrind executes 11.890e9 instructions before and 11.931e9
 after. The machine was too busy to time that difference.
 
-## Not built: fetching only a slice's records
+## Currents beyond one blob
 
-Every node fetches whole inputs, and every instance converts all of their records. One input is one blob
-of at most 128 MiB, which is only 8 records of currents on 200 x 200 x 50 cells.
+One input was one blob of at most 128 MiB, which is 8 records of currents on 200 x 200 x 50 cells, and
+every instance converted all records, at 16 MB each.
 
-- Converting records lazily from the worker's mapping would save memory but no transfer. It is also
-  unsafe as it stands, because the worker verifies a mapping only around `create`.
-- The real change has three parts: one blob per record; tasks that name the blobs of their steps, which a
-  node and each member of a gang fetch as they do states; and a summary in the problem with the extreme
-  values and rates of all records, because every instance must derive the same bounds and coarse steps.
+| Option | Assessment |
+|---|---|
+| Converting lazily from the worker's mapping | Not built. The worker verifies a mapping only around `create`, and mapped pages count as resident. |
+| One blob per record | Not built. Three years of daily currents would be 3,285 inputs in the job. |
+| Parts of up to 2^21 values, copied and verified on demand (kept) | Parts are ordinary inputs, so uploads, replication, repair and gangs are unchanged. Only currents beyond one blob are split, so every job that was valid keeps its digest. |
+
+A record lives as long as a subdomain points to it. The multirate solvers used to compute the level rates
+one by one; they now share them, because each computation reads every part. Passing the records to the
+kernels through a function pointer defeated their `flatten` attribute and left weak symbols in two object
+files, until the callback was flattened too.
+
+One run on three local nodes of a busy 32-core machine: 36 monthly records of both components on
+200 x 200 x 50 cells (1.7 GB with the potential), 288 steps across a change of record in 6 slices of one
+gang, with 60 ms of sleep per step. The result equals the serial solve bit for bit.
+
+| Quantity | Measured |
+|---|---|
+| Resident memory of a node and its workers, sampled every 50 ms | at most 364 MiB |
+| Peak resident memory of the client | 1,992 MiB |
+| `submit`, which includes the adjustment of 36 records | 68 s, and 261 s of the client's CPU time |
+| From then to the end of the run | 16 s |
+
+## Not built: fetching only a slice's parts
+
+A node still fetches every part to its disk, and a new worker reads them all to derive the bounds. Two
+changes remain: a summary in the problem with the rates of all records, because every instance must derive
+the same bounds and coarse steps; and tasks that name the parts of their steps, which a member of a gang
+would have to fetch ahead of its current slice.

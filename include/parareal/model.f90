@@ -22,6 +22,8 @@ module parareal_model
     integer(c_int32_t) :: slots_per_solve
     integer(c_int64_t) :: first_step_index
     type(c_funptr) :: get_variable_scale
+    type(c_funptr) :: read_input
+    type(c_ptr) :: input_store
   end type
 
   type, bind(c), public :: parareal_coarse_solver

@@ -65,6 +65,12 @@ struct PararealConfig {
    * file divides each variable by its scale. By calling this function, the model declares that its
    * error bounds hold with that scale; the service refuses tolerances.NAME otherwise. */
   double (*get_variable_scale)(const PararealConfig* config, const char* name);
+
+  /* Returns the number of values of input `name`, or 0 if the job has none, and copies them to
+   * `values` unless that is NULL. Both members stay valid until `destroy`, so that a model can load
+   * a large input when a solve needs it. */
+  int64_t (*read_input)(void* input_store, const char* name, double* values);
+  void* input_store;
 };
 
 typedef struct PararealCoarseSolver {

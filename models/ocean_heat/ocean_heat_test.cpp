@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/digest.h"
+#include "common/input_parts.h"
 #include "ocean_heat/test_problems.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/oracles/idle_cluster_replay.h"
@@ -60,6 +61,72 @@ class OceanHeatTest : public testing::Test {
   pb::Problem problem_;
   std::vector<State> inputs_;
 };
+
+class SplitCurrentsTest : public OceanHeatTest {
+ protected:
+  static constexpr int64_t kCellCount = 48;
+
+  // Sets five dated records, 526 steps apart, in parts of `part_record_count` records.
+  void set_currents(int64_t part_record_count) {
+    problem_.mutable_model()->clear_inputs();
+    problem_.set_step_count(2000);
+    inputs_.clear();
+    add_input("longitude", {4}, {0, 0.1, 0.2, 0.3});
+    add_input("latitude", {4}, {0, 0.1, 0.2, 0.3});
+    add_input("depth", {3}, {10, 100, 500});
+    add_input("bathymetry", {4, 4}, State(16, 1000));
+    add_input("eastward_velocity_times", {5}, {1, 1.01, 1.02, 1.03, 1.04});
+    for (int64_t first_index = 0; first_index < 5; first_index += part_record_count) {
+      const int64_t count = std::min(part_record_count, 5 - first_index);
+      State values;
+      for (int64_t index = 0; index < count * kCellCount; ++index) {
+        values.push_back(0.01 * static_cast<double>((first_index * kCellCount + index) % 37));
+      }
+      const int64_t part_index = first_index / part_record_count;
+      add_input(format_part_name("velocity_potential", part_index), {3 * count, 4, 4}, values);
+      add_input(format_part_name("eastward_velocity", part_index), {count, 3, 4, 4}, values);
+    }
+  }
+
+  // The outputs of the fine solver and of every coarse solver.
+  std::vector<State> run_solvers() const {
+    const auto instance = *create_instance();
+    std::vector<State> outputs = {*solve_to_step(*instance, problem_, 2000)};
+    for (int index = 0; index < instance->get_coarse_solver_count(); ++index) {
+      State state = instance->get_reduced_value_count(index) > 0
+                        ? *instance->restrict_state(index, outputs[0])
+                        : outputs[0];
+      EXPECT_TRUE(instance->advance_coarse(index, state, 0, 2000));
+      outputs.push_back(state);
+    }
+    return outputs;
+  }
+
+  std::string get_refusal() const {
+    const auto instance = create_instance();
+    return instance ? "" : instance.error().message;
+  }
+};
+
+TEST_F(SplitCurrentsTest, PartsChangeNoSolverOutput) {
+  set_currents(5);
+  const std::vector<State> expected_outputs = run_solvers();
+  for (const int part_record_count : {1, 2}) {
+    set_currents(part_record_count);
+    EXPECT_EQ(run_solvers(), expected_outputs);
+  }
+}
+
+TEST_F(SplitCurrentsTest, BoundsAndValidationCoverTheLastPart) {
+  set_currents(2);
+  std::ranges::fill(inputs_.back(), 20);
+  EXPECT_THAT(get_refusal(), HasSubstr("makes the fine step unstable"));
+  inputs_.back().back() = 21;
+  EXPECT_THAT(get_refusal(), HasSubstr("eastward_velocity.part2 contains 21"));
+  set_currents(2);
+  add_input("northward_velocity.part1", {1}, {0});
+  EXPECT_THAT(get_refusal(), HasSubstr("northward_velocity.part1 has 1 values; expected 0"));
+}
 
 // A change of this digest requires a new model version.
 TEST_F(OceanHeatTest, ResultHasTheDigestOfThisVersion) {

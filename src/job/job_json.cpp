@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "common/digest.h"
+#include "common/input_parts.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
@@ -112,7 +113,13 @@ void read_model(JsonReader& job, pb::ModelSpecification& model) {
   read_parameters(job, "model", table, *model.mutable_parameters());
 
   const std::vector<std::string> input_names = inputs.get_unread_keys();
-  if (input_names.size() > kMaxInputCount) {
+  const int64_t part_count = std::ranges::count_if(input_names, is_later_part);
+  if (part_count > kMaxLaterPartCount) {
+    table.refuse_value("inputs",
+                       fmt::format("a table of at most {} parts NAME.partN", kMaxLaterPartCount));
+    return;
+  }
+  if (input_names.size() - part_count > kMaxInputCount) {
     table.refuse_value("inputs", fmt::format("a table of at most {} inputs", kMaxInputCount));
     return;
   }

@@ -6,6 +6,7 @@
 #include <limits>
 #include <set>
 
+#include "common/input_parts.h"
 #include "common/limits.h"
 #include "netcdf/field_converter.h"
 #include "netcdf/record_selection.h"
@@ -101,14 +102,15 @@ Result<void> visit_file(const OceanField& field, const std::filesystem::path& pa
   return make_error(status.error().code, "{}: {}", path.string(), status.error().message);
 }
 
-Result<void> check_input_size(std::span<const int64_t> shape) {
+Result<void> check_input_size(std::span<const int64_t> shape, bool can_split) {
+  const int64_t max_value_count = can_split ? kMaxSplitValueCount : kMaxValueCount;
   double value_count = 1;
   for (const int64_t length : shape) value_count *= static_cast<double>(length);
-  if (value_count <= kMaxValueCount) return {};
+  if (value_count <= max_value_count) return {};
   return make_error(ErrorCode::kResourceExhausted,
                     "the array has {} values; expected at most {} in total: select a smaller or "
                     "coarser model.region, or fewer records with time_index",
-                    fmt::join(shape, " x "), kMaxValueCount);
+                    fmt::join(shape, " x "), max_value_count);
 }
 
 std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape) {
@@ -129,7 +131,8 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
   OceanRecords result;
   result.field.shape = field.type.is_on_edges ? Shape{records->size(), nz, 1, 2 * (nx + ny)}
                                               : Shape{records->size(), nz, ny, nx};
-  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape)));
+  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape),
+                                   /*can_split=*/field.type.name.ends_with("_velocity")));
   // Edges are cut from whole records.
   RETURN_IF_ERROR(check_input_size(get_array_shape(kOceanFieldTypes[0], {1, nz, ny, nx})));
   for (std::span remaining(*records); !remaining.empty();) {

@@ -58,7 +58,7 @@ Result<void> visit_file(const OceanField& field, const std::filesystem::path& pa
 using TargetGrid = std::array<std::vector<double>, kAxisKindCount>;
 
 // Fails if an array of this shape exceeds the size limit of a blob.
-Result<void> check_input_size(std::span<const int64_t> shape);
+Result<void> check_input_size(std::span<const int64_t> shape, bool can_split = false);
 
 // Omits the axes that arrays of this type lack.
 std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape);

@@ -8,11 +8,14 @@
 #include <array>
 #include <chrono>
 #include <cstdlib>
+#include <cstring>
 #include <exception>
 #include <fstream>
 #include <new>
+#include <set>
 
 #include "common/cpu_time.h"
+#include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
 #include "protocol/core/environment.h"
 #include "scheme/model/task_execution.h"
@@ -65,22 +68,38 @@ struct MappedInputs {
   std::vector<std::span<const double>> arrays;
 };
 
+Result<void> verify_bytes(BlobFile& file, std::span<const std::byte> bytes) {
+  BlobVerifier verifier(file);
+  verifier.append(bytes);
+  const auto checksum = verifier.finish();
+  RETURN_IF_ERROR(checksum);
+  file.checksum = *checksum;
+  return {};
+}
+
 Result<void> verify_inputs(MappedInputs& inputs) {
   for (size_t index = 0; index < inputs.files.size(); ++index) {
-    BlobVerifier verifier(inputs.files[index]);
-    verifier.append(inputs.mappings[index].bytes);
-    const auto checksum = verifier.finish();
-    RETURN_IF_ERROR(checksum);
-    inputs.files[index].checksum = *checksum;
+    RETURN_IF_ERROR(verify_bytes(inputs.files[index], inputs.mappings[index].bytes));
   }
   return {};
 }
 
-Result<MappedInputs> map_inputs(const google::protobuf::RepeatedPtrField<pb::WorkerInput>& inputs) {
+using WorkerInputs = google::protobuf::RepeatedPtrField<pb::WorkerInput>;
+
+BlobFile get_blob_file(const pb::WorkerInput& input) {
+  return {input.path(), input.blob().digest(), input.blob().size_bytes(), input.checksum()};
+}
+
+// Leaves the array empty for each index in `deferred_indexes`.
+Result<MappedInputs> map_inputs(const WorkerInputs& inputs,
+                                const std::set<size_t>& deferred_indexes = {}) {
   MappedInputs mapped_inputs;
   for (const pb::WorkerInput& input : inputs) {
-    mapped_inputs.files.push_back(
-        {input.path(), input.blob().digest(), input.blob().size_bytes(), input.checksum()});
+    if (deferred_indexes.contains(mapped_inputs.arrays.size())) {
+      mapped_inputs.arrays.emplace_back();
+      continue;
+    }
+    mapped_inputs.files.push_back(get_blob_file(input));
     const auto mapping = map_blob_file(mapped_inputs.files.back());
     RETURN_IF_ERROR(mapping);
     mapped_inputs.mappings.push_back(*mapping);
@@ -89,6 +108,35 @@ Result<MappedInputs> map_inputs(const google::protobuf::RepeatedPtrField<pb::Wor
   }
   RETURN_IF_ERROR(verify_inputs(mapped_inputs));
   return mapped_inputs;
+}
+
+// Together, the later parts of split inputs may exceed the node's memory.
+std::set<size_t> find_later_parts(const pb::Problem& problem) {
+  std::set<size_t> indexes;
+  for (int index = 0; index < problem.model().inputs_size(); ++index) {
+    if (is_later_part(problem.model().inputs(index).name())) indexes.insert(index);
+  }
+  return indexes;
+}
+
+// The reader verifies its copy, which a later change of the file cannot affect. The node pins a
+// job's inputs during each of its tasks and gang attempts.
+InputReader make_file_reader(const WorkerInputs& inputs) {
+  std::vector<BlobFile> files;
+  std::ranges::transform(inputs, std::back_inserter(files), get_blob_file);
+  return [files = std::move(files)](int input_index,
+                                    std::span<double> values) mutable -> Result<void> {
+    BlobFile& file = files[input_index];
+    const auto mapping = map_blob_file(file);
+    RETURN_IF_ERROR(mapping);
+    if (mapping->bytes.size() != values.size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "its blob has size_bytes={}; expected {} from its shape", file.size_bytes,
+                        values.size_bytes());
+    }
+    std::memcpy(values.data(), mapping->bytes.data(), values.size_bytes());
+    return verify_bytes(file, std::as_bytes(values));
+  };
 }
 
 // If `directory` cannot be created, the model keeps the node's TMPDIR and meets the cause itself.
@@ -143,9 +191,10 @@ class WorkerServer {
       use_temporary_directory(temporary_directory_);
     const auto model = load_model(problem_.model().name(), model_directory_);
     RETURN_IF_ERROR(model);
-    auto inputs = map_inputs(request.inputs());
+    auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
-    auto instance = ModelInstance::create(**model, problem_, inputs->arrays);
+    auto instance = ModelInstance::create(**model, problem_, inputs->arrays,
+                                          make_file_reader(request.inputs()));
     RETURN_IF_ERROR(verify_inputs(*inputs));
     return instance;
   }

@@ -2,21 +2,35 @@
 
 namespace parareal::ocean_heat {
 
-const FaceVelocities& Basin::get_velocities(int64_t step_index) const {
-  if (later_velocities.empty()) return velocities;
+size_t Basin::find_velocity_index(int64_t step_index) const {
+  if (later_velocities.empty()) return 0;
   const RecordPosition position = forcing.find_position(
       velocity_times, later_velocities.size() + 1,
       static_cast<double>(step_index) * step_duration_s + step_duration_s / 2);
-  const size_t index = position.later_weight < 0.5 ? position.earlier_index : position.later_index;
-  return index == 0 ? velocities : later_velocities[index - 1];
+  return position.later_weight < 0.5 ? position.earlier_index : position.later_index;
+}
+
+VelocityPointer Basin::get_velocities(int64_t step_index) const {
+  const size_t index = find_velocity_index(step_index);
+  if (index > 0) return later_velocities.get_record(index - 1);
+  return {VelocityPointer(), &velocities};  // The basin owns the first record.
 }
 
 int64_t Basin::count_steady_steps(int64_t first_step_index, int64_t end_step_index) const {
   if (later_velocities.empty()) return end_step_index - first_step_index;
-  const FaceVelocities* record = &get_velocities(first_step_index);
+  const size_t record_index = find_velocity_index(first_step_index);
   int64_t step_index = first_step_index + 1;
-  while (step_index < end_step_index && &get_velocities(step_index) == record) ++step_index;
+  while (step_index < end_step_index && find_velocity_index(step_index) == record_index)
+    ++step_index;
   return step_index - first_step_index;
+}
+
+void visit_whole_views(const Basin& basin, void (*visit)(const BasinView&, const void*),
+                       const void* context) {
+  visit({basin, basin.stencil, basin.velocities}, context);
+  for (size_t index = 0; index < basin.later_velocities.size(); ++index) {
+    visit({basin, basin.stencil, *basin.later_velocities.get_record(index)}, context);
+  }
 }
 
 }  // namespace parareal::ocean_heat

@@ -9,18 +9,9 @@
 #include "ocean_heat/basin/grid.h"
 #include "ocean_heat/basin/open_boundary.h"
 #include "ocean_heat/basin/stencil.h"
-#include "ocean_heat/support/aligned_vector.h"
+#include "ocean_heat/basin/velocity_records.h"
 
 namespace parareal::ocean_heat {
-
-// In m/s and in the block layout. A face that touches land or a wall has velocity 0.
-struct FaceVelocities {
-  explicit FaceVelocities(const Grid& grid)
-      : eastward(BlockLayout(grid).get_cell_count()), northward(eastward.size()) {}
-
-  AlignedVector<float> eastward;   // Through each cell's west face.
-  AlignedVector<float> northward;  // Through each cell's south face.
-};
 
 struct Basin {
   Basin(Grid grid, const Mixing& mixing, FaceVelocities velocities, Forcing forcing,
@@ -33,7 +24,8 @@ struct Basin {
         step_duration_s(step_duration_s) {}
 
   // The record of the currents that is nearest to the middle of a fine step.
-  const FaceVelocities& get_velocities(int64_t step_index) const;
+  size_t find_velocity_index(int64_t step_index) const;
+  VelocityPointer get_velocities(int64_t step_index) const;
   // The number of consecutive steps from `first_step_index` < `end_step_index` that use one record.
   int64_t count_steady_steps(int64_t first_step_index, int64_t end_step_index) const;
 
@@ -54,9 +46,9 @@ struct Basin {
   Stencil stencil;
   FaceVelocities velocities;  // The first record.
   Forcing forcing;
-  double step_duration_s;                        // Of the fine solver.
-  std::vector<FaceVelocities> later_velocities;  // The other records.
-  std::vector<double> velocity_times;            // Of all records.
+  double step_duration_s;              // Of the fine solver.
+  VelocityRecords later_velocities;    // The other records.
+  std::vector<double> velocity_times;  // Of all records.
   OpenBoundary boundary;
 };
 
@@ -71,13 +63,19 @@ struct BasinView {
   int y_origin = 0;
 };
 
-// Calls visit(view) with the whole basin under each record of its currents.
+// Calls visit(view, context) with the whole basin under each record of its currents. It is not
+// inline, so that the kernels' object files contain no function of std::shared_ptr.
+void visit_whole_views(const Basin& basin, void (*visit)(const BasinView&, const void*),
+                       const void* context);
+
+// Calls visit(view) likewise. A kernel must inline all of its callees, those of `visit` included.
 template <typename Visitor>
 void visit_whole_views(const Basin& basin, const Visitor& visit) {
-  visit(BasinView{basin, basin.stencil, basin.velocities});
-  for (const FaceVelocities& velocities : basin.later_velocities) {
-    visit(BasinView{basin, basin.stencil, velocities});
-  }
+  visit_whole_views(
+      basin,
+      [](const BasinView& view, const void* context)
+          __attribute__((flatten)) { (*static_cast<const Visitor*>(context))(view); },
+      &visit);
 }
 
 }  // namespace parareal::ocean_heat

@@ -45,9 +45,12 @@ int64_t CoarsenedSolver::advance_state(std::span<double> reduced_state, int64_t 
     const Basin& fine = fine_integrator_.get_basin();
     basin_.emplace(get_grid(), fine.mixing, coarsen_velocities(fine, fine.velocities, get_grid()),
                    coarsen_forcing(), fine.step_duration_s);
-    for (const FaceVelocities& velocities : fine.later_velocities) {
-      basin_->later_velocities.push_back(coarsen_velocities(fine, velocities, get_grid()));
-    }
+    basin_->later_velocities = VelocityRecords(
+        fine.later_velocities.size(),
+        [this, &fine](size_t index) {
+          return coarsen_velocities(fine, *fine.later_velocities.get_record(index), get_grid());
+        },
+        fine.later_velocities.is_resident());
     basin_->velocity_times = fine.velocity_times;
     basin_->boundary = coarsen_boundary();
     integrator_.emplace(*basin_, fine_integrator_.get_kernels());

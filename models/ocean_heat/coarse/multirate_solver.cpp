@@ -7,10 +7,10 @@
 
 #include "ocean_heat/coarse/algebra_cost.h"
 #include "ocean_heat/coarse/deep_levels.h"
-#include "ocean_heat/coarse/level_rates.h"
 #include "ocean_heat/coarse/mixed_layer.h"
 #include "ocean_heat/coarse/multirate_estimate.h"
 #include "ocean_heat/coarse/multirate_limits.h"
+#include "ocean_heat/kernels/kernels.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -113,14 +113,8 @@ PararealCoarseSolver MultirateSolver::get_description() const {
 }
 
 SolveEstimate MultirateSolver::estimate_solve(int64_t first_step_index, int64_t step_count) const {
-  return estimate_multirate_solve(integrator_.get_basin(), get_level_rates(), settings_,
+  return estimate_multirate_solve(integrator_.get_basin(), integrator_.get_level_rates(), settings_,
                                   {first_step_index, step_count});
-}
-
-const std::vector<HorizontalRates>& MultirateSolver::get_level_rates() const {
-  if (level_rates_.empty())
-    level_rates_ = compute_level_rates(integrator_.get_basin(), integrator_.get_kernels());
-  return level_rates_;
 }
 
 int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
@@ -129,7 +123,7 @@ int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
   MultirateSolve solve{.basin = basin,
                        .kernels = integrator_.get_kernels(),
                        .settings = settings_,
-                       .level_rates = get_level_rates(),
+                       .level_rates = integrator_.get_level_rates(),
                        .gang = gang,
                        .tile_state = tile_state,
                        .end_index = first_step_index + step_count,

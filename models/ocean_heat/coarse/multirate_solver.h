@@ -1,8 +1,6 @@
 // A full-grid solver of second order that gives each level its own step and method.
 #pragma once
 
-#include <vector>
-
 #include "common/limits.h"
 #include "ocean_heat/coarse/multirate_settings.h"
 #include "ocean_heat/coarse/tiled_solver.h"
@@ -28,12 +26,9 @@ class MultirateSolver final : public TiledSolver {
                        int64_t step_count) override;
 
  private:
-  const std::vector<HorizontalRates>& get_level_rates() const;
-
   const Integrator& integrator_;
   MultirateSettings settings_;
   int64_t run_step_count_;
-  mutable std::vector<HorizontalRates> level_rates_;  // Empty until first used.
 };
 
 }  // namespace parareal::ocean_heat

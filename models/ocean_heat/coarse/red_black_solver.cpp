@@ -181,8 +181,10 @@ int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t f
   int64_t update_count = 0;
   basin.visit_steady_intervals(
       first_step_index, step_count, [&](int64_t first_index, int64_t count) {
-        const FaceVelocities& velocities = basin.get_velocities(first_index);
-        if (std::exchange(cell_velocities_, &velocities) != &velocities) build_cells(velocities);
+        const size_t record_index = basin.find_velocity_index(first_index);
+        if (std::exchange(cell_record_index_, record_index) != record_index) {
+          build_cells(*basin.get_velocities(first_index));
+        }
         update_count += advance_steady_interval(reduced_state, first_index, count);
       });
   write_open_columns(reduced_state,

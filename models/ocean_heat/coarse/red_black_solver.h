@@ -52,7 +52,7 @@ class RedBlackSolver final : public MergedGridSolver {
   std::vector<double> wet_areas_m2_;  // By state index.
   std::optional<Forcing> forcing_;
   OpenBoundary boundary_;
-  const FaceVelocities* cell_velocities_ = nullptr;  // The record that the cells were built from.
+  std::optional<size_t> cell_record_index_;  // The currents that the cells were built from.
 };
 
 }  // namespace parareal::ocean_heat

@@ -78,7 +78,7 @@ class ReferenceStep {
   long double compute_x_inflow(int x, int y, int level, int side) const {
     if (level >= grid_.get_level_count(x + side, y)) return 0;
     const int face = std::max(x, x + side);
-    const double velocity = basin_.get_velocities(step_index_)
+    const double velocity = (*basin_.get_velocities(step_index_))
                                 .eastward[basin_.stencil.layout.get_cell_index(face, y, level)];
     return grid_.y.get_width(y) *
            compute_exchange_speed(grid_.x.get_spacing(face) * grid_.row_scales[y],
@@ -89,7 +89,7 @@ class ReferenceStep {
   long double compute_y_inflow(int x, int y, int level, int side) const {
     if (level >= grid_.get_level_count(x, y + side)) return 0;
     const int face = std::max(y, y + side);
-    const double velocity = basin_.get_velocities(step_index_)
+    const double velocity = (*basin_.get_velocities(step_index_))
                                 .northward[basin_.stencil.layout.get_cell_index(x, face, level)];
     return grid_.x.get_width(x) * grid_.face_scales[face] *
            compute_exchange_speed(grid_.y.get_spacing(face), -side * velocity) *
@@ -190,7 +190,15 @@ TEST(ValueRangeTest, CoversTheLastRecordOfTheBoundaryAndOfTheHeatFlux) {
 
 TEST(MonotonicityTest, CoversEveryRecordOfTheCurrents) {
   Problem problem = make_rough_problem(/*is_dated=*/true);
-  for (float& velocity : problem.basin.later_velocities.back().eastward) velocity *= 50;
+  const VelocityRecords records = problem.basin.later_velocities;
+  const auto load_record = [&](size_t index) {
+    FaceVelocities record = *records.get_record(index);
+    if (index + 1 < records.size()) return record;
+    for (float& velocity : record.eastward) velocity *= 50;
+    return record;
+  };
+  problem.basin.later_velocities =
+      VelocityRecords(records.size(), load_record, /*is_resident=*/true);
   EXPECT_FALSE(
       derive_error_bounds(problem, Integrator(problem.basin).get_exchange_rates(), 60000, 1e-3));
 }

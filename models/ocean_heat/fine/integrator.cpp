@@ -18,11 +18,23 @@ ExchangeCycle Integrator::choose_cycle(const Gang& gang) {
   return planner_->choose_cycle(gang.get_description());
 }
 
+const std::vector<HorizontalRates>& Integrator::get_level_rates() const {
+  if (level_rates_.empty()) {
+    level_rates_.resize(basin_.grid.nz);
+    visit_whole_views(basin_, [this](const BasinView& view) {
+      kernels_.compute_horizontal_rates(view, level_rates_.data());
+    });
+  }
+  return level_rates_;
+}
+
 const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth,
                                                int64_t step_index) {
+  // Held until the new subdomain shares it, so that the record is loaded only once.
+  const VelocityPointer velocities = basin_.get_velocities(step_index);
   if (subdomain_ && subdomain_->get_parent_tile() == tile &&
       subdomain_->get_halo_depth() == halo_depth &&
-      &subdomain_->get_parent_velocities() == &basin_.get_velocities(step_index)) {
+      &subdomain_->get_parent_velocities() == velocities.get()) {
     return *subdomain_;
   }
   const Subdomain& subdomain =

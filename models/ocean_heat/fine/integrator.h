@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "ocean_heat/basin/basin.h"
 #include "ocean_heat/kernels/kernels.h"
@@ -23,6 +24,9 @@ class Integrator {
   const Basin& get_basin() const { return basin_; }
   const Kernels& get_kernels() const { return kernels_; }
   const ExchangeRates& get_exchange_rates() const { return exchange_rates_; }
+  // Per level, the maxima over the whole basin and all records, from which the multirate solvers
+  // choose their steps. Every member of a gang computes the same values, without a reduction.
+  const std::vector<HorizontalRates>& get_level_rates() const;
 
   // The fine solver: explicit Euler with the forcing at the start of each step.
   void advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
@@ -52,6 +56,7 @@ class Integrator {
   const Basin& basin_;
   const Kernels& kernels_;
   ExchangeRates exchange_rates_;
+  mutable std::vector<HorizontalRates> level_rates_;  // Empty until first used.
   std::optional<CyclePlanner> planner_;
   std::optional<Subdomain> subdomain_;
   AlignedVector<double> current_;

@@ -102,8 +102,7 @@ void apply_temperature_mask(std::span<const double> temperatures, Grid& grid) {
   });
 }
 
-FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs, size_t record_index) {
-  const int64_t record_offset = static_cast<int64_t>(record_index) * grid.get_cell_count();
+FaceVelocities interpolate_currents(const Grid& grid, const CurrentRecord& record) {
   const auto average_values = [](std::span<const double> values, int64_t first, int64_t second) {
     const auto get_value = [&](int64_t index) {
       return values.empty() || std::isnan(values[index]) ? 0.0 : values[index];
@@ -113,14 +112,14 @@ FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs, size
   const BlockLayout layout(grid);
   FaceVelocities velocities(grid);
   grid.visit_wet_cells([&](int x_index, int y_index, int level) {
-    const int64_t source = record_offset + grid.get_state_index(x_index, y_index, level);
+    const int64_t source = grid.get_state_index(x_index, y_index, level);
     const int64_t target = layout.get_cell_index(x_index, y_index, level);
     if (level < grid.get_level_count(x_index - 1, y_index)) {
-      velocities.eastward[target] = average_values(inputs.eastward_velocity, source - 1, source);
+      velocities.eastward[target] = average_values(record.eastward_velocity, source - 1, source);
     }
     if (level < grid.get_level_count(x_index, y_index - 1)) {
       velocities.northward[target] =
-          average_values(inputs.northward_velocity, source - grid.nx, source);
+          average_values(record.northward_velocity, source - grid.nx, source);
     }
   });
   return velocities;

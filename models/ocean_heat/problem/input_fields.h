@@ -23,7 +23,7 @@ std::vector<double> convert_faces_to_degrees(const Axis& axis);
 void apply_temperature_mask(std::span<const double> temperatures, Grid& grid);
 
 // Averages the cell-centre velocities to the open faces. Missing values count as 0.
-FaceVelocities interpolate_currents(const Grid& grid, const Inputs& inputs, size_t record_index);
+FaceVelocities interpolate_currents(const Grid& grid, const CurrentRecord& record);
 
 // The records of `input_values`[record][ny][nx] in the block layout. A missing value is replaced by
 // the nearest one in its record.

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/input_parts.h"
+
 namespace parareal::ocean_heat {
 namespace {
 
@@ -89,7 +91,14 @@ Result<void> read_records(const PararealConfig& config, const std::string& name,
   RETURN_IF_ERROR(read_axis(config, (name + "_times").c_str(), {0, 1e4, "years"}, times));
   if (!has_record_axis) times = {};
   if (!has_record_axis || times.empty()) return {};
-  if (std::ssize(times) != array->shape[0]) {
+  int64_t value_count = 0;
+  for (size_t part_index = 0;; ++part_index) {
+    const int64_t count =
+        config.read_input(config.input_store, format_part_name(name, part_index).c_str(), nullptr);
+    if (count == 0) break;
+    value_count += count;
+  }
+  if (std::ssize(times) * (std::ssize(values) / array->shape[0]) != value_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "model.inputs.{}_times has {} values; expected one for each record of {}",
                       name, times.size(), name);
@@ -103,7 +112,7 @@ Result<void> read_records(const PararealConfig& config, const std::string& name,
 
 Result<void> read_currents(const PararealConfig& config, const std::vector<int64_t>& shape,
                            Inputs& inputs) {
-  constexpr ValueRange kVelocities{-20, 20, "m/s"};
+  constexpr ValueRange kVelocities{-kMaxInputVelocityMS, kMaxInputVelocityMS, "m/s"};
   std::span<const double> northward_times;
   RETURN_IF_ERROR(read_records(config, "eastward_velocity", shape, kVelocities,
                                inputs.eastward_velocity, inputs.velocity_times));
@@ -121,6 +130,13 @@ Result<void> read_currents(const PararealConfig& config, const std::vector<int64
 }
 
 }  // namespace
+
+CurrentRecord Inputs::load_current_record(size_t record_index) const {
+  if (current_parts) return current_parts->load_record(record_index);
+  return {select_record(eastward_velocity, record_index, get_cell_count()),
+          select_record(northward_velocity, record_index, get_cell_count()),
+          select_record(velocity_potential, record_index, get_cell_count())};
+}
 
 Result<Inputs> read_inputs(const PararealConfig& config) {
   Inputs inputs;
@@ -148,9 +164,13 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
   RETURN_IF_ERROR(read_records(config, "boundary_temperature", {nz, 2 * (nx + ny)}, kTemperatures,
                                inputs.boundary_temperature, inputs.boundary_temperature_times));
   RETURN_IF_ERROR(read_array(config, "velocity_potential", {kAnySize, ny, nx},
-                             {-1e12, 1e12, "m^2/s"}, inputs.velocity_potential));
+                             {-kMaxInputPotentialM2S, kMaxInputPotentialM2S, "m^2/s"},
+                             inputs.velocity_potential));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},
                              inputs.initial_state));
+  const auto current_parts = CurrentParts::open(config, inputs.get_cell_count());
+  RETURN_IF_ERROR(current_parts);
+  inputs.current_parts = *current_parts;
   return inputs;
 }
 

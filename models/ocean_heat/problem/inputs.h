@@ -5,6 +5,7 @@
 #include <span>
 
 #include "common/result.h"
+#include "ocean_heat/problem/current_parts.h"
 #include "parareal/model.h"
 
 namespace parareal::ocean_heat {
@@ -37,13 +38,19 @@ struct Inputs {
   // The state that a continued run starts from. The service loads it; the model needs its range.
   std::span<const double> initial_state;
 
+  // Set if the currents are split. Their three spans above then hold only the first part.
+  std::shared_ptr<CurrentParts> current_parts = {};
+
+  size_t get_cell_count() const { return depths.size() * latitudes.size() * longitudes.size(); }
   bool has_currents() const { return !eastward_velocity.empty() || !northward_velocity.empty(); }
   // The generated currents have one record.
   size_t get_velocity_record_count() const {
     if (!has_currents()) return 1;
-    return std::max(eastward_velocity.size(), northward_velocity.size()) /
-           (depths.size() * latitudes.size() * longitudes.size());
+    if (current_parts) return current_parts->get_record_count();
+    return std::max(eastward_velocity.size(), northward_velocity.size()) / get_cell_count();
   }
+  // Requires has_currents(). The result is valid until the next call.
+  CurrentRecord load_current_record(size_t record_index) const;
 };
 
 // Refuses an array with the wrong shape or with a value outside its physical range.

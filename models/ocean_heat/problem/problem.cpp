@@ -38,9 +38,8 @@ std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs
   return means;
 }
 
-Result<std::vector<FaceVelocities>> make_current_records(const Grid& grid,
-                                                         const Parameters& parameters,
-                                                         const Inputs& inputs) {
+Result<void> validate_potential(const Grid& grid, const Inputs& inputs) {
+  if (inputs.current_parts) return {};  // CurrentParts::open has validated it.
   const std::span<const double> potential = inputs.velocity_potential;
   const size_t record_count = inputs.get_velocity_record_count();
   const size_t cell_count = grid.get_cell_count();
@@ -50,13 +49,32 @@ Result<std::vector<FaceVelocities>> make_current_records(const Grid& grid,
                       "model.inputs.velocity_potential has {} values; expected {}, none missing",
                       potential.size(), record_count * cell_count);
   }
-  std::vector<FaceVelocities> records;
-  for (size_t index = 0; index < record_count; ++index) {
-    records.push_back(make_unadjusted_currents(grid, parameters, inputs, index));
-    if (potential.empty()) continue;
-    subtract_potential_gradient(grid, potential.subspan(index * cell_count), records.back());
-  }
-  return records;
+  return {};
+}
+
+FaceVelocities adjust_currents(const Grid& grid, FaceVelocities velocities,
+                               std::span<const double> potential) {
+  if (!potential.empty()) subtract_potential_gradient(grid, potential, velocities);
+  return velocities;
+}
+
+FaceVelocities convert_current_record(const Grid& grid, const CurrentRecord& record) {
+  return adjust_currents(grid, interpolate_currents(grid, record), record.velocity_potential);
+}
+
+FaceVelocities make_first_currents(const Grid& grid, const Parameters& parameters,
+                                   const Inputs& inputs) {
+  return adjust_currents(grid, make_unadjusted_currents(grid, parameters, inputs),
+                         inputs.velocity_potential);
+}
+
+VelocityRecords make_later_currents(const Grid& grid, const Inputs& inputs) {
+  // The loader of split currents outlives the spans of `inputs`, and reads none of them.
+  return {inputs.get_velocity_record_count() - 1,
+          [grid, inputs](size_t index) {
+            return convert_current_record(grid, inputs.load_current_record(index + 1));
+          },
+          /*is_resident=*/!inputs.current_parts};
 }
 
 Result<Forcing> make_surface_forcing(const Grid& grid, const Parameters& parameters,
@@ -124,8 +142,9 @@ Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs) {
 
 FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
                                         const Inputs& inputs, size_t record_index) {
-  return inputs.has_currents() ? interpolate_currents(grid, inputs, record_index)
-                               : generate_currents(grid, parameters.peak_current_m_s);
+  return inputs.has_currents()
+             ? interpolate_currents(grid, inputs.load_current_record(record_index))
+             : generate_currents(grid, parameters.peak_current_m_s);
 }
 
 Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs) {
@@ -136,18 +155,17 @@ Result<Problem> make_problem(const Parameters& parameters, const Inputs& inputs)
   const std::vector<double> surface_means = compute_surface_means(*grid, inputs);
   Result<Forcing> forcing = make_surface_forcing(*grid, parameters, inputs, surface_means);
   RETURN_IF_ERROR(forcing);
-  Result<std::vector<FaceVelocities>> currents = make_current_records(*grid, parameters, inputs);
-  RETURN_IF_ERROR(currents);
+  RETURN_IF_ERROR(validate_potential(*grid, inputs));
   Result<OpenBoundary> boundary = make_open_boundary(*grid, inputs);
   RETURN_IF_ERROR(boundary);
   InitialTemperature initial_temperature =
       inputs.initial_temperature.empty()
           ? InitialTemperature(GeneratedTemperature(*grid, shape, surface_means))
           : std::vector(inputs.initial_temperature.begin(), inputs.initial_temperature.end());
-  Basin basin(*std::move(grid), make_mixing(parameters), std::move(currents->front()),
+  FaceVelocities first_currents = make_first_currents(*grid, parameters, inputs);
+  Basin basin(*std::move(grid), make_mixing(parameters), std::move(first_currents),
               *std::move(forcing), parameters.dt_s);
-  currents->erase(currents->begin());
-  basin.later_velocities = *std::move(currents);
+  basin.later_velocities = make_later_currents(basin.grid, inputs);
   basin.velocity_times.assign(inputs.velocity_times.begin(), inputs.velocity_times.end());
   basin.boundary = *std::move(boundary);
   return Problem{.basin = std::move(basin),

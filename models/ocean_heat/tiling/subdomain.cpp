@@ -67,10 +67,10 @@ Subdomain::Subdomain(const Basin& parent, const Region& tile, int halo_depth, in
       window_(choose_window(parent.grid, tile, halo_depth)),
       grid_(extract_grid(parent.grid, window_, level_count)),
       stencil_(grid_, parent.mixing),
-      velocities_(extract_velocities(parent, parent_velocities_, window_, grid_)) {}
+      velocities_(extract_velocities(parent, *parent_velocities_, window_, grid_)) {}
 
 BasinView Subdomain::get_view() const {
-  return {parent_, stencil_, velocities_ ? *velocities_ : parent_velocities_, window_.x_begin,
+  return {parent_, stencil_, velocities_ ? *velocities_ : *parent_velocities_, window_.x_begin,
           window_.y_begin};
 }
 

@@ -19,7 +19,7 @@ class Subdomain {
             int64_t step_index);
 
   const Basin& get_parent() const { return parent_; }
-  const FaceVelocities& get_parent_velocities() const { return parent_velocities_; }
+  const FaceVelocities& get_parent_velocities() const { return *parent_velocities_; }
   BasinView get_view() const;
   const BlockLayout& get_layout() const { return stencil_.layout; }
   int get_halo_depth() const { return halo_depth_; }
@@ -38,7 +38,7 @@ class Subdomain {
 
  private:
   const Basin& parent_;
-  const FaceVelocities& parent_velocities_;
+  VelocityPointer parent_velocities_;
   Region parent_tile_;
   int halo_depth_;
   Region window_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cli/support/parallel.h"
+#include "common/input_parts.h"
 #include "job/job_json.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/boundary_input.h"
@@ -17,12 +18,25 @@ using nlohmann::json;
 
 constexpr const char* kPotentialName = "velocity_potential";
 
+// Removes every part of input `name` from the table `inputs`.
+void erase_input(json& inputs, std::string_view name) {
+  std::erase_if(inputs.get_ref<json::object_t&>(),
+                [&](const auto& entry) { return remove_part_suffix(entry.first) == name; });
+}
+
+Result<void> update_job(const json& document, LoadedJob& job) {
+  Result<pb::Job> parsed_job = parse_job(document);
+  RETURN_IF_ERROR(parsed_job);
+  job.job = *std::move(parsed_job);
+  return {};
+}
+
 // Returns the keys and inputs of a [model] table on which the unadjusted currents depend.
 json select_current_keys(const json& model_table) {
   json selection = model_table.value("inputs", json::object());
   for (const char* name : {"surface_temperature", "surface_temperature_times", "surface_heat_flux",
                            "surface_heat_flux_times", kInitialStateInputName, kPotentialName}) {
-    selection.erase(name);
+    erase_input(selection, name);
   }
   for (const char* key : {"grid", "dx_m", "depth_m", "seed", "peak_current_m_s"}) {
     if (model_table.contains(key)) selection[key] = model_table[key];
@@ -74,8 +88,9 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
   Adjustment adjustment;
   if (size.max_change_m_s == 0) return adjustment;
   LoadedJob owner;
-  adjustment.input =
-      owner.add_array({record_count * grid->nz, grid->ny, grid->nx}, std::move(potential));
+  adjustment.inputs =
+      owner.add_records(kPotentialName, {record_count * grid->nz, grid->ny, grid->nx}, record_count,
+                        std::move(potential));
   adjustment.arrays = std::move(owner.arrays);
   // Rounding to float alone gives a change of about 1e-7.
   if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {
@@ -97,7 +112,12 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
   // Such a continuation equals one longer run, bit for bit.
   const bool keeps_currents = given_document.value("continue_from", json()).is_string() &&
                               select_current_keys(given_document.at("model")).empty();
-  if (keeps_currents && inputs.contains(kPotentialName)) return {};
+  if (inputs.contains(kPotentialName)) {
+    if (keeps_currents) return {};
+    // The inherited potential belongs to other currents, whose records may differ.
+    erase_input(inputs, kPotentialName);
+    RETURN_IF_ERROR(update_job(document, job));
+  }
 
   const json key = select_current_keys(document["model"]);
   if (!adjustments_.contains(key)) {
@@ -127,13 +147,9 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
         "vertical velocity and no flow through the {}edges of the region",
         adjustment.size_text, inputs.contains("boundary_temperature") ? "closed " : ""));
   }
-  inputs.erase(kPotentialName);
-  if (!adjustment.input.is_null()) inputs[kPotentialName] = adjustment.input;
+  if (!adjustment.inputs.is_null()) inputs.update(adjustment.inputs);
   job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
-  Result<pb::Job> parsed_job = parse_job(document);
-  RETURN_IF_ERROR(parsed_job);
-  job.job = *std::move(parsed_job);
-  return {};
+  return update_job(document, job);
 }
 
 }  // namespace parareal::cli

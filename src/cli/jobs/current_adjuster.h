@@ -21,7 +21,7 @@ class CurrentAdjuster {
 
  private:
   struct Adjustment {
-    nlohmann::json input;  // The entry of model.inputs; null if the currents have no divergence.
+    nlohmann::json inputs;  // Entries of model.inputs; null if the currents have no divergence.
     decltype(LoadedJob::arrays) arrays;
     std::string size_text;  // Empty if the change is negligible.
   };

@@ -41,7 +41,8 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
     Result<netcdf::ModelInputs> inputs = netcdf::read_model_inputs(selection, job_directory, grid);
     RETURN_IF_ERROR(inputs);
     for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
-      selection["inputs"][name] = job.add_array(array.shape, std::move(array.values));
+      selection["inputs"].update(
+          job.add_records(name, array.shape, array.shape[0], std::move(array.values)));
     }
     share_arrays(job);
     entries_.emplace(key, Entry{std::move(selection), job.arrays, *std::move(inputs)});

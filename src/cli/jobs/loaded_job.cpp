@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cli/client/run_checks.h"
+#include "common/input_parts.h"
+#include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/problem_completion.h"
@@ -22,6 +24,25 @@ nlohmann::json LoadedJob::add_array(const std::vector<int64_t>& shape, std::vect
   const Digest digest = compute_digest(values);
   arrays[digest] = std::make_shared<const std::vector<double>>(std::move(values));
   return {{"shape", shape}, {"sha256", format_hex(digest)}};
+}
+
+nlohmann::json LoadedJob::add_records(const std::string& name, std::vector<int64_t> shape,
+                                      int64_t record_count, std::vector<double> values) {
+  if (std::span(values).size_bytes() <= size_t{kMaxBlobSizeBytes}) {
+    return {{name, add_array(shape, std::move(values))}};
+  }
+  const int64_t record_value_count = std::ssize(values) / record_count;
+  const int64_t record_extent = shape[0] / record_count;
+  const int64_t part_record_count = std::max<int64_t>(kPartValueCount / record_value_count, 1);
+  nlohmann::json entries;
+  for (int64_t first_index = 0; first_index < record_count; first_index += part_record_count) {
+    const int64_t count = std::min(part_record_count, record_count - first_index);
+    const auto begin = values.begin() + first_index * record_value_count;
+    shape[0] = count * record_extent;
+    entries[format_part_name(name, first_index / part_record_count)] =
+        add_array(shape, {begin, begin + count * record_value_count});
+  }
+  return entries;
 }
 
 Error LoadedJob::attribute_error(const Error& error) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/support/console.h"
+#include "common/input_parts.h"
 #include "job/job_json.h"
 #include "ocean_heat/ocean_heat.h"
 
@@ -28,7 +29,12 @@ KeySet merge_tables(const json& earlier_table, json& table) {
     }
     for (const auto& [key, value] : earlier.items()) later.emplace(key, value);
   };
-  merge_entries(earlier_table.value("inputs", json::object()), table["inputs"], "inputs.");
+  // An input of `table` replaces every part of the earlier one.
+  json earlier_inputs = earlier_table.value("inputs", json::object());
+  std::erase_if(earlier_inputs.get_ref<json::object_t&>(), [&](const auto& entry) {
+    return is_later_part(entry.first) && table["inputs"].contains(remove_part_suffix(entry.first));
+  });
+  merge_entries(earlier_inputs, table["inputs"], "inputs.");
   merge_entries(earlier_table, table, "");
   changed_keys.erase("inputs");
   changed_keys.erase(fmt::format("inputs.{}", kInitialStateInputName));

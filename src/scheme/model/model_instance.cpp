@@ -23,10 +23,12 @@ constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
 // What PararealConfig::host points to during `create`.
 struct ConfigHost {
   ParameterReader& reader;
+  InputStore& input_store;
   std::map<std::string, PararealArray> inputs;
   std::set<std::string> read_input_names;
   const pb::Problem& problem;
   std::set<std::string> scaled_variable_names;
+  std::map<std::string, std::vector<double>> loaded_values = {};
 };
 
 ConfigHost& get_host(const PararealConfig* config) {
@@ -64,7 +66,14 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
         ConfigHost& config_host = get_host(config);
         config_host.read_input_names.insert(name);
         const auto entry = config_host.inputs.find(name);
-        return entry == config_host.inputs.end() ? nullptr : &entry->second;
+        if (entry == config_host.inputs.end()) return nullptr;
+        if (entry->second.values == nullptr) {
+          std::vector<double>& values = config_host.loaded_values[name];
+          values.resize(config_host.input_store.read_input(name, nullptr));
+          config_host.input_store.read_input(name, values.data());
+          entry->second.values = values.data();
+        }
+        return &entry->second;
       },
       .report_error = [](Config config,
                          const char* message) { get_host(config).reader.report_error(message); },
@@ -75,6 +84,19 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
             get_host(config).scaled_variable_names.insert(name);
             return get_variable_scale(get_host(config).problem, name);
           },
+      .read_input =
+          [](void* input_store, const char* name, double* values) {
+            return static_cast<InputStore*>(input_store)->read_input(name, values);
+          },
+      .input_store = &host.input_store,
+  };
+}
+
+InputReader make_memory_reader(std::span<const std::span<const double>> inputs) {
+  return [arrays = std::vector(inputs.begin(), inputs.end())](
+             int input_index, std::span<double> values) -> Result<void> {
+    std::ranges::copy(arrays[input_index], values.begin());
+    return {};
   };
 }
 
@@ -84,19 +106,22 @@ int64_t multiply_extents(const auto& shape) {
 
 // `problem` has passed validate_problem.
 Result<void> add_inputs(const pb::Problem& problem, std::span<const std::span<const double>> inputs,
-                        ConfigHost& host) {
+                        bool has_reader, ConfigHost& host) {
   if (std::cmp_not_equal(inputs.size(), problem.model().inputs_size())) {
     return make_error(ErrorCode::kInvalidArgument, "{} input arrays were supplied; expected {}",
                       inputs.size(), problem.model().inputs_size());
   }
   for (int index = 0; index < problem.model().inputs_size(); ++index) {
     const pb::ModelInput& input = problem.model().inputs(index);
-    if (std::cmp_not_equal(inputs[index].size(), multiply_extents(input.shape()))) {
+    const bool is_deferred = has_reader && inputs[index].empty();
+    if (!is_deferred && std::cmp_not_equal(inputs[index].size(), multiply_extents(input.shape()))) {
       return make_error(ErrorCode::kInvalidArgument,
                         "model.inputs.{} has {} values; expected shape=[{}]", input.name(),
                         inputs[index].size(), fmt::join(input.shape(), ", "));
     }
-    PararealArray array{.values = inputs[index].data(), .rank = input.shape_size(), .shape = {}};
+    PararealArray array{.values = is_deferred ? nullptr : inputs[index].data(),
+                        .rank = input.shape_size(),
+                        .shape = {}};
     std::ranges::copy(input.shape(), array.shape);
     host.inputs.emplace(input.name(), array);
   }
@@ -105,7 +130,7 @@ Result<void> add_inputs(const pb::Problem& problem, std::span<const std::span<co
 
 Result<void> check_inputs_read(const ConfigHost& host) {
   for (const auto& [name, array] : host.inputs) {
-    if (host.read_input_names.contains(name)) continue;
+    if (host.read_input_names.contains(name) || host.input_store.was_read(name)) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "unknown input model.inputs.{}; the model reads: [{}]", name,
                       fmt::join(host.read_input_names, ", "));
@@ -205,8 +230,9 @@ Result<void> visit_model_config(const pb::Problem& problem,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
   RETURN_IF_ERROR(validate_problem(problem));
   ParameterReader reader("model", problem.model().parameters());
-  ConfigHost host{reader, {}, {}, problem, {}};
-  RETURN_IF_ERROR(add_inputs(problem, inputs, host));
+  InputStore input_store(problem, make_memory_reader(inputs));
+  ConfigHost host{reader, input_store, {}, {}, problem, {}};
+  RETURN_IF_ERROR(add_inputs(problem, inputs, /*has_reader=*/false, host));
   Result<void> status = visit(make_config(host, problem));
   RETURN_IF_ERROR(reader.get_first_error());
   return status;
@@ -222,11 +248,19 @@ ModelInstance::~ModelInstance() {
 Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
     const PararealModel& model, const pb::Problem& problem,
     std::span<const std::span<const double>> inputs) {
+  return create(model, problem, inputs, nullptr);
+}
+
+Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
+    const PararealModel& model, const pb::Problem& problem,
+    std::span<const std::span<const double>> inputs, InputReader reader) {
   RETURN_IF_ERROR(validate_problem(problem));
   RETURN_IF_ERROR(validate_model(model, problem));
   std::unique_ptr<ModelInstance> instance(new ModelInstance(model, problem));
-  ConfigHost host{instance->reader_, {}, {}, problem, {}};
-  RETURN_IF_ERROR(add_inputs(problem, inputs, host));
+  ConfigHost host{instance->reader_, instance->input_store_, {}, {}, problem, {}};
+  RETURN_IF_ERROR(add_inputs(problem, inputs, reader != nullptr, host));
+  instance->input_store_ =
+      InputStore(problem, reader ? std::move(reader) : make_memory_reader(inputs));
 
   const PararealConfig config = make_config(host, problem);
   const int32_t status = model.create(&config, &instance->info_, &instance->instance_);

@@ -12,6 +12,7 @@
 
 #include "common/result.h"
 #include "scheme/certificate/certificate.h"
+#include "scheme/model/input_store.h"
 #include "scheme/problem/model_field.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/state_algebra.h"
@@ -35,11 +36,16 @@ Result<void> visit_model_config(const pb::Problem& problem,
 
 class ModelInstance {
  public:
-  // `inputs[i]` holds the values of problem.model().inputs(i) and is needed only during the call.
+  // `inputs[i]` holds the values of problem.model().inputs(i) and must outlive the instance.
   // Fails with kInvalidArgument if the model refuses the job or does not read one of its keys.
   static Result<std::unique_ptr<ModelInstance>> create(
       const PararealModel& model, const pb::Problem& problem,
       std::span<const std::span<const double>> inputs);
+  // As above, but `inputs` is needed only during the call, and `reader` serves read_input. It also
+  // supplies each input whose span is empty, if the model asks for it.
+  static Result<std::unique_ptr<ModelInstance>> create(
+      const PararealModel& model, const pb::Problem& problem,
+      std::span<const std::span<const double>> inputs, InputReader reader);
   ~ModelInstance();
   ModelInstance(const ModelInstance&) = delete;
   ModelInstance& operator=(const ModelInstance&) = delete;
@@ -93,6 +99,7 @@ class ModelInstance {
   const PararealModel& model_;
   // Owns the strings that get_text returned, which the model may keep.
   ParameterReader reader_;
+  InputStore input_store_;
   PararealModelInfo info_{};
   std::vector<double> initial_state_;  // Empty unless an input gives it.
   void* instance_ = nullptr;
