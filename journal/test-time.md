@@ -24,6 +24,19 @@ static library. Unity builds were rejected without a trial: anonymous namespaces
 header of the standard library, fmt and protobuf took one source from about 3 s to 2.4 s, within the noise,
 and clang-tidy cannot read a header that g++ precompiled.
 
+## Idle cores
+
+On 32 cores, two checks set the wall time while they used about one core. The times are from a load average
+of 40 to 60.
+
+| Change | Gain by itself |
+|---|---|
+| `simulator_test` runs in 16 shards, with one test per seed. | `ctest`: 287 s to between 22 and 71 s |
+| `pytest` runs concurrently with the other checks. | At most the time of the other checks; not measured on an idle host |
+| Rejected: pytest-xdist with six workers. | 114 s without the upgrade tests |
+
+With pytest-xdist, a new cluster could take the ports of a node that another test has killed and will restart.
+
 ## The message fuzzer
 
 It ran 19 inputs per second, because each input simulated a whole run to deliver one message. The profile
