@@ -86,3 +86,10 @@ so that row does not isolate this change.
 One cursor served all 16 neighbours with six samples each, so at 32 or 96 nodes each neighbour always got the
 same six. A random start fixes that, but needs an estimated 30 heartbeats at 512 nodes. Significant changes
 now spread as rumors, and reach over 99% of 512 nodes within six.
+
+## Hung nodes in runs without a timing
+
+Of 40,000 further seeds at f097313, two fail liveness: 9014512 and 9022225. In both, the first fine solve hangs
+on one node, and no other task has timed the run. Every defence but the 15-minute stall timeout scales with a
+measured solve time, and in 9022225 that timeout moves the slice onto the hung node. Seed 7200190 is the same
+gap in the replay of an ended run. None is fixed.
