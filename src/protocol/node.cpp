@@ -90,6 +90,7 @@ struct Node::Components {
   void sweep() {
     runs.maintain();
     exchange.remove_abandoned_fetches();
+    sweeps.remove_abandoned_requests();
     loads.record_unreachable_names(exchange.list_unreachable_names());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) context.membership.renew_boot_id();
