@@ -22,6 +22,12 @@ class TaskSource {
   virtual const pb::TaskResult* request_sweep_task(const pb::Task& task, int /*sweep_end_index*/) {
     return request_task(task);
   }
+  // As request_sweep_task, for a solve in the segment [begin_index, end_index). Segments are solved
+  // concurrently, and the slices of each one in sequence.
+  virtual const pb::TaskResult* request_segment_task(const pb::Task& task, int /*begin_index*/,
+                                                     int /*end_index*/) {
+    return request_task(task);
+  }
 };
 
 // What a slice has produced. It is a function of the Problem and the inputs alone: the order in
