@@ -10,6 +10,14 @@ constexpr double kSlowMemberFactor = 4;
 
 }  // namespace
 
+void SlowMemberDetector::record_activity(int member_index,
+                                         const pb::GangControl::Activity& activity) {
+  activities_[member_index] = activity;
+  // The first report includes the member's busy time in earlier attempts.
+  if (!has_reported_[member_index]) baselines_[member_index] = activity;
+  has_reported_[member_index] = true;
+}
+
 double SlowMemberDetector::get_busy_time_s(size_t index) const {
   return activities_[index].busy_time_s() - baselines_[index].busy_time_s();
 }

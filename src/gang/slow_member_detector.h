@@ -13,11 +13,12 @@ namespace parareal {
 class SlowMemberDetector {
  public:
   SlowMemberDetector(size_t member_count, double timeout_s)
-      : timeout_s_(timeout_s), activities_(member_count), baselines_(member_count) {}
+      : timeout_s_(timeout_s),
+        activities_(member_count),
+        baselines_(member_count),
+        has_reported_(member_count) {}
 
-  void record_activity(int member_index, const pb::GangControl::Activity& activity) {
-    activities_[member_index] = activity;
-  }
+  void record_activity(int member_index, const pb::GangControl::Activity& activity);
 
   // Call it once per heartbeat interval, with the shares of the solve in progress. Returns a member
   // that has been busy for `timeout_s`, and four times as long as the median member.
@@ -29,6 +30,7 @@ class SlowMemberDetector {
   const double timeout_s_;
   std::vector<pb::GangControl::Activity> activities_;
   std::vector<pb::GangControl::Activity> baselines_;  // From the last call without a suspect.
+  std::vector<bool> has_reported_;
 };
 
 }  // namespace parareal

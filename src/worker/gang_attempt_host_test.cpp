@@ -317,6 +317,15 @@ TEST_F(GangAttemptTest, PhaseLongerThanTheFailureTimeoutIsNoFailure) {
   solve_first_slice();
 }
 
+TEST_F(GangAttemptTest, BusyTimeOfAnEarlierAttemptIsNoFailure) {
+  options_.heartbeat_interval = kShortHeartbeatInterval;
+  set_slice_cost(24 * kShortHeartbeatInterval);
+  add_node(1);
+  solve_first_slice();
+  add_node(3);
+  solve_first_slice();
+}
+
 TEST_F(GangAttemptTest, HangingMemberIsNamedWithoutASolveTimeout) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   create_job("hang");
