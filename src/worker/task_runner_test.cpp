@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/eventfd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <csignal>
@@ -211,6 +212,19 @@ TEST_F(TaskRunnerTest, CrashAffectsNoOtherTask) {
   expect_failure(start_task(make_job("crash-on-create")), TaskFailure::kWorkerDied, "signal 9");
   expect_failure(start_task(make_job("exit")), TaskFailure::kWorkerDied, "exited with code 7");
   expect_result(other_task_id);
+}
+
+TEST_F(TaskRunnerTest, PendingEventOfAClosedDescriptorDoesNotKillANewWorker) {
+  // One poll reports all of them. The first handler closes the others before they are dispatched.
+  std::deque<boost::asio::posix::stream_descriptor> descriptors;
+  for (int index = 0; index < 4; ++index) {
+    descriptors.emplace_back(loop_, eventfd(1, EFD_CLOEXEC))
+        .async_wait(boost::asio::posix::descriptor_base::wait_read, [&](boost::system::error_code) {
+          while (!descriptors.empty()) descriptors.pop_front();
+          if (last_task_id_ == 0) start_task(make_job());
+        });
+  }
+  expect_result(1);
 }
 
 TEST_F(TaskRunnerTest, OtherModelVersionIsNotComputed) {

@@ -28,6 +28,12 @@ std::string describe_wait_status(int status) {
   return fmt::format("died of signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
 }
 
+// Does not reap the process.
+bool has_exited(pid_t process_id) {
+  siginfo_t info{};
+  return waitid(P_PID, process_id, &info, WEXITED | WNOHANG | WNOWAIT) != 0 || info.si_pid != 0;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_executor& executor,
@@ -37,12 +43,9 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
   const std::filesystem::path temporary_directory = process->temporary_directory;
   auto worker = std::make_shared<WorkerProcess>(executor, *std::move(process));
   asio::co_spawn(executor, worker->read_responses(worker), propagate_exception);
-  worker->process_descriptor_.async_wait(
-      asio::posix::descriptor_base::wait_read,
-      [worker, directories = command.directories, temporary_directory](boost::system::error_code) {
-        worker->handle_exit();
-        if (directories != nullptr) directories->request_removal(temporary_directory);
-      });
+  worker->wait_for_exit([directories = command.directories, temporary_directory] {
+    if (directories != nullptr) directories->request_removal(temporary_directory);
+  });
   return worker;
 }
 
@@ -114,6 +117,17 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   } else {
     handle_response(std::move(response));
   }
+}
+
+// Asio reuses the state of a closed descriptor, whose pending event then completes this wait early.
+void WorkerProcess::wait_for_exit(const std::function<void()>& handle_reaped) {
+  process_descriptor_.async_wait(
+      asio::posix::descriptor_base::wait_read,
+      [self = shared_from_this(), handle_reaped](boost::system::error_code error) {
+        if (!error && !has_exited(self->process_id_)) return self->wait_for_exit(handle_reaped);
+        self->handle_exit();
+        handle_reaped();
+      });
 }
 
 void WorkerProcess::handle_exit() {

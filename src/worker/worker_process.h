@@ -45,6 +45,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   boost::asio::awaitable<void> write_requests(std::shared_ptr<WorkerProcess> self);
   boost::asio::awaitable<void> read_responses(std::shared_ptr<WorkerProcess> self);
   void dispatch_response(pb::WorkerResponse response);
+  void wait_for_exit(const std::function<void()>& handle_reaped);
   void handle_exit();
   // Returns the wait status.
   int reap_process();
