@@ -1,20 +1,15 @@
 #include "gang/task_meter.h"
 
 #include <algorithm>
-#include <ctime>
 
+#include "common/artificial_cost.h"
 #include "common/cpu_time.h"
 
 namespace parareal {
 namespace {
 
 // Includes the programs that the model ran and waited for.
-double get_solver_cpu_time_s() {
-  timespec time{};  // Unlike getrusage, it is exact between two scheduler ticks.
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec) +
-         get_cpu_time_s(RUSAGE_CHILDREN);
-}
+double get_solver_cpu_time_s() { return get_thread_cpu_time_s() + get_cpu_time_s(RUSAGE_CHILDREN); }
 
 }  // namespace
 
@@ -22,7 +17,7 @@ void TaskMeter::start_task() {
   measurement_.Clear();
   start_time_s_ = clock_.get_time_s();
   start_phase(start_time_s_);
-  busy_cpu_time_s_ = last_busy_time_s_ = 0;
+  paid_cost_s_ = last_busy_time_s_ = 0;
   last_cpu_time_s_ = get_solver_cpu_time_s();
   if (settings_.solve_timeout_s() > 0) deadline_s_ = start_time_s_ + settings_.solve_timeout_s();
 }
@@ -89,29 +84,26 @@ void TaskMeter::finish_receive() {
   }
 }
 
-double TaskMeter::update_busy_cpu_time() {
+double TaskMeter::take_computation_time_s() {
   const double busy_time_s = get_busy_time_s();
   const double cpu_time_s = get_solver_cpu_time_s();
   // The first excludes communication, and the second the time that other processes took.
-  busy_cpu_time_s_ += std::min(busy_time_s - std::exchange(last_busy_time_s_, busy_time_s),
-                               cpu_time_s - std::exchange(last_cpu_time_s_, cpu_time_s));
-  return busy_cpu_time_s_;
+  return std::min(busy_time_s - std::exchange(last_busy_time_s_, busy_time_s),
+                  cpu_time_s - std::exchange(last_cpu_time_s_, cpu_time_s));
 }
 
 Result<void> TaskMeter::charge_work(double work, const SleepFunction& sleep_for) {
   measurement_.set_charged_work(measurement_.charged_work() + work);
   const double cost_s = measurement_.charged_work() * settings_.step_cost_s();
-  if (cost_s == 0) return sleep_for(0);
+  if (cost_s > 0) paid_cost_s_ += take_computation_time_s();
+  if (cost_s <= paid_cost_s_) return sleep_for(0);
   const double remaining_timeout_s = deadline_s_.exchange(kNoDeadline) - clock_.get_time_s();
-  const bool must_spin = settings_.cost_mode() == pb::COST_MODE_SPIN;
-  while (true) {
-    const double duration_s = cost_s - (must_spin ? update_busy_cpu_time() : get_busy_time_s());
-    if (duration_s <= 0) break;
-    const double end_time_s = clock_.get_time_s() + duration_s;
-    do {
-      RETURN_IF_ERROR(sleep_for(must_spin ? 0 : duration_s));
-    } while (must_spin && clock_.get_time_s() < end_time_s);
-  }
+  const Result<double> paid_s =
+      pay_artificial_cost(cost_s - paid_cost_s_, settings_.cost_mode() == pb::COST_MODE_SPIN,
+                          {[this] { return clock_.get_time_s(); }, sleep_for});
+  RETURN_IF_ERROR(paid_s);
+  // A spin appears in both values.
+  paid_cost_s_ += std::max(*paid_s, take_computation_time_s());
   deadline_s_ = clock_.get_time_s() + remaining_timeout_s;
   return {};
 }

@@ -30,8 +30,8 @@ class TaskMeter {
   void finish_send(size_t size_bytes);
   void finish_receive();
 
-  // Returns once the task's busy time covers the cost of all its work so far. Computation and the
-  // overshoot of a sleep therefore count toward the cost, and communication does not.
+  // Returns once the cost of all the task's work so far is paid. The CPU time of computation and a
+  // timer's overshoot count toward the cost; communication and stalls do not.
   Result<void> charge_work(double work, const SleepFunction& sleep_for);
 
   // Whether the computation and the current wait, if any, have exceeded solve_timeout_s. The wait
@@ -46,8 +46,8 @@ class TaskMeter {
   void start_phase(double time_s);
   void finish_phase(double time_s);
   void finish_communication();
-  // Returns the part of the busy time in which this thread had the CPU.
-  double update_busy_cpu_time();
+  // Returns the part of the busy time since the last call in which this thread had the CPU.
+  double take_computation_time_s();
 
   const pb::GangMemberSettings settings_;
   const MemberClock clock_;
@@ -56,8 +56,8 @@ class TaskMeter {
   double start_time_s_ = 0;
   double communication_start_time_s_ = 0;
   bool was_sending_ = false;
-  double busy_cpu_time_s_ = 0;
-  // The readings of the last update_busy_cpu_time.
+  double paid_cost_s_ = 0;
+  // The readings of the last take_computation_time_s.
   double last_busy_time_s_ = 0;
   double last_cpu_time_s_ = 0;
 

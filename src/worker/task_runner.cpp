@@ -160,7 +160,9 @@ void TaskRunner::commit_outputs(const TaskPointer& task, const pb::WorkerRespons
   });
 }
 
-// Only the computation counts toward the cost, so the service's own overhead stays visible.
+// Only the computation counts toward the cost, so the service's own overhead stays visible. The
+// worker pays the rest. The timer, which stops during suspensions, keeps a model with several
+// threads or a suspended sleep from ending early.
 void TaskRunner::charge_cost(const TaskPointer& task, const pb::WorkerResponse& response) {
   const Seconds cost(task->result.work() * task->job->step_cost_us() * 1e-6 * cost_scale_);
   const Seconds computation_time =
@@ -171,12 +173,11 @@ void TaskRunner::charge_cost(const TaskPointer& task, const pb::WorkerResponse& 
       complete_stage(weak_task.lock());
     });
   }
-  if (task->job->cost_mode() != pb::COST_MODE_SPIN || cost.count() <= response.cpu_time_s()) {
-    return release_worker(*task);
-  }
+  if (cost.count() <= response.cpu_time_s()) return release_worker(*task);
   ++task->pending_stage_count;
   pb::WorkerRequest request;
-  request.set_spin_cpu_time_s(cost.count() - response.cpu_time_s());
+  request.mutable_pay_cost()->set_cost_s(cost.count() - response.cpu_time_s());
+  request.mutable_pay_cost()->set_must_spin(task->job->cost_mode() == pb::COST_MODE_SPIN);
   task->worker->send_request(request, [this, task](const Result<pb::WorkerResponse>& outcome) {
     if (!outcome) return fail_task(task, TaskFailure::kWorkerDied, outcome.error().message);
     release_worker(*task);

@@ -14,6 +14,7 @@
 #include <new>
 #include <set>
 
+#include "common/artificial_cost.h"
 #include "common/cpu_time.h"
 #include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
@@ -46,17 +47,6 @@ int64_t get_resident_size_bytes() {
   int64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   return resident_page_count * sysconf(_SC_PAGESIZE);
-}
-
-void consume_cpu_time(double duration_s) {
-  const double end_time_s = get_model_cpu_time_s() + duration_s;
-  while (get_model_cpu_time_s() < end_time_s) {
-    // The wall clock needs no system call, and never runs slower than this thread's CPU time.
-    const auto end_time =
-        Clock::now() + std::chrono::duration<double>(end_time_s - get_model_cpu_time_s());
-    while (Clock::now() < end_time) {
-    }
-  }
 }
 
 // A mapping follows its file: a page that is overwritten, or evicted and read again, can change
@@ -164,8 +154,9 @@ class WorkerServer {
         return complete_problem(**model_, *response.mutable_problem());
       case pb::WorkerRequest::kSampleSolvers:
         return take_sample(response);
-      case pb::WorkerRequest::kSpinCpuTimeS:
-        consume_cpu_time(request.spin_cpu_time_s());
+      case pb::WorkerRequest::kPayCost:
+        RETURN_IF_ERROR(pay_artificial_cost(
+            request.pay_cost().cost_s(), request.pay_cost().must_spin(), make_steady_cost_timer()));
         return {};
       case pb::WorkerRequest::kIdentifiedModelName:
         return identify_model(request.identified_model_name(), response);
