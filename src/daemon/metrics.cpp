@@ -16,6 +16,19 @@ std::vector<api::Metric> collect_metrics(const NodeServices& services,
 
   add_metric("busy_seconds_total", host.get_trace().get_busy_seconds(),
              "Time that tasks held a solve slot.");
+  const TaskTotals tasks = host.get_trace().get_totals(api::SpanRole::kTask);
+  add_metric("task_finished_seconds_total", tasks.finished_time_s,
+             "Slot time of the tasks outside gangs that finished.");
+  add_metric("task_abandoned_seconds_total", tasks.abandoned_time_s,
+             "Slot time of the tasks outside gangs that failed or were cancelled.");
+  add_metric("task_work_steps_total", tasks.work,
+             "Work of the tasks outside gangs that finished, in fine steps.");
+  add_metric("gang_task_work_steps_total",
+             host.get_trace().get_totals(api::SpanRole::kCollector).work,
+             "Work of the tasks that this node's gangs finished, in fine steps.");
+  add_metric("gang_abandoned_seconds_total",
+             host.get_trace().get_totals(api::SpanRole::kMember).abandoned_time_s,
+             "Time that gang members spent on tiles that they did not finish.");
   const GangMemberStatistics gangs = host.get_gang_statistics();
   add_metric("gang_member_seconds_total", gangs.reserved_seconds_total,
              "Time that gang members existed and were not suspended.");
@@ -23,6 +36,8 @@ std::vector<api::Metric> collect_metrics(const NodeServices& services,
              "Time that gang members computed tiles that they finished.");
   add_metric("gang_communication_seconds_total", gangs.communication_seconds_total,
              "Time that gang members sent, received and waited during those tiles.");
+  add_metric("gang_tile_work_steps_total", gangs.charged_work_total,
+             "Work of those tiles, redundant cells included, in fine steps of the whole state.");
   const WorkerPoolStatistics workers = services.worker_pool.get_statistics();
   add_metric("workers", workers.process_count, "Worker processes, idle ones included.");
   add_metric("workers_started_total", workers.started_process_total, "Workers started for tasks.");

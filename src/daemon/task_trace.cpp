@@ -40,6 +40,10 @@ void TaskTrace::record_end(TaskId task_id, const std::string& outcome,
   if (!task->second.span_start_time) begin_span(task->second);
   task->second.span.result = result;
   end_span(task->second, outcome);
+  TaskTotals& totals = totals_[task->second.span.role];
+  (outcome == "finished" ? totals.finished_time_s : totals.abandoned_time_s) +=
+      std::chrono::duration<double>(task->second.ended_span_duration).count();
+  totals.work += result.work();
   open_tasks_.erase(task);
 }
 
@@ -58,6 +62,7 @@ void TaskTrace::begin_span(OpenTask& task) {
 void TaskTrace::end_span(OpenTask& task, const std::string& outcome) {
   const Clock::duration duration = Clock::now() - *task.span_start_time;
   task.span_start_time.reset();
+  task.ended_span_duration += duration;
   task.span.duration_us = count_microseconds(duration);
   task.span.outcome = outcome;
   if (task.span.slot_index >= 0) busy_duration_ += duration;
@@ -73,6 +78,10 @@ double TaskTrace::get_busy_seconds() const {
     }
   }
   return std::chrono::duration<double>(duration).count();
+}
+
+TaskTotals TaskTrace::get_totals(api::SpanRole role) const {
+  return totals_.contains(role) ? totals_.at(role) : TaskTotals{};
 }
 
 }  // namespace parareal

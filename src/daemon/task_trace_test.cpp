@@ -31,6 +31,23 @@ TEST(TaskTraceTest, PreemptionSplitsASpanAndFreesItsSlot) {
                                                  "preempted 0 finished", "parallel 1 cancelled"));
 }
 
+TEST(TaskTraceTest, TotalsCoverEverySpanOfATask) {
+  TaskTrace trace(1);
+  pb::TaskResult result;
+  result.set_work(7);
+  trace.record_start(1, "finished", {});
+  trace.record_end(1, "finished", result);
+  const double finished_time_s = trace.get_busy_seconds();
+  trace.record_start(2, "preempted", {});
+  trace.record_suspension(2);
+  trace.record_end(2, "cancelled");
+  const TaskTotals totals = trace.get_totals(api::SpanRole::kTask);
+  EXPECT_EQ(totals.work, 7);
+  EXPECT_EQ(totals.finished_time_s, finished_time_s);
+  EXPECT_DOUBLE_EQ(finished_time_s + totals.abandoned_time_s, trace.get_busy_seconds());
+  EXPECT_EQ(trace.get_totals(api::SpanRole::kCollector).work, 0);
+}
+
 TEST(TaskTraceTest, KeepsOnlyTheNewestSpans) {
   TaskTrace trace(2);
   for (TaskId task_id = 1; task_id <= 3; ++task_id) {

@@ -101,6 +101,7 @@ void GangMemberHost::handle_message(GangMemberId member_id, const pb::GangSessio
   } else if (message.has_tile_end()) {
     if (message.tile_end().is_finished()) {
       const pb::TileMeasurement& measurement = message.tile_end().measurement();
+      statistics_.charged_work_total += measurement.charged_work();
       statistics_.busy_seconds_total += measurement.busy_time_s();
       statistics_.communication_seconds_total += measurement.communication_time_s();
     }

@@ -25,7 +25,8 @@ struct GangServices {
 // Suspensions count in none of these.
 struct GangMemberStatistics {
   double reserved_seconds_total = 0;
-  // Both cover finished tasks only.
+  // These cover finished tasks only.
+  double charged_work_total = 0;
   double busy_seconds_total = 0;
   double communication_seconds_total = 0;
 };
