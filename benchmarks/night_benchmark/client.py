@@ -65,6 +65,9 @@ class Client:
     def list_runs(self) -> list[Document]:
         return list(self.call("list")[0]["runs"])
 
+    def list_nodes(self) -> list[Document]:
+        return list(self.call("cluster", "status")[0]["nodes"])
+
     def measure_time_s(self, *arguments: object) -> float:
         """Returns the lesser of a command's wall and CPU time, which discounts other load."""
         command = [str(self.executable), *map(str, arguments)]

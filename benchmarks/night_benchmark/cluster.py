@@ -14,7 +14,7 @@ from night_benchmark.client import Client, Document
 @dataclass(frozen=True)
 class Cluster:
     client: Client
-    node_count: int
+    nodes: list[Document]  # The active ones, as `cluster status` printed them at the start.
     solve_slot_count: int
     local_nodes: list[Document]  # As `cluster up` prints them; empty for an existing cluster.
 
@@ -38,9 +38,8 @@ def get_speed_sum(options: argparse.Namespace, cluster: Cluster) -> float:
 
 
 def describe_cluster(client: Client, local_nodes: list[Document]) -> Cluster:
-    members = client.call("cluster", "status")[0]["nodes"]
-    active = [member for member in members if member["alive"] and member["mode"] == "active"]
-    return Cluster(client, len(active), sum(node["solve_slots"] for node in active), local_nodes)
+    nodes = [node for node in client.list_nodes() if node["alive"] and node["mode"] == "active"]
+    return Cluster(client, nodes, sum(node["solve_slots"] for node in nodes), local_nodes)
 
 
 @contextlib.contextmanager

@@ -6,21 +6,42 @@ import signal
 import sys
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from night_benchmark.accounting import (
+    Counters,
+    divide_slot_time_s,
+    read_counters,
+    sum_counter_increases,
+)
 from night_benchmark.checking import check_runs, select_shard
 from night_benchmark.client import CommandError, Document, TimedRuns
 from night_benchmark.cluster import Cluster, get_speed_sum, open_cluster
 from night_benchmark.disturbances import Disturbances, disturb_night, signal_nodes
 from night_benchmark.jobs import write_job
-from night_benchmark.options import parse_options
-from night_benchmark.report import compute_figures, format_report, make_report, summarize_run
+from night_benchmark.monitoring import (
+    Sample,
+    compute_steady_duration_s,
+    count_stalls,
+    describe_progress,
+    evaluate_forecast,
+    find_blamed_nodes,
+    record_samples,
+)
+from night_benchmark.options import compute_run_count, parse_options
+from night_benchmark.report import (
+    compute_figures,
+    estimate_full_night,
+    format_report,
+    get_exit_code,
+    make_report,
+    summarize_run,
+)
 from night_benchmark.timing import (
     compute_arrival_times_s,
-    evaluate_forecast,
     find_serial_durations_s,
-    record_forecasts,
     time_arrivals,
     time_job,
 )
@@ -57,6 +78,17 @@ def trace_night(options: argparse.Namespace, cluster: Cluster) -> Document:
     return {"critical_path": summary["critical_path"]}
 
 
+def summarize_health(
+    cluster: Cluster, night: TimedRuns, samples: list[Sample], totals: Counters
+) -> Document:
+    return {
+        "gang_attempt_count": round(totals["gang_attempts"]),
+        "gang_failure_count": round(totals["gang_failures"]),
+        "blamed_nodes": find_blamed_nodes(samples, cluster.nodes),
+        "stall_count": count_stalls(samples, night),
+    }
+
+
 def measure_night(
     options: argparse.Namespace, cluster: Cluster, directory: Path
 ) -> tuple[Document, list[Document]]:
@@ -68,34 +100,46 @@ def measure_night(
         write_job(options, directory, make_urgent_job(options)) if options.urgent else None
     )
     plan = None if options.no_plan else cluster.client.call("plan", *job_paths)[0]
-    with record_forecasts(cluster.client) as forecasts:
+    initial_counters = read_counters(cluster)
+    start_time_s = time.monotonic()
+    with record_samples(cluster.client) as samples:
         night, disturbances = time_night(options, cluster, job_paths, arrival_times_s, urgent_path)
+    counted_duration_s = time.monotonic() - start_time_s  # An urgent run may outlast the night.
+    totals = sum_counter_increases(cluster, initial_counters)
     print(f"the night took {night.duration_s:.1f} s", file=sys.stderr)
 
     figures = trace_night(options, cluster)
     durations_s = find_serial_durations_s(options, jobs, directory)
     durations_by_name = dict(zip((job.name for job in jobs), durations_s, strict=True))
     figures |= compute_figures(options, cluster, night, arrival_times_s, durations_by_name)
-    figures["forecast"] = evaluate_forecast(forecasts, night)
+    if not any(arrival_times_s):
+        steady_duration_s = compute_steady_duration_s(samples, night)
+        figures["full_night"] = estimate_full_night(figures, steady_duration_s)
+    urgent_run = disturbances.urgent_run if disturbances else None
+    statuses = night.statuses + (urgent_run.statuses if urgent_run else [])
+    figures["slot_time_s"] = divide_slot_time_s(
+        totals, statuses, options.step_cost_us / 1e6, cluster.solve_slot_count, counted_duration_s
+    )
+    figures["health"] = summarize_health(cluster, night, samples, totals)
+    figures["progress"] = describe_progress(samples, night)
+    figures["forecast"] = evaluate_forecast(samples, night)
     if plan:
         figures["plan"] = plan | {"ratio": plan["duration_s"] / night.duration_s}
-    if disturbances is None:
-        return figures, night.statuses
-    if options.kill_fraction or options.pause_fraction:
+    if disturbances and (options.kill_fraction or options.pause_fraction):
         figures["faults"] = {
             "time_s": disturbances.start_time_s,
             "killed_nodes": disturbances.killed_nodes,
             "paused_nodes": disturbances.paused_nodes,
         }
-    if not (urgent_path and disturbances.urgent_run):
-        return figures, night.statuses
+    if not (urgent_path and urgent_run):
+        return figures, statuses
     idle_run = time_job(cluster.client, urgent_path)
     figures["urgent"] = {
-        "duration_s": disturbances.urgent_run.duration_s,
+        "duration_s": urgent_run.duration_s,
         "idle_duration_s": idle_run.duration_s,
-        "slowdown": disturbances.urgent_run.duration_s / idle_run.duration_s,
+        "slowdown": urgent_run.duration_s / idle_run.duration_s,
     }
-    return figures, night.statuses + disturbances.urgent_run.statuses + idle_run.statuses
+    return figures, statuses + idle_run.statuses
 
 
 def produce_report(options: argparse.Namespace, directory: Path) -> Document:
@@ -106,6 +150,7 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
             if not statuses:
                 raise CommandError(f"this shard has no run with --label={options.label}")
         else:
+            options.runs = options.runs or compute_run_count(len(cluster.nodes))
             figures, statuses = measure_night(options, cluster, directory)
         runs = [summarize_run(status, figures.get("plan")) for status in statuses]
         if not options.no_check:
@@ -115,7 +160,7 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
 
 
 def run_benchmark(arguments: list[str]) -> int:
-    """Returns the exit code: 1 if a run was refused, did not complete or failed its check."""
+    """Returns the exit code: 1 if a run was refused, and otherwise that of get_exit_code."""
     options = parse_options(arguments)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
     try:
@@ -127,4 +172,4 @@ def run_benchmark(arguments: list[str]) -> int:
         print(f"error: {error}", file=sys.stderr)
         return 1
     print(json.dumps(report) if options.json else format_report(report))
-    return 1 if report["miss_count"] else 0
+    return get_exit_code(options, report)

@@ -9,6 +9,15 @@ from night_benchmark.workload import CASES, NIGHTS
 STANDARD_RUN_COUNT = 40
 NODES_PER_RUN = 12.8
 REPOSITORY = Path(__file__).resolve().parents[2]
+FULL_STEP_COUNT = 200_000
+REFERENCE_NIGHT = {
+    "night": "mixed",
+    "grid": "200x200x50",
+    "steps": 50_000,
+    "slices": 128,
+    "step_cost_us": 540_000,
+    "cost_mode": "spin",
+}
 
 
 def parse_count(text: str) -> int:
@@ -46,10 +55,15 @@ def parse_shard(text: str) -> tuple[int, int]:
 def add_workload_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("workload").add_argument
     add("--night", choices=NIGHTS, default="standard", help="default: %(default)s")
+    add(
+        "--reference",
+        action="store_true",
+        help="default to the mixed night at its real size and cost, with a quarter of its steps",
+    )
     add("--runs", type=parse_count, help="default: 40, or one per 12.8 nodes")
     add("--case", choices=CASES, help="only this case, instead of the standard mix")
     add("--grid", type=parse_grid, default="32x32x8", help="default: %(default)s")
-    add("--steps", type=parse_count, default=200_000, help="default: %(default)s")
+    add("--steps", type=parse_count, default=FULL_STEP_COUNT, help="default: %(default)s")
     add("--slices", type=parse_count, default=512, help="default: %(default)s")
     add("--tolerance", type=float, help="of every run; default: the night's own")
     add(
@@ -106,6 +120,7 @@ def add_disturbance_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("disturbances").add_argument
     add("--kill-fraction", type=parse_fraction, default=0, help="of the local nodes, rounded up")
     add("--pause-fraction", type=parse_fraction, default=0, help="they stay paused to the end")
+    add("--external-faults", action="store_true", help="another program injects faults")
     add(
         "--urgent",
         nargs="?",
@@ -152,8 +167,12 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     add_cluster_options(parser)
     add_disturbance_options(parser)
     add_output_options(parser)
+    if parser.parse_args(arguments).reference:
+        parser.set_defaults(**REFERENCE_NIGHT)
     options = parser.parse_args(arguments)
 
+    if options.reference and not (options.config or options.nodes):
+        parser.error("--reference needs a core per node; expected --config or --nodes")
     if options.check_only and not options.config:
         parser.error("--check-only requires --config")
     if options.config and (
@@ -175,9 +194,13 @@ def apply_night_defaults(options: argparse.Namespace) -> None:
         options.step_cost_us = 0
         if not options.config:
             options.nodes = options.nodes or len(os.sched_getaffinity(0))
+    if options.reference and options.config and not options.nodes:
+        return  # The cluster's size gives the run count.
     if options.runs is None:
-        options.runs = (
-            max(1, round(options.nodes / NODES_PER_RUN)) if options.nodes else STANDARD_RUN_COUNT
-        )
+        options.runs = compute_run_count(options.nodes) if options.nodes else STANDARD_RUN_COUNT
     if options.nodes is None:
         options.nodes = round(options.runs * NODES_PER_RUN)
+
+
+def compute_run_count(node_count: int) -> int:
+    return max(1, round(node_count / NODES_PER_RUN))

@@ -7,6 +7,7 @@ import statistics
 
 from night_benchmark.client import Document, TimedRuns
 from night_benchmark.cluster import Cluster, get_speed_sum
+from night_benchmark.options import FULL_STEP_COUNT
 from night_benchmark.timing import compute_floor_s
 
 REPORT_VERSION = 1
@@ -47,7 +48,7 @@ def compute_figures(
     work_s = sum(run["work_ratio"] * serial_durations_s[run["name"]] for run in night.statuses)
     return {
         "settings": {key: getattr(options, key) for key in SETTING_KEYS},
-        "node_count": cluster.node_count,
+        "node_count": len(cluster.nodes),
         "solve_slot_count": cluster.solve_slot_count,
         "host_core_count": len(os.sched_getaffinity(0)) if cluster.local_nodes else None,
         "serial_duration_s": serial_duration_s,
@@ -62,6 +63,24 @@ def compute_figures(
         "work_ratio": work_s / sum(serial_durations_s.values()),
         "utilization": work_s / (speed_sum * night.duration_s),
     }
+
+
+def estimate_full_night(figures: Document, steady_duration_s: float | None) -> Document | None:
+    """Extends each run to FULL_STEP_COUNT at the steady rate, so the start and tail count once."""
+    length_ratio = FULL_STEP_COUNT / figures["settings"]["steps"]
+    if steady_duration_s is None or length_ratio <= 1:
+        return None
+    # Saves that catch up with earlier solves can exceed the rate that the slots can sustain.
+    steady_floor_ratio = max(1, steady_duration_s / figures["floor_s"])
+    floor_ratio = (figures["floor_ratio"] + (length_ratio - 1) * steady_floor_ratio) / length_ratio
+    return {"steady_floor_ratio": steady_floor_ratio, "estimate_h": FULL_FLOOR_H * floor_ratio}
+
+
+def get_exit_code(options: argparse.Namespace, report: Document) -> int:
+    """1 if a run did not complete or failed its check, or a node was blamed without a fault."""
+    has_faults = options.external_faults or "faults" in report
+    has_false_alarm = not has_faults and report.get("health", {}).get("blamed_nodes")
+    return 1 if report["miss_count"] or has_false_alarm else 0
 
 
 def make_report(figures: Document, runs: list[Document]) -> Document:
@@ -121,10 +140,35 @@ def format_figures(report: Document) -> list[str]:
     ]
 
 
+def format_slot_time(times_s: dict[str, float]) -> list[str]:
+    total_s = sum(times_s.values())
+    return [f"slot time    {total_s:.1f} s"] + [
+        f"{time_s / total_s:>11.1%}  {name.replace('_', ' ')}" for name, time_s in times_s.items()
+    ]
+
+
+def format_health(health: Document) -> list[str]:
+    return [
+        f"gangs        {health['gang_attempt_count']} attempts,"
+        f" {health['gang_failure_count']} failures",
+        f"stalls       {health['stall_count']}",
+        f"blamed nodes {', '.join(health['blamed_nodes']) or 'none'}",
+    ]
+
+
 def format_report(report: Document) -> str:
     lines = [*format_runs(report["runs"]), ""]
     if "makespan_s" in report:
         lines += format_figures(report)
+    if full_night := report.get("full_night"):
+        lines.append(
+            f"full night   {full_night['estimate_h']:.2f} h, extrapolated at the steady"
+            f" {full_night['steady_floor_ratio']:.3f} x floor"
+        )
+    if times_s := report.get("slot_time_s"):
+        lines += format_slot_time(times_s)
+    if health := report.get("health"):
+        lines += format_health(health)
     if plan := report.get("plan"):
         lines.append(f"plan         {plan['duration_s']:.1f} s: {plan['ratio']:.2f}x the makespan")
     if forecast := report.get("forecast"):

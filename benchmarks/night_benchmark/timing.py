@@ -1,25 +1,12 @@
-"""Submits a night's jobs when they arrive, and records the cluster's predictions."""
+"""Submits a night's jobs when they arrive, and times them."""
 
 import argparse
-import contextlib
 import itertools
-import threading
 import time
-from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
-from night_benchmark.client import Client, CommandError, Document, TimedRuns, map_in_parallel
+from night_benchmark.client import Client, TimedRuns, map_in_parallel
 from night_benchmark.jobs import Job
-
-MIN_FORECAST_INTERVAL_S = 1
-FORECAST_INTERVAL_FRACTION = 0.1  # Of the elapsed time, so a night takes a few dozen samples.
-
-
-@dataclass(frozen=True)
-class Forecast:
-    time_s: float
-    finish_times_ms: dict[str, int]  # By run ID, on the cluster's clocks.
 
 
 def compute_artificial_duration_s(options: argparse.Namespace, job: Job) -> float:
@@ -77,48 +64,3 @@ def time_arrivals(client: Client, job_paths: list[Path], arrival_times_s: list[f
 
 def time_job(client: Client, job_path: Path) -> TimedRuns:
     return time_arrivals(client, [job_path], [0])
-
-
-@contextlib.contextmanager
-def record_forecasts(client: Client) -> Iterator[list[Forecast]]:
-    forecasts: list[Forecast] = []
-    start_time_s = time.monotonic()
-    has_ended = threading.Event()
-
-    def sample_forecasts() -> None:
-        time_s = 0.0
-        while not has_ended.wait(max(MIN_FORECAST_INTERVAL_S, FORECAST_INTERVAL_FRACTION * time_s)):
-            time_s = time.monotonic() - start_time_s
-            with contextlib.suppress(CommandError):
-                finish_times_ms = {
-                    run["run_id"]: finish_ms
-                    for run in client.list_runs()
-                    if (finish_ms := run.get("finished_at_ms", run.get("expected_finish_at_ms")))
-                }
-                forecasts.append(Forecast(time_s, finish_times_ms))
-
-    thread = threading.Thread(target=sample_forecasts)
-    thread.start()
-    try:
-        yield forecasts
-    finally:
-        has_ended.set()
-        thread.join()
-
-
-def evaluate_forecast(forecasts: list[Forecast], night: TimedRuns) -> Document | None:
-    """Compares the first forecast after a quarter of the night with the end of the runs in it."""
-    start_ms = min(status["submitted_at_ms"] for status in night.statuses)
-    for forecast in forecasts:
-        runs = [run for run in night.statuses if run["run_id"] in forecast.finish_times_ms]
-        if forecast.time_s < night.duration_s / 4 or not runs:
-            continue
-        predicted_ms = max(forecast.finish_times_ms[run["run_id"]] for run in runs) - start_ms
-        actual_ms = max(run["finished_at_ms"] for run in runs) - start_ms
-        return {
-            "time_s": forecast.time_s,
-            "run_count": len(runs),
-            "makespan_s": predicted_ms / 1000,
-            "ratio": predicted_ms / max(actual_ms, 1),
-        }
-    return None
