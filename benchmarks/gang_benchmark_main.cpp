@@ -72,7 +72,7 @@ void measure_gang(const Options& options) {
   GangTestNode& leader = nodes.at(0);
   leader.add_blob({reinterpret_cast<const char*>(state.data()), state.size() * sizeof(double)});
   file_thread.start_thread();
-  leader.attempts->start_attempt(kAttemptId, job, members);
+  leader.attempts->start_attempt(/*gang_id=*/1, kAttemptId, job, members);
   leader.attempts->submit_task(kAttemptId, make_fine_task(0, describe_blob(state)), false);
   for (int index = 1; index < job.problem().slice_count(); ++index) {
     leader.attempts->submit_task(kAttemptId, make_chain_task(pb::TASK_KIND_FINE, index, {}), false);

@@ -7,10 +7,18 @@ GangHost::GangHost(const GangServices& services, TaskTrace& trace, std::function
       get_node_(std::move(get_node)),
       member_host_(services, {std::bind_front(&GangHost::handle_member_failed, this),
                               std::bind_front(&GangHost::handle_tile_started, this),
-                              std::bind_front(&GangHost::handle_tile_ended, this)}),
+                              std::bind_front(&GangHost::handle_tile_ended, this),
+                              [this](GangMemberId member_id) {
+                                if (Node* node = get_node_())
+                                  node->handle_gang_member_ready(member_id);
+                              }}),
       attempt_host_(services, member_host_,
                     {std::bind_front(&GangHost::handle_task_finished, this),
-                     std::bind_front(&GangHost::handle_attempt_failed, this)}) {}
+                     std::bind_front(&GangHost::handle_attempt_failed, this),
+                     [this](GangAttemptId attempt_id, const GangActivity& activity) {
+                       if (Node* node = get_node_())
+                         node->handle_gang_activity(attempt_id, activity);
+                     }}) {}
 
 void GangHost::start_member(GangMemberId member_id, const std::string& run_id,
                             const std::shared_ptr<const pb::Job>& job) {
@@ -59,11 +67,11 @@ void GangHost::handle_tile_ended(GangMemberId member_id,
   trace_.record_end(members_.at(member_id).trace_id, end.is_finished() ? "finished" : "cancelled");
 }
 
-void GangHost::start_attempt(GangAttemptId attempt_id, const std::string& run_id,
+void GangHost::start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                              const std::shared_ptr<const pb::Job>& job,
                              const std::vector<GangMemberAddress>& members) {
-  attempts_.emplace(attempt_id, TracedAttempt{next_trace_id_--, run_id});
-  attempt_host_.start_attempt(attempt_id, *job, members);
+  attempts_.emplace(attempt_id, TracedAttempt{gang_id, next_trace_id_--, run_id});
+  attempt_host_.start_attempt(gang_id, attempt_id, *job, members);
 }
 
 void GangHost::submit_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split) {
@@ -83,6 +91,12 @@ void GangHost::end_attempt(GangAttemptId attempt_id) {
   if (const auto entry = attempts_.extract(attempt_id)) {
     trace_.record_end(entry.mapped().trace_id, "cancelled");
     attempt_host_.end_attempt(attempt_id);
+  }
+}
+
+void GangHost::end_gang(GangId gang_id) {
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (attempt.gang_id == gang_id) return end_attempt(attempt_id);
   }
 }
 

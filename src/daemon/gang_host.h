@@ -25,11 +25,12 @@ class GangHost final : public GangEnvironment {
   void suspend_member(GangMemberId member_id) override;
   void resume_member(GangMemberId member_id) override;
   void stop_member(GangMemberId member_id) override;
-  void start_attempt(GangAttemptId attempt_id, const std::string& run_id,
+  void start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                      const std::shared_ptr<const pb::Job>& job,
                      const std::vector<GangMemberAddress>& members) override;
   void submit_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split) override;
   void end_attempt(GangAttemptId attempt_id) override;
+  void end_gang(GangId gang_id) override;
 
  private:
   struct TracedMember {
@@ -38,6 +39,7 @@ class GangHost final : public GangEnvironment {
     bool is_suspended = false;
   };
   struct TracedAttempt {
+    GangId gang_id;
     TaskId trace_id;
     std::string run_id;
     std::deque<pb::Task> tasks{};  // The first one has an open span.

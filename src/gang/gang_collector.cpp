@@ -56,6 +56,7 @@ class Collector {
             settings.members_size(),
             kFailureTimeout.count *
                 std::chrono::duration<double>(options.heartbeat_interval).count()),
+        activities_(settings.members_size()),
         is_member_ready_(settings.members_size()),
         measured_speeds_(settings.members_size()),
         initial_speeds_(settings.member_speeds().begin(), settings.member_speeds().end()) {}
@@ -80,7 +81,18 @@ class Collector {
     send_packet(session_socket_, packet);
   }
 
+  void report_activity() const {
+    SessionPacket packet;
+    pb::GangSessionMessage::Activity& total = *packet.message.mutable_activity();
+    for (const pb::GangControl::Activity& activity : activities_) {
+      total.add_busy_times_s(activity.busy_time_s());
+      total.set_exchange_count(total.exchange_count() + activity.exchange_count());
+    }
+    send_packet(session_socket_, packet);
+  }
+
   void handle_tick() {
+    report_activity();
     links_.handle_tick();
     std::span<const double> cost_shares;
     if (!running_solves_.empty() && running_solves_[0].output.get_layout()) {
@@ -132,6 +144,7 @@ class Collector {
       return handle_ready(member_index, control->ready());
     }
     if (control->has_activity()) {
+      activities_[member_index] = control->activity();
       slow_member_detector_.record_activity(member_index, control->activity());
       return {};
     }
@@ -343,6 +356,7 @@ class Collector {
   SlowMemberDetector slow_member_detector_;
   bool has_failed_ = false;
   bool has_session_ended_ = false;
+  std::vector<pb::GangControl::Activity> activities_;
   std::vector<bool> is_member_ready_;
   int ready_member_count_ = 0;
   std::vector<double> measured_speeds_;  // In earlier attempts.

@@ -243,6 +243,9 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
 
 void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
+  SessionPacket event;
+  event.message.mutable_model_ready();
+  send_packet(session_socket_.get(), event);
   MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
     AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());

@@ -62,7 +62,10 @@ void MemberNetwork::handle_tick() {
     const Intervals timeout = pending.connection.has_request() ? kFailureTimeout : kHelloTimeout;
     if (pending.link) check_pending_link(pending, pending.link->count_silent_interval(timeout));
   }
-  if (attempt_) attempt_->send_heartbeats(meter_.get_activity());
+  pb::GangControl::Activity activity = meter_.get_activity();
+  activity.set_busy_time_s(activity.busy_time_s() - activity_baseline_.busy_time_s());
+  activity.set_exchange_count(activity.exchange_count() - activity_baseline_.exchange_count());
+  if (attempt_) attempt_->send_heartbeats(activity);
 
   // A model cannot be interrupted, so the process exits once the collector has had the report.
   const bool is_overdue = meter_.is_overdue();
@@ -142,6 +145,7 @@ void MemberNetwork::start_attempt(uint64_t attempt_id) {
   if (attempt_) attempt_->end_attempt();
   attempt_ = std::make_shared<MemberAttempt>(attempt_id, session_socket_, wakeup_event_.get());
   last_attempt_id_ = attempt_id;
+  activity_baseline_ = meter_.get_activity();
   const std::lock_guard lock(mutex_);
   unclaimed_attempt_ = attempt_;
   state_changed_.notify_all();

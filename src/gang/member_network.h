@@ -48,6 +48,7 @@ class MemberNetwork {
   std::list<PendingLink> pending_links_;  // Oldest first.
   std::shared_ptr<MemberAttempt> attempt_;
   std::optional<uint64_t> last_attempt_id_;
+  pb::GangControl::Activity activity_baseline_;  // At the start of the last attempt.
   bool was_overdue_ = false;
 
   std::mutex mutex_;  // Guards the next two members.

@@ -25,6 +25,7 @@ void TaskMeter::start_task() {
 pb::TileMeasurement TaskMeter::finish_task() {
   deadline_s_ = kNoDeadline;
   finish_phase(clock_.get_time_s());
+  count_exchange();
   return get_measurement();
 }
 
@@ -48,6 +49,11 @@ void TaskMeter::finish_phase(double time_s) {
   const double duration_s = time_s - *std::exchange(phase_start_time_s_, std::nullopt);
   activity_.set_busy_time_s(activity_.busy_time_s() + duration_s);
   activity_.set_longest_phase_s(std::max(activity_.longest_phase_s(), duration_s));
+}
+
+void TaskMeter::count_exchange() {
+  const std::lock_guard lock(mutex_);
+  activity_.set_exchange_count(activity_.exchange_count() + 1);
 }
 
 pb::GangControl::Activity TaskMeter::get_activity() const {
@@ -81,6 +87,7 @@ void TaskMeter::finish_receive() {
   finish_communication();
   if (std::exchange(was_sending_, false)) {
     measurement_.set_exchange_count(measurement_.exchange_count() + 1);
+    count_exchange();
   }
 }
 

@@ -46,6 +46,7 @@ class TaskMeter {
   void start_phase(double time_s);
   void finish_phase(double time_s);
   void finish_communication();
+  void count_exchange();
   // Returns the part of the busy time since the last call in which this thread had the CPU.
   double take_computation_time_s();
 

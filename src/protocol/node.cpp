@@ -204,6 +204,10 @@ void Node::handle_gang_failed(GangAttemptId attempt_id, const GangFailure& failu
       [&] { components_->leaders.handle_failed(attempt_id, failure); });
 }
 
+void Node::handle_gang_activity(GangAttemptId /*attempt_id*/, const GangActivity& /*activity*/) {}
+
+void Node::handle_gang_member_ready(GangMemberId /*member_id*/) {}
+
 void Node::handle_gang_member_failed(GangMemberId member_id, const std::string& message) {
   components_->context.runtime.process_event(
       [&] { components_->members.handle_member_failed(member_id, message); });

@@ -45,6 +45,8 @@ class Node {
   void handle_gang_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
                                  const GangTiming& timing);
   void handle_gang_failed(GangAttemptId attempt_id, const GangFailure& failure);
+  void handle_gang_activity(GangAttemptId attempt_id, const GangActivity& activity);
+  void handle_gang_member_ready(GangMemberId member_id);
   void handle_gang_member_failed(GangMemberId member_id, const std::string& message);
 
   // Whether the node has joined the cluster. Until then it answers clients with kUnavailable.

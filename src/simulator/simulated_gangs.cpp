@@ -1,6 +1,7 @@
 #include "simulator/simulated_gangs.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/core/timing.h"
 #include "simulator/simulated_node.h"
@@ -74,12 +75,34 @@ struct SimulatedGangs::Attempt {
     }
   }
 
+  // Call it once per `interval`. The members wait for the slowest one at each exchange.
+  void advance_activity(Duration interval) {
+    activity.busy_times.resize(participants.size());
+    double max_slowdown = 0;
+    for (const Participant& participant : participants) {
+      const Member* member = find_member(participant);
+      if (!is_solving || !member || member->is_suspended) return;
+      max_slowdown = std::max(max_slowdown, participant.host->node_.get_worker_slowdown());
+    }
+    for (size_t index = 0; index < participants.size(); ++index) {
+      const double slowdown = participants[index].host->node_.get_worker_slowdown();
+      activity.busy_times[index] += from_seconds(to_seconds(interval) * slowdown / max_slowdown);
+    }
+    exchange_progress += to_seconds(interval) / (max_slowdown * std::max(phase_time_s, 1e-3));
+    activity.exchange_count += static_cast<int64_t>(exchange_progress);
+    exchange_progress -= std::floor(exchange_progress);
+  }
+
+  GangId gang_id;
   GangAttemptId attempt_id;
   std::string run_id;
   std::shared_ptr<const pb::Job> job;
   std::vector<Participant> participants{};
   std::deque<std::pair<pb::Task, bool>> tasks{};  // Each with must_check_split.
   pb::TaskResult last_result{};
+  GangActivity activity{};
+  double phase_time_s = 0;
+  double exchange_progress = 0;
   size_t computing_count = 0;
   int slow_heartbeat_count = 0;
   Instant gathered_at{};
@@ -99,8 +122,10 @@ void SimulatedGangs::start_member(GangMemberId member_id, const std::string& run
   node_.loop_.require(members_.try_emplace(member_id).second, "environment: {} reuses member_id={}",
                       node_.get_name(), member_id);
   node_.context_.gang_hosts[node_.config_.address] = this;
-  if (node_.worker_defect_ != WorkerDefect::kCannotStart) return;
-  kill_member(member_id);
+  if (node_.worker_defect_ == WorkerDefect::kCannotStart) return kill_member(member_id);
+  node_.post(Duration(0), [=, this] {
+    if (members_.contains(member_id)) node_.node_->handle_gang_member_ready(member_id);
+  });
 }
 
 void SimulatedGangs::kill_member(GangMemberId member_id) {
@@ -123,10 +148,11 @@ void SimulatedGangs::stop_member(GangMemberId member_id) {
   node_.processor_.cancel_task(member_id);
 }
 
-void SimulatedGangs::start_attempt(GangAttemptId attempt_id, const std::string& run_id,
+void SimulatedGangs::start_attempt(GangId gang_id, GangAttemptId attempt_id,
+                                   const std::string& run_id,
                                    const std::shared_ptr<const pb::Job>& job,
                                    const std::vector<GangMemberAddress>& members) {
-  const auto attempt = std::make_shared<Attempt>(attempt_id, run_id, job);
+  const auto attempt = std::make_shared<Attempt>(gang_id, attempt_id, run_id, job);
   attempts_[attempt_id] = attempt;
   for (const GangMemberAddress& address : members) {
     SimulatedGangs* host = node_.context_.gang_hosts.at(address.node_address);
@@ -150,6 +176,12 @@ void SimulatedGangs::end_attempt(GangAttemptId attempt_id) {
   if (const auto entry = attempts_.extract(attempt_id)) entry.mapped()->stop_members();
 }
 
+void SimulatedGangs::end_gang(GangId gang_id) {
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (attempt->gang_id == gang_id) return end_attempt(attempt_id);
+  }
+}
+
 int SimulatedGangs::find_silent_member(const Attempt& attempt) const {
   const SimulatedNetwork& network = node_.context_.network;
   int previous_index = node_.index_;
@@ -168,6 +200,10 @@ int SimulatedGangs::find_silent_member(const Attempt& attempt) const {
 void SimulatedGangs::watch_attempt(const AttemptPointer& attempt, int silent_count) {
   node_.post(node_.config_.heartbeat_interval, [=, this] {
     if (attempt->is_stopped) return;
+    const int member_index = find_silent_member(*attempt);
+    attempt->advance_activity(member_index < 0 ? node_.config_.heartbeat_interval : Duration(0));
+    node_.node_->handle_gang_activity(attempt->attempt_id, attempt->activity);
+    if (attempt->is_stopped) return;
     const int slow_index = attempt->find_slow_member();
     attempt->slow_heartbeat_count = slow_index < 0 ? 0 : attempt->slow_heartbeat_count + 1;
     // The member's report takes up to one more interval.
@@ -175,7 +211,6 @@ void SimulatedGangs::watch_attempt(const AttemptPointer& attempt, int silent_cou
       return fail_attempt(attempt,
                           {GangFailure::Cause::kSlowMember, slow_index, "a member is slow"});
     }
-    const int member_index = find_silent_member(*attempt);
     if (member_index < 0 || silent_count < kMaxSilentHeartbeatCount) {
       return watch_attempt(attempt, member_index < 0 ? 0 : silent_count + 1);
     }
@@ -221,8 +256,10 @@ void SimulatedGangs::start_next_task(const AttemptPointer& attempt) {
     total_speed += participant.host->node_.properties_.speed;
   const double busy_s = work * job.step_cost_us() * 1e-6 / total_speed;
   attempt->is_solving = true;
+  attempt->phase_time_s = busy_s / std::max(work, 1.0);
   attempt->computing_count = attempt->participants.size();
   const auto finish_tile = [=, this, start_time = node_.loop_.get_time()] {
+    ++attempt->activity.exchange_count;
     if (--attempt->computing_count > 0) return;
     const size_t size = attempt->participants.size();
     gather_output(attempt, attempt->last_result,

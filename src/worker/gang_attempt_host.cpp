@@ -27,6 +27,13 @@ GangTiming make_timing(const pb::GangSessionMessage::Output& output, size_t memb
   return timing;
 }
 
+GangActivity make_activity(const pb::GangSessionMessage::Activity& report) {
+  GangActivity activity{{}, report.exchange_count()};
+  std::ranges::transform(report.busy_times_s(), std::back_inserter(activity.busy_times),
+                         convert_to_microseconds);
+  return activity;
+}
+
 GangFailure make_failure(const pb::GangFailureReport& report,
                          const std::vector<GangMemberAddress>& members) {
   GangFailure failure{.message = report.message()};
@@ -62,9 +69,10 @@ GangAttemptHost::~GangAttemptHost() {
   while (!attempts_.empty()) end_attempt(attempts_.begin()->first);
 }
 
-void GangAttemptHost::start_attempt(GangAttemptId attempt_id, const pb::Job& job,
+void GangAttemptHost::start_attempt(GangId gang_id, GangAttemptId attempt_id, const pb::Job& job,
                                     const std::vector<GangMemberAddress>& members) {
-  const auto [entry, is_new] = attempts_.try_emplace(attempt_id, Attempt{members, job.problem()});
+  const auto [entry, is_new] =
+      attempts_.try_emplace(attempt_id, Attempt{gang_id, members, job.problem()});
   CHECK(is_new && !members.empty(), "attempt_id={} was started twice or has no members",
         attempt_id);
   if (const Result<void> status = start_session(attempt_id, job, entry->second); !status) {
@@ -141,6 +149,8 @@ void GangAttemptHost::handle_message(GangAttemptId attempt_id,
     member_host_.connect_session(attempt.session, message.connection_request());
   } else if (message.has_output()) {
     commit_output(attempt_id, message.output());
+  } else if (message.has_activity()) {
+    handlers_.handle_activity(attempt_id, make_activity(message.activity()));
   } else if (message.has_failure()) {
     fail_attempt(attempt_id, make_failure(message.failure(), attempt.members));
   }
@@ -208,6 +218,12 @@ void GangAttemptHost::report_failure(GangAttemptId attempt_id, const GangFailure
 
 void GangAttemptHost::end_attempt(GangAttemptId attempt_id) {
   if (auto entry = attempts_.extract(attempt_id)) end_session(entry.mapped());
+}
+
+void GangAttemptHost::end_gang(GangId gang_id) {
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (attempt.gang_id == gang_id) return end_attempt(attempt_id);
+  }
 }
 
 void GangAttemptHost::end_session(Attempt& attempt) const {

@@ -17,6 +17,7 @@ class GangAttemptHost {
                        const GangTiming& timing)>
         handle_task_finished;
     std::function<void(GangAttemptId attempt_id, const GangFailure& failure)> handle_failed;
+    std::function<void(GangAttemptId attempt_id, const GangActivity& activity)> handle_activity;
   };
 
   GangAttemptHost(GangServices services, GangMemberHost& member_host, Handlers handlers)
@@ -24,10 +25,11 @@ class GangAttemptHost {
   ~GangAttemptHost();
 
   // See GangEnvironment.
-  void start_attempt(GangAttemptId attempt_id, const pb::Job& job,
+  void start_attempt(GangId gang_id, GangAttemptId attempt_id, const pb::Job& job,
                      const std::vector<GangMemberAddress>& members);
   void submit_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split);
   void end_attempt(GangAttemptId attempt_id);
+  void end_gang(GangId gang_id);
 
  private:
   struct SubmittedTask {
@@ -35,6 +37,7 @@ class GangAttemptHost {
     std::vector<std::filesystem::path> output_paths;
   };
   struct Attempt {
+    GangId gang_id;
     std::vector<GangMemberAddress> members;
     pb::Problem problem;
     std::shared_ptr<GangSession> session{};  // Null once the attempt has failed.

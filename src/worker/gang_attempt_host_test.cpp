@@ -19,6 +19,7 @@ using testing::HasSubstr;
 using Clock = std::chrono::steady_clock;
 using Cause = GangFailure::Cause;
 
+constexpr GangId kGangId = 1;
 constexpr int kSliceCount = 12;
 constexpr int kStepsPerSlice = 5;
 constexpr auto kShortHeartbeatInterval = 150ms;
@@ -97,7 +98,7 @@ class GangAttemptTest : public testing::Test {
 
   void start_attempt() {
     get_leader().attempts->end_attempt(attempt_id_);
-    get_leader().attempts->start_attempt(++attempt_id_, job_, members_);
+    get_leader().attempts->start_attempt(kGangId, ++attempt_id_, job_, members_);
     get_leader().results.clear();
     expected_results_.clear();
   }
@@ -253,7 +254,7 @@ TEST_F(GangAttemptTest, LaterAttemptReplacesOneInProgress) {
 TEST_F(GangAttemptTest, StoppedWorkersReturnToThePool) {
   GangTestNode& node = add_node(2);
   solve_first_slice();
-  node.attempts->end_attempt(attempt_id_);
+  node.attempts->end_gang(kGangId);
   node.members->stop_member(1);
   run_for(300ms);
   node.members->start_member(members_[1].member_id = 7, job_);
@@ -335,6 +336,29 @@ TEST_F(GangAttemptTest, HangingMemberIsNamedWithoutASolveTimeout) {
   expect_failure(Cause::kSlowMember, 1, "hangs");
 }
 
+TEST_F(GangAttemptTest, EachMemberIsReadyOnceWithoutAnAttempt) {
+  GangTestNode& node = add_node(2);
+  ASSERT_TRUE(run_until([&] { return node.ready_member_ids.size() == 2; }));
+  solve_first_slice();
+  EXPECT_THAT(node.ready_member_ids, testing::UnorderedElementsAre(0, 1));
+}
+
+TEST_F(GangAttemptTest, ActivityCoversOnlyTheCurrentAttempt) {
+  options_.heartbeat_interval = kShortHeartbeatInterval;
+  set_slice_cost(400ms);
+  std::vector<GangActivity>& activities = add_node(2).activities;
+  solve_first_slice();
+  ASSERT_TRUE(run_until([&] {
+    return !activities.empty() && activities.back().exchange_count > 2 * int64_t{kStepsPerSlice} &&
+           std::ranges::min(activities.back().busy_times) >= 200ms;
+  }));
+  start_attempt();
+  activities.clear();
+  ASSERT_TRUE(run_until([&] { return activities.size() >= 3; }));
+  EXPECT_EQ(activities.back().exchange_count, 0);
+  EXPECT_THAT(activities.back().busy_times, ElementsAre(0us, 0us));
+}
+
 TEST_F(GangAttemptTest, VerySlowMemberIsNamed) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   set_slice_cost(600ms);
@@ -358,7 +382,7 @@ TEST_F(GangAttemptTest, NodeWithOtherCredentialsCannotReplaceAnAttempt) {
   solve_first_slice();
   const TestCredentials other_credentials;
   GangTestNode& other_node = add_node(0, &other_credentials);
-  other_node.attempts->start_attempt(attempt_id_ + 1, job_, members_);
+  other_node.attempts->start_attempt(kGangId, attempt_id_ + 1, job_, members_);
   ASSERT_TRUE(run_until([&] { return !other_node.failures.empty(); }));
   EXPECT_THAT(other_node.failures[0].message, HasSubstr("TLS failed"));
   submit_tasks(2);

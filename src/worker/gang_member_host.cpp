@@ -96,6 +96,8 @@ void GangMemberHost::fail_member(GangMemberId member_id, const Error& error) {
 void GangMemberHost::handle_message(GangMemberId member_id, const pb::GangSessionMessage& message) {
   if (message.has_connection_request()) {
     connect_session(members_.at(member_id).session, message.connection_request());
+  } else if (message.has_model_ready()) {
+    handlers_.handle_ready(member_id);
   } else if (message.has_tile_start()) {
     handlers_.handle_tile_started(member_id, message.tile_start());
   } else if (message.has_tile_end()) {

@@ -40,6 +40,7 @@ class GangMemberHost {
     std::function<void(GangMemberId member_id, const pb::Task& task)> handle_tile_started;
     std::function<void(GangMemberId member_id, const pb::GangSessionMessage::TileEnd& end)>
         handle_tile_ended;
+    std::function<void(GangMemberId member_id)> handle_ready;
   };
 
   GangMemberHost(GangServices services, Handlers handlers)

@@ -1,7 +1,8 @@
 // The effects with which a Node runs gangs, and the events that they cause.
 //
-// A member is a worker that holds one tile. An attempt is one fixed list of members, driven from
-// the gang's leader, which scatters inputs and gathers outputs but holds no solve slot.
+// A member is a worker that holds one tile, and serves one gang for its whole life. An attempt is
+// one fixed list of a gang's members, and a gang has one at a time. The coordinator, a worker on
+// the gang's leader, scatters inputs and gathers outputs but holds no solve slot.
 #pragma once
 
 #include <chrono>
@@ -16,6 +17,8 @@ namespace parareal {
 
 // Random, and unique in the cluster.
 using GangMemberId = uint64_t;
+// Unique on its leader.
+using GangId = uint64_t;
 // Unique on its leader. The attempts that use one member have increasing IDs.
 using GangAttemptId = uint64_t;
 
@@ -34,6 +37,15 @@ struct GangTiming {
   // From the task's start on the members to its end, without scatter and gather.
   std::chrono::microseconds solve_time{};
   std::vector<Member> members;
+};
+
+// What the members of an attempt last reported.
+struct GangActivity {
+  // Each member's computing time in this attempt, including its phase in progress. A member that
+  // blocks or loops in the model counts as busy.
+  std::vector<std::chrono::microseconds> busy_times;
+  // Grows whenever any member finishes an exchange or a solve.
+  int64_t exchange_count = 0;
 };
 
 struct GangFailure {
@@ -56,8 +68,8 @@ class GangEnvironment {
   virtual ~GangEnvironment() = default;
 
   // Starts a worker that serves any number of attempts, one at a time: a later attempt replaces an
-  // earlier one. The job's inputs are in the store. Node::handle_gang_member_failed follows if it
-  // dies.
+  // earlier one. The job's inputs are in the store. Node::handle_gang_member_ready follows once its
+  // model is created, and Node::handle_gang_member_failed if it dies.
   virtual void start_member(GangMemberId member_id, const std::string& run_id,
                             const std::shared_ptr<const pb::Job>& job) = 0;
   // A suspended member uses no CPU, and its artificial cost does not elapse.
@@ -66,8 +78,9 @@ class GangEnvironment {
   virtual void stop_member(GangMemberId member_id) = 0;
 
   // Every member has been started, and the job's inputs are in the store. A model that cannot be
-  // split has one member. Node::handle_gang_failed ends the attempt.
-  virtual void start_attempt(GangAttemptId attempt_id, const std::string& run_id,
+  // split has one member. Node::handle_gang_failed ends the attempt. Until then, the coordinator
+  // causes one Node::handle_gang_activity per heartbeat interval, unless it is stopped.
+  virtual void start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                              const std::shared_ptr<const pb::Job>& job,
                              const std::vector<GangMemberAddress>& members) = 0;
   // Queues a fine or coarse solve. Its input is in the store; without one, it continues from the
@@ -79,6 +92,9 @@ class GangEnvironment {
                            bool must_check_split) = 0;
   // Abandons the queued tasks. No event follows.
   virtual void end_attempt(GangAttemptId attempt_id) = 0;
+  // Ends the gang's attempt, if any, and frees its coordinator even if that process is stopped.
+  // `gang_id` and the members may be used again.
+  virtual void end_gang(GangId gang_id) = 0;
 };
 
 }  // namespace parareal

@@ -51,13 +51,14 @@ void Gang::advance(double slot_share, const SweepQueue::Limits& limits) {
     recruiter_.resize(size, members_);
   }
   if (!attempt_id_) {
+    if (size == 0) end_gang();
     if (ready_members.empty() || recruiter_.is_forming() || !queue_.has_next_task(limits)) return;
     attempt_id_ = ++last_attempt_id_;
     members_ = std::move(ready_members);
     ++context_.statistics.gang_attempt_total;
     context_.runtime.write_log(LogLevel::kDebug, "gang starts: run_id={} size={} slot_share={:.2f}",
                                run_.get_id(), members_.size(), slot_share);
-    get_environment().start_attempt(attempt_id_, run_.get_id(), run_.get_job(), members_);
+    get_environment().start_attempt(gang_id_, attempt_id_, run_.get_id(), run_.get_job(), members_);
   }
   while (queue_.get_submitted_count() < kMaxSubmittedCount) {
     const std::optional<pb::Task> task = queue_.submit_next_task(limits);

@@ -19,7 +19,8 @@ class Gang {
         run_(run),
         queue_(queue),
         recruiter_(recruiter),
-        last_attempt_id_(last_attempt_id) {}
+        last_attempt_id_(last_attempt_id),
+        gang_id_(++last_attempt_id) {}
 
   GangAttemptId get_attempt_id() const { return attempt_id_; }
   // The slots that work on the tasks now, or will in a moment.
@@ -40,6 +41,7 @@ class Gang {
   void reject_member(int member_index);
   // `failed_member_index` is -1 unless that member is to be avoided.
   void end_attempt(int failed_member_index = -1);
+  void end_gang() { get_environment().end_gang(gang_id_); }
 
  private:
   int choose_size(double slot_share) const;
@@ -54,6 +56,7 @@ class Gang {
   SweepQueue& queue_;
   GangRecruiter& recruiter_;
   GangAttemptId& last_attempt_id_;
+  const GangId gang_id_;
   std::map<pb::TaskKind, GangSizer> sizers_;
 
   GangAttemptId attempt_id_ = 0;  // 0 between attempts.

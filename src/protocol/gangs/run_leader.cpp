@@ -58,6 +58,7 @@ bool RunLeader::is_current() const {
 
 void RunLeader::dissolve_gang() {
   gang_.end_attempt();
+  gang_.end_gang();
   recruiter_.resize(0, {});
 }
 

@@ -28,14 +28,19 @@ class GangTestNode : public TestStore, private Transport {
     services.link_settings.set_key_file(credentials.key_file);
     services.link_settings.set_heartbeat_interval_us(options.heartbeat_interval.count());
     const auto ignore_event = [](auto&&...) {};
-    members.emplace(services, GangMemberHost::Handlers{[this](GangMemberId member_id, auto&&) {
-                                                         failed_member_ids.push_back(member_id);
-                                                       },
-                                                       ignore_event, ignore_event});
+    members.emplace(
+        services,
+        GangMemberHost::Handlers{
+            [this](GangMemberId member_id, auto&&) { failed_member_ids.push_back(member_id); },
+            ignore_event, ignore_event,
+            [this](GangMemberId member_id) { ready_member_ids.push_back(member_id); }});
     attempts.emplace(services, *members,
                      GangAttemptHost::Handlers{std::bind_front(&GangTestNode::record_result, this),
                                                [this](GangAttemptId, const GangFailure& failure) {
                                                  failures.push_back(failure);
+                                               },
+                                               [this](GangAttemptId, const GangActivity& activity) {
+                                                 activities.push_back(activity);
                                                }});
   }
 
@@ -48,6 +53,8 @@ class GangTestNode : public TestStore, private Transport {
   std::vector<pb::TaskResult> results;
   std::vector<GangTiming> timings;
   std::vector<GangFailure> failures;
+  std::vector<GangActivity> activities;
+  std::vector<GangMemberId> ready_member_ids;
   std::vector<GangMemberId> failed_member_ids;
   // If set, it replaces each socket that this node opens to another one.
   std::function<FileDescriptor(FileDescriptor socket)> intercept_socket;
