@@ -74,6 +74,45 @@ gang, with 60 ms of sleep per step. The result equals the serial solve bit for b
 | `submit`, which includes the adjustment of 36 records | 68 s, and 261 s of the client's CPU time |
 | From then to the end of the run | 16 s |
 
+## Reading forcing without guesses
+
+The first reader accepted almost any file and guessed what it left open. Nine small cases gave errors of up
+to 15 K with exit code 0: a dated year repeated, fill values became still water or a wall, and ERA5's flux had
+the wrong sign and was 30 minutes late. Now a file's attributes decide, or a key does. All checks are in the
+client's reader, because the same checks in the model would refuse stored jobs.
+
+| Question | Rejected | Kept |
+|---|---|---|
+| Which records repeat? | Those that cover one year: it is also the most common dated download. Those of the year 1: control runs count from it. | Those that the file marks as a climatology, if it is at most about a year long. The length excludes running means. |
+| ERA5's "upward" fluxes | Always downward: a user who divides by 3600 may negate too, and keeps the attributes. | Downward in J/m², as published; otherwise `positive`. |
+| The accumulation time | The record spacing: ECMWF's conversion table gives 1 hour for the reanalysis, whichever hours are selected, 3 for the ensemble and 24 for monthly means. | Adjoining bounds, an hourly spacing, or `period_s`. |
+| 29 February | Compressing the month: hourly records drift through a whole daily cycle. Doing so only if the file has that day: a date would depend on the other records. | Daily and shorter records keep their dates. |
+| The date of a single initial record | Always its stamp: a monthly mean would start 15 days early. Refusing every stamp at 00:00: most snapshots. | The stamp, except for declared means and the first or last day of a month. |
+| Missing values in the water | Refusing all: the coasts of two data sets always differ. | Refusing contradictions, and large shares away from the coast. |
+| Zeros in a file with zeros on land | All missing: a flux under ice became -200 W/m². | Missing only in cells at the coast that keep a value. |
+
+The limits on the shares come from 15 regions at 1 and 0.25 degrees, with 7 levels to 1,000 m and etopo20.
+The initial temperature was Levitus, the 2-degree atlas or generated, which gives 90 jobs. The table has the
+share of wet points that are missing and not next to land or the floor, in the worst record.
+
+| Input | Largest share | Limit |
+|---|---|---|
+| Currents with the mask of Levitus | 0.7%; up to 6.8% in the Mediterranean region without an initial temperature | 3% |
+| An edge from the atlas | 0 with its own initial temperature. Otherwise 2.9% at 1 degree and 19% at 0.25; 74% in the Mediterranean region | 3% |
+| COADS surface temperature | 21%, in the Nordic seas; the Southern Ocean region was refused before this count | 40% |
+| Initial temperature | 11% | 50% |
+
+The refused edges did have long walls. No job had a missing value above a present one, or currents or edges
+whose mask changed in time.
+
+Reading only the open edges, which a strip needs, decompresses a whole file once per edge and was expected to be
+slower. `serial --step 5` with 12 records of 200 x 200 x 50 cells, three alternating runs on a busy host, took
+1.8 to 2.1 s before and 1.7 to 1.9 s after with compressed levels. Uncompressed, it fell from 1.8 to 2.1 s to 0.7
+to 0.8 s. `glob()` with `GLOB_ERR` was not used, because it does not open the directory of a literal last name.
+
+One guess remains: monthly means without bounds that are stamped on the first day belong to that month, unless the
+series starts on 1 February. Nothing in such a file distinguishes the two conventions.
+
 ## Not built: fetching only a slice's parts
 
 A node still fetches every part to its disk, and a new worker reads them all to derive the bounds. Two

@@ -1,15 +1,26 @@
-"""Input files for tests, and serial solves that read them."""
+"""Input files for tests, and solves that read them."""
 
 import re
 
 import numpy as np
+import parareal
+import pytest
 import xarray
-from harness import Client, format_toml
+from harness import BINARY_DIRECTORY, Client, format_toml
 
 AXIS_ATTRIBUTES = {
     "depth": {"units": "m", "positive": "down"},
     "lat": {"units": "degrees_north"},
     "lon": {"units": "degrees_east"},
+}
+# One 10 m level without exchange, in daily steps. 2020 is a leap year in the files.
+STILL_LAYER = {
+    "dt_s": 86400,
+    "start_date": "2019-01-01",
+    "restoring_time_days": 1e12,
+    "peak_current_m_s": 0,
+    "horizontal_diffusivity_m2_s": 0,
+    "region": {"levels_m": [5]},
 }
 
 
@@ -46,3 +57,70 @@ def read_initial_state(directory, dataset, input_keys=None, exit_code=0, **model
         inputs["bathymetry"] = make_input("deptho")
     model = {"dt_s": 1, "inputs": inputs} | model
     return solve_job(directory, model, "--step", 0, exit_code=exit_code)
+
+
+def make_records(stamps, values, bounds=None, **attributes):
+    """thetao with one value for each ISO date. `bounds` holds the starts and the ends."""
+
+    def encode_dates(dates):
+        return (np.array(dates, "datetime64[s]") - np.datetime64("2019-01-01")).astype(float) / 3600
+
+    dataset = make_dataset(np.reshape(values, (-1, 1, 1, 1)))
+    dataset["time"] = ("time", encode_dates(stamps), {"units": "hours since 2019-01-01"})
+    dataset.thetao.attrs |= attributes
+    if bounds is not None:
+        dataset["limits"] = (("time", "nv"), encode_dates(bounds).T)
+        dataset.time.attrs["bounds"] = "limits"
+    return dataset
+
+
+class CommandSolver:
+    """Solves STILL_LAYER with the files in `directory`, by `parareal serial`."""
+
+    def __init__(self, directory):
+        self.directory = directory
+
+    def write_input(self, dataset, name="input.nc", **keys):
+        dataset.to_netcdf(self.directory / name)
+        return make_input(path=name, **keys)
+
+    def compute_surface(self, inputs, steps=1, **model):
+        """Returns the last temperatures [y][x]."""
+        result, _ = solve_job(self.directory, STILL_LAYER | model | {"inputs": inputs}, steps=steps)
+        return result.temperature.values[-1, 0]
+
+    def read_refusal(self, inputs, steps=1, **model):
+        model = STILL_LAYER | model | {"inputs": inputs}
+        return solve_job(self.directory, model, steps=steps, exit_code=2)[1]
+
+    def read_forcing(self, date, **keys):
+        """Returns surface_temperature at `date`, to which one step restores the layer."""
+        inputs = {"surface_temperature": make_input(**keys)}
+        surface = self.compute_surface(inputs, start_date=date, restoring_time_days=1.0000001)
+        return round(surface[0, 0], 3)
+
+
+class PythonSolver(CommandSolver):
+    """The same on a cluster, through the Python client."""
+
+    def __init__(self, directory, cluster):
+        super().__init__(directory)
+        self.client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
+
+    def submit_job(self, inputs, steps, model):
+        inputs = {
+            name: keys | {"path": self.directory / keys["path"]} for name, keys in inputs.items()
+        }
+        model = STILL_LAYER | model | {"inputs": inputs}
+        return self.client.submit_job({"steps": steps, "slices": 1, "model": model})
+
+    def compute_surface(self, inputs, steps=1, **model):
+        run = self.submit_job(inputs, steps, model)
+        run.wait_until_complete()
+        with run.open_dataset(self.directory / f"{run.run_id}.result") as result:
+            return result.temperature.values[-1, 0]
+
+    def read_refusal(self, inputs, steps=1, **model):
+        with pytest.raises(parareal.RefusedError) as refusal:
+            self.submit_job(inputs, steps, model)
+        return str(refusal.value)

@@ -3,20 +3,11 @@
 import numpy as np
 import pytest
 from harness import format_toml
-from netcdf_files import make_dataset, make_input, solve_job
+from netcdf_files import STILL_LAYER, make_dataset, make_input, solve_job
 
 MONTH_LIMITS = np.cumsum([0] + [31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31] * 3)
 MONTH_CENTRES = (MONTH_LIMITS[1:] + MONTH_LIMITS[:-1]) / 2
 MONTHLY_VALUES = np.random.default_rng(1).uniform(5, 25, 36)
-# One 10 m level without exchange, in daily steps. 2020 is a leap year in the files.
-STILL_LAYER = {
-    "dt_s": 86400,
-    "start_date": "2019-01-01",
-    "restoring_time_days": 1e12,
-    "peak_current_m_s": 0,
-    "horizontal_diffusivity_m2_s": 0,
-    "region": {"levels_m": [5]},
-}
 
 
 def make_months(values=MONTHLY_VALUES, **axes):
@@ -115,7 +106,7 @@ def test_dated_current_carries_boundary_temperatures_through_a_channel(tmp_path,
         ("boundary_temperature", {}, {"start_date": "2019-05-30"}, "step 10 lies at 2019-06-09"),
         ("surface_temperature", {"time_index": [0, 5]}, {}, "expected 0 to 4"),
         ("surface_heat_flux", {"units": "W/m2"}, {}, 'set positive = "down"'),
-        ("surface_heat_flux", {"units": "J m-2"}, {}, "expected a heat flux in W/m^2"),
+        ("surface_heat_flux", {"units": "K m/s"}, {}, "expected a heat flux in W/m^2"),
         ("boundary_temperature", {"edges": ["left"]}, {}, "south, north, west, east"),
         ("surface_temperature", {"edges": "west"}, {}, "only for boundary_temperature"),
         ("initial_temperature", {}, {}, "the path matches 5 files; expected 1"),
@@ -135,13 +126,13 @@ def test_records_need_not_cover_the_steps_before_first_step(tmp_path):
     assert result.temperature.values[-1] == pytest.approx(expected)
 
 
-def test_missing_repeated_or_corrupt_month_is_refused(tmp_path):
+def test_missing_conflicting_or_corrupt_month_is_refused(tmp_path):
     write_monthly_files(tmp_path, make_months(MONTHLY_VALUES[:5]))
     inputs = {"surface_temperature": make_input(path="month_*.nc")}
     march_path = tmp_path / "month_97.nc"
     march_path.unlink()
     assert "gap from 2019-02-15" in solve_days(tmp_path, inputs, 10, exit_code=2)
-    march_path.write_bytes((tmp_path / "month_98.nc").read_bytes())
+    make_months([10, 11, 12]).isel(time=[1, 2]).to_netcdf(march_path)
     assert "two records lie at 2019-02-15" in solve_days(tmp_path, inputs, 10, exit_code=2)
     march_path.write_text("text")
     assert "month_97.nc" in solve_days(tmp_path, inputs, 10, exit_code=2)
@@ -174,6 +165,7 @@ def test_cluster_solves_and_continues_a_job_with_every_dated_input(cluster, tmp_
     }
     inputs = {name: make_input(value, path="month_*.nc") for name, value in variables.items()}
     model = {"inputs": inputs | {"initial_temperature": make_input(path="month_99.nc")}}
+    model["start_date"] = "2019-01-16 12:00:00"
 
     def write_job(**keys):
         (tmp_path / "job.toml").write_text(format_toml({"steps": 10000, "slices": 16} | keys))

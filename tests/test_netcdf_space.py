@@ -65,17 +65,16 @@ def test_zeros_on_land_and_below_the_floor_stay_out_of_means(tmp_path, is_packed
         dataset.thetao.encoding["_FillValue"] = -32767
     result, stderr = read_initial_state(tmp_path, dataset, region=COARSE_REGION)
     np.testing.assert_allclose(result.temperature[0, :, 0], [[20, 20], [8, np.nan]], atol=1e-3)
-    assert "every 0 counts as missing" in stderr
+    assert stderr == ""
 
 
-@pytest.mark.parametrize(
-    ("input_keys", "expected"), [({}, 10), ({"missing_value": 0}, 20), ({"missing_value": []}, 10)]
-)
-def test_zeros_without_bathymetry_need_the_key_missing_value(tmp_path, input_keys, expected):
+def test_zeros_without_bathymetry_need_the_key_missing_value(tmp_path):
     dataset = make_dataset([20, 20, 20, 0], **COAST)
-    result, stderr = read_initial_state(tmp_path, dataset, input_keys, region=COARSE_REGION)
-    assert result.temperature[0, 0, 0, 1] == expected
-    assert ("set missing_value = 0" in stderr) == (not input_keys)
+    assert "set missing_value = 0" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    for missing_value, expected in ((0, 20), ([], 10)):
+        keys = {"missing_value": missing_value}
+        result, _ = read_initial_state(tmp_path, dataset, keys, region=COARSE_REGION)
+        assert result.temperature[0, 0, 0, 1] == expected
 
 
 def test_water_at_zero_degrees_is_kept_and_zero_kelvin_is_land(tmp_path):

@@ -90,10 +90,13 @@ def test_monthly_mean_lies_at_centre_of_month(tmp_path, calendar, stamp, bounds_
     dataset = make_series(times, MONTHLY_VALUES, bounds, bounds_key, calendar=calendar)
     dataset.to_netcdf(tmp_path / "input.nc")
     if stamp == "end" and not bounds_key:
-        assert 'set time_stamp = "end"' in read_daily_forcing(tmp_path)[1]
-        assert_monthly_forcing(tmp_path, time_stamp="end")
-    else:
+        model = {"inputs": {"surface_temperature": make_input(repeat=True)}}
+        assert "set time_stamp" in solve_job(tmp_path, model, exit_code=2)[1]
+        assert_monthly_forcing(tmp_path, time_stamp="end", repeat=True)
+    elif bounds_key == "climatology":
         assert_monthly_forcing(tmp_path)
+    else:
+        assert_monthly_forcing(tmp_path, repeat=True)
 
 
 @pytest.mark.parametrize("month_count", [24, 43])
@@ -124,7 +127,8 @@ def test_daily_and_seasonal_means_of_cdo_keep_their_phase(tmp_path, operator, da
     subprocess.run(
         ["cdo", "-s", *operator.split(), "series.nc", "input.nc"], cwd=tmp_path, check=True
     )
-    forcing, stderr = read_daily_forcing(tmp_path)
+    keys = {} if operator == "ydaymean" else {"repeat": True}
+    forcing, stderr = read_daily_forcing(tmp_path, **keys)
     assert forcing[days] == pytest.approx(10 + amplitude * compute_wave(days), abs=0.02)
     assert stderr == ""
 
@@ -142,7 +146,7 @@ def test_daily_and_seasonal_means_of_cdo_keep_their_phase(tmp_path, operator, da
 def test_other_monthly_axes_give_the_same_forcing(tmp_path, name, times, attributes):
     dataset = make_series(times, MONTHLY_VALUES, **attributes).rename(time=name)
     dataset.to_netcdf(tmp_path / "input.nc")
-    assert_monthly_forcing(tmp_path)
+    assert_monthly_forcing(tmp_path, **({} if name in ("month", "sst_time") else {"repeat": True}))
 
 
 def test_instants_stay_at_their_stamps(tmp_path):
@@ -150,20 +154,22 @@ def test_instants_stay_at_their_stamps(tmp_path):
     assert read_start_date(tmp_path, dataset, time_index=6) == "2021-07-16 12:00:00"
     expected = "2021-07-01 00:00:00"
     assert read_start_date(tmp_path, dataset, time_index=6, time_stamp="centre") == expected
-    assert read_start_date(tmp_path, dataset.isel(time=6)) == expected
     dataset.thetao.attrs["cell_methods"] = "time: point"
     assert read_start_date(tmp_path, dataset, time_index=6) == expected
+    assert read_start_date(tmp_path, dataset.isel(time=6)) == expected
 
 
-def test_stale_time_bounds_are_ignored_with_a_warning(tmp_path):
-    result, stderr = read_initial_state(tmp_path, make_series([200], [10], [[0], [31]]))
-    assert "lies outside its bounds" in stderr
-    assert str(result.time.values[0]) == "1950-07-20 00:00:00"
+@pytest.mark.parametrize("stamp", [200, 365 + 15])
+def test_stale_time_bounds_need_the_key_time_stamp(tmp_path, stamp):
+    dataset = make_series([stamp], [10], [[0], [31]])
+    assert "lies outside its bounds" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    expected = str(cftime.num2date(stamp, UNITS))
+    assert read_start_date(tmp_path, dataset, time_stamp="centre") == expected
 
 
 def test_undecodable_initial_date_needs_start_date(tmp_path):
     dataset = make_series([3], [10], units="days")
-    assert "model.start_date" in read_initial_state(tmp_path, dataset)[1]
+    assert "model.start_date" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
     assert read_initial_state(tmp_path, dataset, start_date="2000-05-01")[1] == ""
 
 
@@ -180,7 +186,10 @@ def test_forcing_and_output_follow_the_start_date(
     tmp_path, model_keys, job_keys, expected_date, expected_value
 ):
     make_series(list_month_starts(2021)[:-1], MONTHLY_VALUES).to_netcdf(tmp_path / "input.nc")
-    inputs = {"surface_temperature": make_input(), "initial_temperature": make_input(time_index=6)}
+    inputs = {
+        "surface_temperature": make_input(repeat=True),
+        "initial_temperature": make_input(time_index=6),
+    }
     result, _ = solve_job(tmp_path, RESTORED_LAYER | model_keys | {"inputs": inputs}, **job_keys)
     assert str(result.time.values[0]) == expected_date
     assert result.temperature.values == pytest.approx(expected_value, abs=1e-3)

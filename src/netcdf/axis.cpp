@@ -13,10 +13,6 @@ namespace {
 
 constexpr size_t kMaxAxisLength = 1'000'000;
 
-std::string get_normalized_attribute(const Variable& variable, const char* name) {
-  return normalize_spelling(variable.get_text_attribute(name));
-}
-
 bool is_angle(std::string_view units, std::initializer_list<std::string_view> directions) {
   return std::ranges::any_of(std::array{"degrees", "degree", "deg"}, [&](std::string_view prefix) {
     return units.starts_with(prefix) && is_one_of(units.substr(prefix.size()), directions);
@@ -38,8 +34,8 @@ double widen_decimal(double value) {
 }
 
 Result<UnitConversion> parse_depth_units(const Variable& variable) {
-  const std::string description = get_normalized_attribute(variable, "standard_name") + " " +
-                                  get_normalized_attribute(variable, "long_name");
+  const std::string description = variable.get_normalized_attribute("standard_name") + " " +
+                                  variable.get_normalized_attribute("long_name");
   Result<UnitConversion> conversion =
       parse_units(Quantity::kLength, variable.get_text_attribute("units"));
   if (conversion || (!contains_any(description, {"sigma", "scoordinate"}) &&
@@ -59,7 +55,8 @@ Result<Axis> add_depth_bounds(const Variable& variable, Axis axis) {
   const size_t stride = bounds ? 2 : 1;
   if (!bounds) bounds = variable.find_related_variable(variable.get_text_attribute("edges"));
   if (!bounds) return axis;
-  Result<std::vector<double>> values = bounds->read_all_values();
+  Result<std::vector<double>> values =
+      stride == 2 ? variable.read_bounds(*bounds) : bounds->read_all_values();
   RETURN_IF_ERROR(values);
   if (stride == 1 && values->size() != axis.coordinates.size() + 1) return axis;
   const Result<UnitConversion> conversion = parse_depth_units(variable);
@@ -81,7 +78,7 @@ Result<void> convert_to_depth(const Variable& variable, std::vector<double>& coo
   const Result<UnitConversion> conversion = parse_depth_units(variable);
   RETURN_IF_ERROR(conversion);
   const auto [minimum, maximum] = std::ranges::minmax(coordinates);
-  const bool is_upward = get_normalized_attribute(variable, "positive") == "up";
+  const bool is_upward = variable.get_normalized_attribute("positive") == "up";
   if (maximum > 0 && (is_upward || minimum < 0)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "levels from {} to {}, positive {}; expected none above the sea surface",
@@ -93,8 +90,8 @@ Result<void> convert_to_depth(const Variable& variable, std::vector<double>& coo
 
 Result<void> check_degrees(AxisKind kind, const Variable& variable,
                            const std::vector<double>& coordinates) {
-  const std::string units = get_normalized_attribute(variable, "units");
-  const bool is_rotated = get_normalized_attribute(variable, "standard_name").starts_with("grid");
+  const std::string units = variable.get_normalized_attribute("units");
+  const bool is_rotated = variable.get_normalized_attribute("standard_name").starts_with("grid");
   const bool has_degrees =
       units.empty() ? is_geographic(variable) : is_angle(units, {"", "e", "east", "n", "north"});
   if (is_rotated || !has_degrees) {
@@ -161,8 +158,8 @@ Axis unwrap_longitude_axis(Axis axis) {
 std::optional<AxisKind> identify_axis(const Dimension& dimension,
                                       const std::optional<Variable>& coordinate_variable) {
   if (!coordinate_variable) return identify_axis_by_name(normalize_spelling(dimension.name));
-  const std::string units = get_normalized_attribute(*coordinate_variable, "units");
-  const std::string axis = get_normalized_attribute(*coordinate_variable, "axis");
+  const std::string units = coordinate_variable->get_normalized_attribute("units");
+  const std::string axis = coordinate_variable->get_normalized_attribute("axis");
   if (is_angle(units, {"e", "east"}) || axis == "x") return kLongitude;
   if (is_angle(units, {"n", "north"}) || axis == "y") return kLatitude;
   if (contains_any(units, {"since", "%y%m"}) || axis == "t" ||
@@ -174,7 +171,7 @@ std::optional<AxisKind> identify_axis(const Dimension& dimension,
     return kDepth;
   }
   const auto kind =
-      identify_axis_by_name(get_normalized_attribute(*coordinate_variable, "standard_name"));
+      identify_axis_by_name(coordinate_variable->get_normalized_attribute("standard_name"));
   return kind ? kind : identify_axis_by_name(normalize_spelling(coordinate_variable->get_name()));
 }
 
@@ -183,14 +180,14 @@ bool is_geographic(const Variable& variable) {
     const std::optional<AxisKind> kind = identify_axis_by_name(normalize_spelling(name));
     return kind == kLongitude || kind == kLatitude;
   };
-  return is_angle(get_normalized_attribute(variable, "units"), {"e", "east", "n", "north"}) ||
+  return is_angle(variable.get_normalized_attribute("units"), {"e", "east", "n", "north"}) ||
          is_horizontal(variable.get_text_attribute("standard_name")) ||
          is_horizontal(variable.get_name());
 }
 
 Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variable) {
-  if (const size_t length = coordinate_variable.get_dimensions().front().length;
-      length > kMaxAxisLength) {
+  for (const auto& [name, length] : coordinate_variable.get_dimensions()) {
+    if (length <= kMaxAxisLength) continue;
     return make_error(ErrorCode::kResourceExhausted, "{} points; expected at most {}", length,
                       kMaxAxisLength);
   }

@@ -21,7 +21,7 @@ TEST_F(ChunkedRegridTest, ChunkSizeBoundsEachReadAndDoesNotChangeTheResult) {
   const Result<GriddedVariable> source =
       GriddedVariable::open(*parse_input_options("field", model["inputs"]["field"], directory));
   const auto compute_axis_weights = [&](AxisKind kind, const std::vector<double>& target) {
-    return *compute_weights(kind, *source->read_axis(kind), target);
+    return *compute_weights(kind, *source->read_axis(kind), target, {0, target.size()});
   };
   const GridWeights weights = {AxisWeights{{{0, 1}}}, compute_axis_weights(kDepth, {10, 40}),
                                compute_axis_weights(kLatitude, make_sequence(25, 3.3, 9)),

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "netcdf/classic_format.h"
+#include "netcdf/text.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -40,6 +41,24 @@ std::optional<double> get_default_fill_value(nc_type type) {
 
 double get_first_or(const std::vector<double>& values, double default_value) {
   return values.empty() ? default_value : values.front();
+}
+
+std::string read_text_attribute(int file_id, int variable_id, const char* name) {
+  nc_type type = NC_NAT;
+  size_t length = 0;
+  nc_inq_att(file_id, variable_id, name, &type, &length);
+  std::string text;
+  if (type == NC_CHAR) {
+    text.resize(length);
+    nc_get_att_text(file_id, variable_id, name, text.data());
+    std::erase(text, '\0');
+  } else if (type == NC_STRING && length == 1) {
+    char* value = nullptr;
+    nc_get_att_string(file_id, variable_id, name, &value);
+    if (value != nullptr) text = value;
+    nc_free_string(1, &value);
+  }
+  return text;
 }
 
 struct VariablePath {
@@ -98,22 +117,18 @@ int Variable::get_attribute_type(const char* name) const {
   return type;
 }
 
+bool Variable::has_attribute(const char* name) const { return get_attribute_type(name) != NC_NAT; }
+
 std::string Variable::get_text_attribute(const char* name) const {
-  nc_type type = NC_NAT;
-  size_t length = 0;
-  nc_inq_att(file_id_, variable_id_, name, &type, &length);
-  std::string text;
-  if (type == NC_CHAR) {
-    text.resize(length);
-    nc_get_att_text(file_id_, variable_id_, name, text.data());
-    std::erase(text, '\0');
-  } else if (type == NC_STRING && length == 1) {
-    char* value = nullptr;
-    nc_get_att_string(file_id_, variable_id_, name, &value);
-    if (value != nullptr) text = value;
-    nc_free_string(1, &value);
-  }
-  return text;
+  return read_text_attribute(file_id_, variable_id_, name);
+}
+
+std::string Variable::get_normalized_attribute(const char* name) const {
+  return normalize_spelling(get_text_attribute(name));
+}
+
+std::string Variable::get_global_attribute(const char* name) const {
+  return read_text_attribute(file_id_, NC_GLOBAL, name);
 }
 
 std::vector<double> Variable::get_numeric_attribute(const char* name) const {
@@ -147,13 +162,27 @@ std::optional<Variable> Variable::find_related_variable(const std::string& name)
 
 std::optional<Variable> Variable::find_bounds_variable(const char* attribute_name) const {
   std::optional<Variable> bounds = find_related_variable(get_text_attribute(attribute_name));
+  if (!bounds) return std::nullopt;
   std::vector<Dimension> expected_dimensions = dimensions_;
   expected_dimensions.push_back({"", 2});
-  if (bounds && std::ranges::equal(bounds->dimensions_, expected_dimensions, {}, &Dimension::length,
-                                   &Dimension::length)) {
-    return bounds;
+  return std::ranges::is_permutation(bounds->dimensions_, expected_dimensions, {},
+                                     &Dimension::length, &Dimension::length)
+             ? bounds
+             : std::nullopt;
+}
+
+Result<std::vector<double>> Variable::read_bounds(const Variable& bounds) const {
+  Result<std::vector<double>> values = bounds.read_all_values();
+  const Dimension& last_dimension = bounds.dimensions_.back();
+  if (!values || dimensions_.empty() ||
+      (last_dimension.length == 2 && last_dimension.name != dimensions_[0].name)) {
+    return values;
   }
-  return std::nullopt;
+  std::vector<double> pairs(values->size());
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    pairs[index] = (*values)[index % 2 * last_dimension.length + index / 2];
+  }
+  return pairs;
 }
 
 bool Variable::is_packed_integer() const {

@@ -35,11 +35,18 @@ class Variable {
   // Both return an empty value if the attribute is absent or has another type.
   std::string get_text_attribute(const char* name) const;
   std::vector<double> get_numeric_attribute(const char* name) const;
+  bool has_attribute(const char* name) const;
+  // A text attribute after normalize_spelling.
+  std::string get_normalized_attribute(const char* name) const;
+  // A text attribute of the variable's group or file.
+  std::string get_global_attribute(const char* name) const;
 
   // Searches the variable's group, and then that group's ancestors.
   std::optional<Variable> find_related_variable(const std::string& name) const;
   // Returns the variable that the attribute names, if it has two values for each of this one.
   std::optional<Variable> find_bounds_variable(const char* attribute_name) const;
+  // Returns the values of such a variable as [point][2], whatever the order of its dimensions.
+  Result<std::vector<double>> read_bounds(const Variable& bounds) const;
 
   // Both are in unpacked values. The range is infinite where the variable declares none.
   std::array<double, 2> get_valid_range() const;

@@ -1,46 +1,24 @@
 #include "netcdf/field_converter.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
 #include <limits>
 
-#include "netcdf/chunked_regrid.h"
-#include "netcdf/text.h"
+#include "netcdf/conventions.h"
+#include "netcdf/field_regridder.h"
 #include "netcdf/value_mask.h"
 #include "netcdf/zero_fill.h"
 
 namespace parareal::netcdf {
 namespace {
 
-// Returns 1 if values are positive down, -1 if up, and nothing if no key or attribute says which.
-std::optional<double> find_declared_sign(const OceanField& field) {
-  const auto get_attribute = [&](const char* name) {
-    return normalize_spelling(field.source.get_variable().get_text_attribute(name));
-  };
-  for (const std::string& direction : {field.options.positive, get_attribute("positive")}) {
-    if (is_one_of(direction, {"up", "down"})) return direction == "up" ? -1 : 1;
-  }
-  const std::string standard_name = get_attribute("standard_name");
-  if (field.type.quantity == Quantity::kHeatFlux) {
-    if (contains_any(standard_name, {"downward"})) return 1;
-    return contains_any(standard_name, {"upward"}) ? std::optional(-1.0) : std::nullopt;
-  }
-  if (standard_name.starts_with("seafloordepth")) return 1;
-  if (contains_any(standard_name, {"altitude", "height"}) ||
-      contains_any(get_attribute("long_name"), {"relief", "elevation", "altitude"})) {
-    return -1;
-  }
-  return std::nullopt;
-}
-
 class FieldConverter {
  public:
-  FieldConverter(const OceanField& field, const GridWeights& weights, std::string units,
-                 UnitConversion conversion)
+  FieldConverter(const OceanField& field, std::span<const SelectedRecord> records,
+                 const TargetGrid& grid, std::string units, UnitConversion conversion)
       : field_(field),
-        weights_(weights),
+        records_(records),
+        grid_(grid),
         units_(std::move(units)),
         conversion_(conversion),
         mask_(field.source.get_variable(), field.options,
@@ -71,41 +49,22 @@ class FieldConverter {
                       *sign > 0 ? "down" : "up");
   }
 
-  // Zeros that stand for land become missing, so that they do not enter coastal means.
-  Result<RegriddedField> read_water_property(const RegriddedField* bathymetry,
-                                             std::span<const double> depths_m, Warnings& warnings) {
+  Result<RegriddedField> read_water_property(const WaterMask& water) {
     Result<RegriddedField> with_zeros = read_values([](double) {});
     if (!with_zeros || !has_zero_ || field_.options.missing_values) return with_zeros;
+    const bool has_declared_land = has_missing_value_;
     mask_.add_missing_value(0);
     Result<RegriddedField> without_zeros = read_values([](double) {});
     RETURN_IF_ERROR(without_zeros);
-    const ZeroComparison comparison{*with_zeros, *without_zeros};
-    const bool is_temperature = field_.type.quantity == Quantity::kTemperature;
-    if (bathymetry != nullptr && comparison.are_zeros_on_land(*bathymetry, depths_m)) {
-      if (is_temperature) {
-        warnings.emplace_back(
-            "the file has the value 0 where the bathymetry has no water, so every 0 counts as "
-            "missing; missing_value = 0 confirms this, and missing_value = [] keeps the zeros");
-      }
-      return without_zeros;
-    }
-    // Measured temperatures, also when rounded to 0.01 K, have far fewer zeros.
-    constexpr double kSuspiciousZeroShare = 0.01;
-    if (const double share = comparison.compute_zero_share();
-        is_temperature && share > kSuspiciousZeroShare && share < 1) {
-      warnings.push_back(
-          fmt::format("{:.0f}% of the values are exactly 0 and count as water; if they stand for "
-                      "land, set missing_value = 0, and otherwise missing_value = []",
-                      100 * share));
-    }
-    return with_zeros;
+    return remove_zeros_on_land(*std::move(with_zeros), *std::move(without_zeros), water,
+                                field_.type.quantity, has_declared_land);
   }
 
  private:
   // Calls `adjust` with a reference to each of the file's values, in the model's units.
   template <typename Adjustment>
   Result<RegriddedField> read_values(const Adjustment& adjust) {
-    return regrid_in_chunks(field_.source, weights_, [&](std::span<double> values) -> Result<void> {
+    return regrid_records(field_, records_, grid_, [&](std::span<double> values) -> Result<void> {
       mask_.mask_values(values);
       RETURN_IF_ERROR(convert_units(values));
       std::ranges::for_each(values, adjust);
@@ -116,6 +75,7 @@ class FieldConverter {
   Result<void> convert_units(std::span<double> values) {
     const auto [minimum, maximum] = field_.type.plausible_range;
     for (double& value : values) {
+      has_missing_value_ |= std::isnan(value);
       if (std::isnan(value)) continue;
       has_zero_ = has_zero_ || mask_.is_zero(value);
       const double converted_value = conversion_.convert(value);
@@ -132,7 +92,9 @@ class FieldConverter {
   }
 
   Result<double> determine_depth_sign() {
-    if (const std::optional<double> sign = find_declared_sign(field_)) return *sign;
+    if (const std::optional<double> sign =
+            find_depth_sign(field_.source.get_variable(), field_.options))
+      return *sign;
     bool has_negative_value = false, has_positive_value = false;
     RETURN_IF_ERROR(read_values([&](double value) {
       has_negative_value |= value < 0;
@@ -146,50 +108,65 @@ class FieldConverter {
   }
 
   const OceanField& field_;
-  const GridWeights& weights_;
+  std::span<const SelectedRecord> records_;
+  const TargetGrid& grid_;
   std::string units_;
   UnitConversion conversion_;
   ValueMask mask_;
   bool has_zero_ = false;
+  bool has_missing_value_ = false;
 };
+
+// `cdo divc` keeps the attribute `units`, and a second division would remove the flux.
+Result<void> check_accumulations(const OceanField& field, std::span<const double> fluxes,
+                                 double period_s) {
+  double max_energy = 0;
+  for (const double flux : fluxes) max_energy = std::fmax(max_energy, std::abs(flux) * period_s);
+  if (max_energy == 0 || !field.type.plausible_range.contains(max_energy)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the attribute `units` says J/m^2, but no value exceeds {:g} in magnitude, as "
+                    "after a division by the accumulation time; set units = \"W/m^2\" or \"J/m^2\"",
+                    max_energy);
+}
 
 }  // namespace
 
-Result<RegriddedField> convert_field_values(const OceanField& field, const GridWeights& weights,
-                                            const RegriddedField* bathymetry,
-                                            std::span<const double> depths_m, Warnings& warnings) {
-  const std::string units = field.options.units.empty()
-                                ? field.source.get_variable().get_text_attribute("units")
-                                : field.options.units;
+Result<ConvertedRecords> convert_records(const OceanField& field,
+                                         std::span<const SelectedRecord> records,
+                                         const TargetGrid& grid, const WaterMask& water,
+                                         Warnings& warnings) {
+  const Variable& variable = field.source.get_variable();
+  const std::string units = get_units(variable, field.options);
   Result<UnitConversion> conversion = parse_units(field.type.quantity, units);
   if (!conversion) {
     return make_error(ErrorCode::kInvalidArgument, "{}; the input's key `units` overrides the file",
                       conversion.error().message);
   }
+  if (conversion->is_accumulated) {
+    const Result<double> period_s =
+        find_accumulation_period_s(variable, field.options, records[0].period_s);
+    RETURN_IF_ERROR(period_s);
+    conversion->divisor *= *period_s;
+  }
   if (field.type.quantity == Quantity::kHeatFlux) {
-    const std::optional<double> sign = find_declared_sign(field);
-    if (!sign) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "no attribute gives the direction of the flux; set positive = \"down\" if "
-                        "a positive value warms the ocean, and otherwise \"up\"");
-    }
+    const Result<double> sign = find_flux_sign(variable, field.options);
+    RETURN_IF_ERROR(sign);
     conversion->multiplier *= *sign;
   }
-  FieldConverter converter(field, weights, units, *conversion);
-  if (!field.type.has_depth) depths_m = {};
-  Result<RegriddedField> result =
-      field.type.quantity == Quantity::kLength
-          ? converter.read_water_depths()
-          : converter.read_water_property(bathymetry, depths_m, warnings);
-  if (result &&
-      std::ranges::all_of(result->values, [](double value) { return std::isnan(value); })) {
-    result = make_error(ErrorCode::kInvalidArgument, "every value in the region is missing");
+  FieldConverter converter(field, records, grid, units, *conversion);
+  Result<RegriddedField> result = field.type.quantity == Quantity::kLength
+                                      ? converter.read_water_depths()
+                                      : converter.read_water_property(water);
+  std::ranges::copy(converter.get_mask_warnings(), std::back_inserter(warnings));
+  RETURN_IF_ERROR(result);
+  if (conversion->is_accumulated && field.options.units.empty()) {
+    RETURN_IF_ERROR(check_accumulations(field, result->values, conversion->divisor));
   }
-  const Warnings mask_warnings = converter.get_mask_warnings();
-  std::ranges::copy(mask_warnings, std::back_inserter(warnings));
-  if (result || mask_warnings.empty()) return result;
-  return make_error(result.error().code, "{} ({})", result.error().message,
-                    fmt::join(mask_warnings, "; "));
+  const double max_magnitude = field.type.realistic_range.last + std::abs(conversion->offset);
+  return ConvertedRecords{
+      *std::move(result),
+      variable.get_packing_error() * std::abs(conversion->multiplier) / conversion->divisor +
+          std::numeric_limits<float>::epsilon() * max_magnitude};
 }
 
 }  // namespace parareal::netcdf

@@ -4,14 +4,20 @@
 #include <span>
 
 #include "common/result.h"
-#include "netcdf/ocean_field.h"
-#include "netcdf/regrid.h"
+#include "netcdf/record_selection.h"
+#include "netcdf/water_mask.h"
 
 namespace parareal::netcdf {
 
-// `bathymetry` is the job's, or null. `depths_m` are the grid's levels.
-Result<RegriddedField> convert_field_values(const OceanField& field, const GridWeights& weights,
-                                            const RegriddedField* bathymetry,
-                                            std::span<const double> depths_m, Warnings& warnings);
+struct ConvertedRecords {
+  RegriddedField field;
+  double precision = 0;  // Bounds the error of packing a value or of rounding it to float.
+};
+
+// `records` lie in the one file of `field`, and have the same period.
+Result<ConvertedRecords> convert_records(const OceanField& field,
+                                         std::span<const SelectedRecord> records,
+                                         const TargetGrid& grid, const WaterMask& water,
+                                         Warnings& warnings);
 
 }  // namespace parareal::netcdf

@@ -16,6 +16,10 @@ Result<Value> add_axis_context(AxisKind kind, const Variable& variable, Result<V
                     variable.get_name(), result.error().message);
 }
 
+bool is_forecast_start(const Variable& variable) {
+  return variable.get_text_attribute("standard_name") == "forecast_reference_time";
+}
+
 // Whether a variable counts 0, 1, 2, ... or 1, 2, 3, ...
 bool has_index_values(const Variable& variable) {
   const Result<std::vector<double>> values = variable.read_all_values();
@@ -33,7 +37,7 @@ Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
   Result<Variable> variable = (*dataset)->get_variable(options.variable);
   RETURN_IF_ERROR(variable);
   GriddedVariable result(*std::move(dataset), *std::move(variable));
-  RETURN_IF_ERROR(result.identify_axes());
+  RETURN_IF_ERROR(result.identify_axes(/*may_be_section=*/options.name == "boundary_temperature"));
   RETURN_IF_ERROR(result.check_horizontal_coordinates());
   return result;
 }
@@ -61,6 +65,8 @@ std::optional<Variable> GriddedVariable::find_coordinate_variable(
            !identify_axis(dimension, candidate);
   });
   if (candidates.empty()) return std::nullopt;
+  // cfgrib names the dimension after the start of the forecast, and adds the valid time.
+  std::ranges::stable_partition(candidates, std::not_fn(is_forecast_start));
   const auto geographic = std::ranges::find_if(candidates, is_geographic);
   return geographic == candidates.end() ? candidates.front() : *geographic;
 }
@@ -104,7 +110,7 @@ Result<void> GriddedVariable::check_horizontal_coordinates() const {
                     "replace the index axes, or set their units to degrees_east and degrees_north");
 }
 
-Result<void> GriddedVariable::identify_axes() {
+Result<void> GriddedVariable::identify_axes(bool may_be_section) {
   const std::vector<Dimension>& dimensions = variable_.get_dimensions();
   const Dimension* unknown_dimension = nullptr;
   for (size_t position = 0; position < dimensions.size(); ++position) {
@@ -126,7 +132,7 @@ Result<void> GriddedVariable::identify_axes() {
   }
   if (unknown_dimension != nullptr) return make_dimension_error(*unknown_dimension);
   for (const AxisKind kind : {kLongitude, kLatitude}) {
-    if (get_length(kind) < 2) {
+    if (get_length(kind) < 2 && !(may_be_section && get_coordinate_variable(kind))) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the variable has {} {} points; expected at least 2", get_length(kind),
                         kAxisNames[kind]);
@@ -140,14 +146,24 @@ size_t GriddedVariable::get_length(AxisKind kind) const {
 }
 
 Result<Variable> GriddedVariable::get_coordinate_variable(AxisKind kind) const {
-  if (!positions_[kind]) {
+  const Dimension* dimension =
+      positions_[kind] ? &variable_.get_dimensions()[*positions_[kind]] : nullptr;
+  if (dimension != nullptr) {
+    if (std::optional<Variable> variable = find_coordinate_variable(*dimension)) return *variable;
+  }
+  // Selecting one point with xarray leaves a scalar coordinate.
+  for (const Variable& coordinate : list_auxiliary_coordinates()) {
+    if (kind != kDepth && get_length(kind) <= 1 && coordinate.get_dimensions().empty() &&
+        identify_axis({}, coordinate) == kind && !is_forecast_start(coordinate)) {
+      return coordinate;
+    }
+  }
+  if (dimension == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "the variable has no {} axis; expected one",
                       kAxisNames[kind]);
   }
-  const Dimension& dimension = variable_.get_dimensions()[*positions_[kind]];
-  if (std::optional<Variable> variable = find_coordinate_variable(dimension)) return *variable;
   return make_error(ErrorCode::kInvalidArgument,
-                    "dimension \"{}\" has no one-dimensional coordinate variable", dimension.name);
+                    "dimension \"{}\" has no one-dimensional coordinate variable", dimension->name);
 }
 
 Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
@@ -156,46 +172,28 @@ Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
   return add_axis_context(kind, *variable, read_spatial_axis(kind, *variable));
 }
 
-// Unless the job gives it, it follows from the variable's cell_methods (CF 1.9 section 7.3).
-TimeStamp GriddedVariable::get_time_stamp(const InputOptions& options) const {
-  if (options.time_stamp != TimeStamp::kUnknown || !positions_[kTime]) return options.time_stamp;
-  const std::string methods = normalize_spelling(variable_.get_text_attribute("cell_methods"));
-  const std::string name = normalize_spelling(variable_.get_dimensions()[*positions_[kTime]].name);
-  if (contains_any(methods, {"time:mean", name + ":mean"})) return TimeStamp::kUnknownInMean;
-  return contains_any(methods, {"time:point", name + ":point"}) ? TimeStamp::kUnknownInPoint
-                                                                : TimeStamp::kUnknown;
-}
-
 Result<RecordTimes> GriddedVariable::read_record_times(const InputOptions& options,
-                                                       size_t first_index, size_t record_count,
-                                                       Warnings& warnings) const {
-  const Result<Variable> time = get_time_variable();
+                                                       size_t first_index,
+                                                       size_t record_count) const {
+  const Result<Variable> time = get_coordinate_variable(kTime);
   RETURN_IF_ERROR(time);
-  return add_axis_context(kTime, *time,
-                          netcdf::read_record_times(*time, first_index, record_count,
-                                                    get_time_stamp(options), warnings));
-}
-
-Result<Variable> GriddedVariable::get_time_variable() const {
-  Result<Variable> time = get_coordinate_variable(kTime);
-  // Selecting one record with xarray leaves a scalar coordinate.
-  for (const Variable& coordinate : list_auxiliary_coordinates()) {
-    if (!time && get_length(kTime) <= 1 && coordinate.get_dimensions().empty() &&
-        identify_axis({}, coordinate) == kTime &&
-        coordinate.get_text_attribute("standard_name") != "forecast_reference_time") {
-      time = coordinate;
-    }
-  }
-  return time;
-}
-
-Result<std::string> GriddedVariable::read_record_date(const InputOptions& options,
-                                                      Warnings& warnings) const {
-  const Result<Variable> time = get_time_variable();
-  if (!time) return std::string();
-  const auto index = static_cast<size_t>(options.time_indexes ? options.time_indexes->first : 0);
   return add_axis_context(
-      kTime, *time, netcdf::read_record_date(*time, index, get_time_stamp(options), warnings));
+      kTime, *time,
+      netcdf::read_record_times(variable_, *time, options, first_index, record_count));
+}
+
+Result<std::string> GriddedVariable::read_record_date(const InputOptions& options) const {
+  if (!has_time_coordinate()) return std::string();
+  const auto index = static_cast<size_t>(options.time_indexes ? options.time_indexes->first : 0);
+  // The neighbouring records show the length of the interval.
+  const size_t first_index = index == 0 ? 0 : index - 1;
+  const size_t end_index = std::clamp<size_t>(get_length(kTime), 1, index + 2);
+  const Result<RecordTimes> times =
+      read_record_times(options, first_index, end_index - first_index);
+  RETURN_IF_ERROR(times);
+  const Result<double> day_number = locate_single_record(*times, index - first_index, options);
+  RETURN_IF_ERROR(day_number);
+  return format_start_date(times->calendar, *day_number);
 }
 
 std::vector<GriddedVariable::IndexRun> GriddedVariable::compact_indexes(AxisWeights& weights) {

@@ -9,7 +9,7 @@
 #include "netcdf/axis.h"
 #include "netcdf/dataset.h"
 #include "netcdf/input_options.h"
-#include "netcdf/record_centres.h"
+#include "netcdf/record_times.h"
 #include "netcdf/regrid.h"
 
 namespace parareal::netcdf {
@@ -23,11 +23,13 @@ class GriddedVariable {
   // Returns 0 if the variable lacks that axis.
   size_t get_length(AxisKind kind) const;
 
+  bool has_time_coordinate() const { return static_cast<bool>(get_coordinate_variable(kTime)); }
+
   Result<Axis> read_axis(AxisKind kind) const;
   Result<RecordTimes> read_record_times(const InputOptions& options, size_t first_index,
-                                        size_t record_count, Warnings& warnings) const;
+                                        size_t record_count) const;
   // The date of the one record that `options` selects; empty if the file gives it none.
-  Result<std::string> read_record_date(const InputOptions& options, Warnings& warnings) const;
+  Result<std::string> read_record_date(const InputOptions& options) const;
 
   // Reads only the values that `weights` refer to, and changes the weights' indexes from the
   // file's to those of the result.
@@ -50,10 +52,8 @@ class GriddedVariable {
   Result<void> check_horizontal_coordinates() const;
   Error make_dimension_error(const Dimension& dimension) const;
   std::optional<Variable> find_coordinate_variable(const Dimension& dimension) const;
-  Result<void> identify_axes();
+  Result<void> identify_axes(bool may_be_section);
   Result<Variable> get_coordinate_variable(AxisKind kind) const;
-  Result<Variable> get_time_variable() const;
-  TimeStamp get_time_stamp(const InputOptions& options) const;
   Result<void> read_block(const Block& block, Field& field) const;
 
   std::unique_ptr<Dataset> dataset_;

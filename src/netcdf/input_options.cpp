@@ -104,13 +104,13 @@ bool is_longitude_range(const std::vector<double>& limits) {
   return limits.size() == 2 && width > 0 && width <= 360;
 }
 
-TimeStamp read_time_stamp(TableReader& reader) {
+std::optional<TimeStamp> read_time_stamp(TableReader& reader) {
   const std::string text = normalize_spelling(reader.get_text("time_stamp"));
   if (text == "start") return TimeStamp::kStart;
   if (is_one_of(text, {"centre", "center"})) return TimeStamp::kCentre;
   if (text == "end") return TimeStamp::kEnd;
   reader.require(text.empty(), "time_stamp", R"("start", "centre" or "end")");
-  return TimeStamp::kUnknown;
+  return std::nullopt;
 }
 
 std::optional<std::vector<double>> read_missing_values(const json& table, TableReader& reader) {
@@ -139,10 +139,16 @@ std::array<bool, kEdgeNames.size()> read_open_edges(const json& table, TableRead
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
-  TableReader reader(table, "model.inputs." + name,
-                     {"path", "variable", "units", "positive", "time_index", "time_stamp",
-                      "missing_value", "use_valid_range", "edges"});
+  TableReader reader(
+      table, "model.inputs." + name,
+      {"path", "variable", "units", "positive", "time_index", "time_stamp", "period_s", "repeat",
+       "max_gap_days", "missing_value", "allow_missing", "use_valid_range", "edges"});
   const std::string path = reader.get_text("path");
+  Result<std::vector<std::filesystem::path>> paths = expand_path_pattern(job_directory, path);
+  if (!paths) {
+    return make_error(paths.error().code, "model.inputs.{}.path=\"{}\": {}", name, path,
+                      paths.error().message);
+  }
   InputOptions options{.name = name,
                        .path = job_directory / path,
                        .variable = reader.get_text("variable"),
@@ -152,10 +158,15 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                            "time_index", {0, 1e9},
                            "an integer or [first, last], ascending integers", is_index_range)),
                        .time_stamp = read_time_stamp(reader),
+                       .period_s = reader.get_number("period_s", {1, 1e9}),
+                       .repeat = reader.get_boolean("repeat"),
+                       .max_gap_days = reader.get_number("max_gap_days", {0, 1e7}).value_or(0),
+                       .allows_missing = reader.get_boolean("allow_missing").value_or(false),
                        .missing_values = read_missing_values(table, reader),
                        .use_valid_range = reader.get_boolean("use_valid_range"),
-                       .matched_paths = expand_path_pattern(job_directory, path),
-                       .is_edge_open = read_open_edges(table, reader)};
+                       .matched_paths = *std::move(paths),
+                       .is_edge_open = read_open_edges(table, reader),
+                       .are_edges_listed = table.contains("edges")};
   reader.require(!path.empty(), "path", "the path of a NetCDF file");
   reader.require(!options.variable.empty(), "variable", "the name of a variable in the file");
   reader.require(is_one_of(options.positive, {"", "up", "down"}), "positive", R"("up" or "down")");
@@ -163,6 +174,10 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                  "positive", "this key only for bathymetry and surface_heat_flux");
   reader.require(!table.contains("edges") || name == "boundary_temperature", "edges",
                  "this key only for boundary_temperature");
+  for (const char* key : {"repeat", "max_gap_days"}) {
+    reader.require(!table.contains(key) || !is_one_of(name, {"initial_temperature", "bathymetry"}),
+                   key, "this key only for an input that varies in time");
+  }
   RETURN_IF_ERROR(reader.get_status());
   return options;
 }

@@ -24,14 +24,10 @@ struct Interval {
 using Warnings = std::vector<std::string>;
 
 // Where a record's time lies in the interval that the record stands for.
-enum class TimeStamp {
-  kUnknown,
-  kUnknownInMean,   // The file says that the records are means.
-  kUnknownInPoint,  // The file says that they are instants, which time bounds override.
-  kStart,
-  kCentre,
-  kEnd
-};
+enum class TimeStamp { kStart, kCentre, kEnd };
+
+inline constexpr std::string_view kTimeStampAdvice =
+    R"(set time_stamp = "start", "centre" or "end" to say where in its interval a record is stamped)";
 
 inline constexpr std::array<std::string_view, 4> kEdgeNames = {"south", "north", "west", "east"};
 
@@ -42,12 +38,19 @@ struct InputOptions {
   std::string units;     // Overrides the variable's attribute if not empty.
   std::string positive;  // "up", "down" or empty.
   std::optional<Interval> time_indexes;
-  TimeStamp time_stamp = TimeStamp::kUnknown;
+  std::optional<TimeStamp> time_stamp;
+  std::optional<double> period_s;  // Over which each value is averaged or accumulated.
+  std::optional<bool> repeat;
+  double max_gap_days = 0;
+  bool allows_missing = false;
   // In the file's units. If it is set, undeclared fill values are not inferred.
   std::optional<std::vector<double>> missing_values = {};
   std::optional<bool> use_valid_range = {};
   std::vector<std::filesystem::path> matched_paths;  // At least one.
   std::array<bool, kEdgeNames.size()> is_edge_open;
+  bool are_edges_listed = false;
+
+  bool has_wildcards() const { return matched_paths.front() != path; }
 };
 
 struct Region {

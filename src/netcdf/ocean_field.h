@@ -1,4 +1,4 @@
-// One input of ocean-heat: its meaning, and its conversion to the model's grid and units.
+// One input of ocean-heat: its meaning, its files and the layout of its array.
 #pragma once
 
 #include <array>
@@ -29,6 +29,12 @@ struct OceanFieldType {
   // The shape is part of a job's digest, and stored jobs have steady currents without a time axis.
   bool has_time_axis(size_t record_count) const {
     return can_vary_in_time && (!has_depth || record_count > 1);
+  }
+
+  std::string_view get_missing_value_meaning() const {
+    if (quantity == Quantity::kSpeed) return "no current";
+    if (is_on_edges) return "a wall at the surface, and the value above it elsewhere";
+    return can_vary_in_time ? "the nearest value" : "land";
   }
 };
 
@@ -63,13 +69,21 @@ Result<void> check_input_size(std::span<const int64_t> shape, bool can_split = f
 // Omits the axes that arrays of this type lack.
 std::vector<int64_t> get_array_shape(const OceanFieldType& type, const Shape& shape);
 
-struct OceanRecords {
-  RegriddedField field;
-  std::vector<double> times;  // Of each record, as in make_record_axis.
+// An input on edges has one row, which holds all edges.
+Shape get_field_shape(const OceanFieldType& type, const TargetGrid& grid, size_t record_count);
+
+// A rectangle of the grid's columns.
+struct GridWindow {
+  IndexRange y;
+  IndexRange x;
+
+  size_t count_columns() const { return y.count * x.count; }
 };
 
-// Bathymetry is positive down and missing on land. `bathymetry` is the job's, or null.
-Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                      const RegriddedField* bathymetry, Warnings& warnings);
+GridWindow get_full_window(const TargetGrid& grid);
+GridWindow get_edge_window(const TargetGrid& grid, size_t edge_index);
+
+// Returns the column index, y * nx + x, of each point of one level of an input.
+std::vector<size_t> list_columns(const OceanFieldType& type, const TargetGrid& grid);
 
 }  // namespace parareal::netcdf

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "netcdf/ocean_field.h"
+#include "netcdf/field_reader.h"
 #include "netcdf/target_grid.h"
 #include "netcdf/value_mask.h"
 
@@ -68,25 +68,26 @@ TargetGrid get_existing_grid(const InputArrays& arrays) {
   return grid;
 }
 
-std::optional<RegriddedField> get_existing_bathymetry(const InputArrays& arrays) {
-  if (!arrays.contains("bathymetry")) return std::nullopt;
-  RegriddedField bathymetry{{}, arrays.at("bathymetry").values, {}};
-  for (const double depth_m : bathymetry.values) {
-    bathymetry.valid_fractions.push_back(depth_m > 0 ? 1 : 0);
+BasinInputs get_existing_basin(const InputArrays& arrays) {
+  BasinInputs basin{};
+  if (arrays.contains("bathymetry")) basin.bathymetry.values = arrays.at("bathymetry").values;
+  for (const double depth_m : basin.bathymetry.values) {
+    basin.bathymetry.valid_fractions.push_back(depth_m > 0 ? 1 : 0);
   }
-  return bathymetry;
+  if (arrays.contains("initial_temperature")) {
+    basin.initial_temperature = arrays.at("initial_temperature").values;
+  }
+  return basin;
 }
 
-void read_initial_date(const OceanField& field, ModelInputs& inputs) {
-  Warnings warnings;
-  const Result<std::string> date = field.source.read_record_date(field.options, warnings);
-  if (date) {
-    inputs.initial_date = *date;
-  } else {
-    warnings.push_back(fmt::format("{}. The run starts on 1 January unless model.start_date is set",
-                                   date.error().message));
-  }
-  append_warnings(field.options, warnings, inputs.initial_date_warnings);
+Result<std::string> read_initial_date(const OceanField& field) {
+  Result<std::string> date = field.source.read_record_date(field.options);
+  if (date) return date;
+  return add_input_context(
+      field.options,
+      make_error(date.error().code,
+                 "set model.start_date, because the date of the record is unknown: {}",
+                 date.error().message));
 }
 
 Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
@@ -99,35 +100,38 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
                                       : get_existing_grid(existing_arrays);
   RETURN_IF_ERROR(grid);
 
-  // The bathymetry shows which values of the other fields lie on land.
+  // The bathymetry and the initial temperature show which values of the other fields lie on land.
   const auto is_bathymetry = [](const OceanField& field) {
     return field.type.name == "bathymetry";
   };
   std::ranges::stable_partition(*fields, is_bathymetry);
-  std::optional<RegriddedField> bathymetry = get_existing_bathymetry(existing_arrays);
+  BasinInputs basin = get_existing_basin(existing_arrays);
   for (const OceanField& field : *fields) {
     Warnings warnings;
-    Result<OceanRecords> records =
-        read_ocean_field(field, *grid, bathymetry ? &*bathymetry : nullptr, warnings);
+    Result<OceanRecords> records = read_ocean_field(field, *grid, basin, warnings);
     if (!records) return add_input_context(field.options, records.error());
     append_warnings(field.options, warnings, inputs.warnings);
-    if (is_bathymetry(field)) bathymetry = records->field;
-    if (field.type.name == "initial_temperature") read_initial_date(field, inputs);
+    if (is_bathymetry(field)) basin.bathymetry = records->field;
     if (field.type.has_time_axis(records->times.size())) {
       inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
     }
     inputs.arrays[field.options.name] = {get_array_shape(field.type, records->field.shape),
                                          std::move(records->field.values)};
+    if (field.type.name == "initial_temperature") {
+      basin.initial_temperature = inputs.arrays[field.options.name].values;
+      inputs.initial_date = read_initial_date(field);
+    }
   }
   return inputs;
 }
 
 Result<InputArray> read_plain_input(const InputOptions& options, Warnings& warnings) {
   if (!options.units.empty() || !options.positive.empty() || options.time_indexes ||
-      options.time_stamp != TimeStamp::kUnknown) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the keys units, positive, time_index and time_stamp apply only to ocean-heat");
+      options.time_stamp || options.period_s || options.repeat || options.max_gap_days > 0 ||
+      options.allows_missing) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the keys units, positive, time_index, time_stamp, period_s, repeat, "
+                      "max_gap_days and allow_missing apply only to ocean-heat");
   }
   if (options.matched_paths.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument,

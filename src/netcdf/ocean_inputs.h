@@ -23,9 +23,9 @@ using InputArrays = std::map<std::string, InputArray>;
 struct ModelInputs {
   InputArrays arrays;
   std::vector<std::string> warnings;
-  // Of the record of initial_temperature, as a model.start_date; empty if it has none.
-  std::string initial_date;
-  std::vector<std::string> initial_date_warnings;  // They apply only to a job that uses the date.
+  // Of the record of initial_temperature, as a model.start_date; empty if it has none. An error
+  // applies only to a job that uses the date.
+  Result<std::string> initial_date = std::string();
 };
 
 // Reads the inputs of `model_table`, a job's [model] table, and removes the keys `inputs` and
@@ -35,8 +35,9 @@ struct ModelInputs {
 // the result also holds that grid's coordinates (docs/netcdf.md). Any other model receives each
 // variable unpacked, in the file's axis order and units.
 //
-// If `grid` is not empty, it holds an earlier run's longitude, latitude and optionally depth and
-// bathymetry. The fields are then converted to that grid, and the result holds only them.
+// If `grid` is not empty, it holds an earlier run's longitude, latitude and optionally depth,
+// bathymetry and initial temperature. The fields are then converted to that grid, and the result
+// holds only them.
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
                                       const InputArrays& grid = {});

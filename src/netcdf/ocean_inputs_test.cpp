@@ -201,7 +201,7 @@ TEST_F(InputsTest, FineBathymetryIsAveragedOverTheWaterOfEachCell) {
   EXPECT_THAT(read_values("bathymetry"), ElementsAre(IsNan(), 87, 96, IsNan(), 87, 96));
 }
 
-TEST_F(InputsTest, OnlyRecordsOfOneYearBecomeAnAnnualCycleFromJanuary) {
+TEST_F(InputsTest, OnlyRepeatedRecordsBecomeAnAnnualCycleFromJanuary) {
   // Monthly means from July 1999.
   TestFile file = make_surface_file(
       "degC", [](TestPoint& point) { return std::fmod(std::floor(point["time"] / 30.5) + 6, 12); });
@@ -211,6 +211,8 @@ TEST_F(InputsTest, OnlyRecordsOfOneYearBecomeAnAnnualCycleFromJanuary) {
   input["time_index"] = {0, 5};
   EXPECT_NEAR(read_values("surface_temperature_times").back(), 1999 + 349.5 / 365, 1e-9);
   input["time_index"] = {12, 23};
+  EXPECT_NEAR(read_values("surface_temperature_times").back(), 2001 + 166.0 / 365, 1e-9);
+  input["repeat"] = true;
   const InputArray cycle = read_inputs()->at("surface_temperature");
   ASSERT_THAT(cycle.shape, ElementsAre(12, 2, 3));
   for (int month = 0; month < 12; ++month) EXPECT_EQ(cycle.values[month * 6], month);
@@ -222,13 +224,12 @@ TEST_F(InputsTest, RecordsKeepTheirValuesAndTheirTimesOfYear) {
   TestFile file = make_surface_file("degC", [](TestPoint& point) { return point["time"] / 9; });
   file.axes.push_back(
       {"time", {0, 90, 180, 270}, {{"units", "days since 1-1-1"}, {"calendar", "360_day"}}});
-  add_input("surface_temperature", file);
+  add_input("surface_temperature", file)["repeat"] = true;
   const std::vector<double> values = read_values("surface_temperature");
   EXPECT_THAT((std::vector{values[0], values[6], values[12], values[18]}),
               ElementsAre(0, 10, 20, 30));
   EXPECT_THAT(read_values("surface_temperature_times"),
               Pointwise(DoubleNear(1e-6), {0.0, 90.0 / 365, 181.0 / 365, 273.0 / 365}));
-  EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("set time_stamp")));
 }
 
 TEST_F(InputsTest, SurfaceTemperatureOfAVolumeIsItsShallowestLevel) {

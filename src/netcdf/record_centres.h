@@ -4,26 +4,32 @@
 #include <vector>
 
 #include "netcdf/input_options.h"
-#include "netcdf/time_units.h"
+#include "netcdf/record_times.h"
 
 namespace parareal::netcdf {
 
-struct RecordTimes {
-  DecodedTimes stamps;
-  std::vector<double> bounds;  // Day numbers [record][2], or empty.
-  TimeStamp time_stamp;
-  bool has_first_record;  // Of the file.
+struct RecordCentre {
+  double day_number;
+  double width_days = 0;  // Of the record's bounds, if they give the centre.
 };
 
 struct RecordCentres {
-  DecodedTimes times;
+  Calendar calendar;
+  std::vector<RecordCentre> records;
+  double spacing_days;  // The median between distinct stamps; 0 if there is only one.
   // The records are means over several years, so only their times of year are meaningful.
-  bool is_climatology = false;
+  bool is_climatology;
 };
 
-// Returns 0 for a single time.
+// Ignores repeated times, and returns 0 if all are equal.
 double compute_median_spacing(std::vector<double> times);
 
-RecordCentres locate_record_centres(const RecordTimes& records, Warnings& warnings);
+// Fails if a record is a mean and neither its file nor `options` give its interval.
+Result<RecordCentres> locate_record_centres(const RecordTimes& times, const InputOptions& options);
+
+// Returns the day number of one record of `times`. The other records can turn a refusal into a
+// result, but do not change a result.
+Result<double> locate_single_record(const RecordTimes& times, size_t index,
+                                    const InputOptions& options);
 
 }  // namespace parareal::netcdf

@@ -52,7 +52,8 @@ std::vector<Weight> compute_overlap_weights(std::span<const double> edges, doubl
 
 Result<void> check_coverage(AxisKind kind, std::span<const double> edges,
                             std::span<const double> target) {
-  const double margin = kMatchFraction * (edges[1] - edges[0]);
+  // A single point has no cell, and may have been rounded to float.
+  const double margin = edges[1] > edges[0] ? kMatchFraction * (edges[1] - edges[0]) : 1e-4;
   const double start = kind == kDepth ? 0 : edges.front();
   if (target.front() >= start - margin && target.back() <= edges.back() + margin) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -108,20 +109,21 @@ std::vector<size_t> list_source_indexes(const AxisWeights& weights) {
 }
 
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
-                                    std::span<const double> target) {
+                                    std::span<const double> target, IndexRange range) {
+  const std::vector<double> target_edges = compute_edges(target);
+  target = target.subspan(range.first, range.count);
   const Axis axis =
       kind == kLongitude ? align_longitude_axis(source, target.front(), target.back()) : source;
   std::vector<double> edges = compute_edges(axis.coordinates);
   if (!axis.bounds.empty()) edges.back() = std::max(edges.back(), axis.bounds.back().second);
   RETURN_IF_ERROR(check_coverage(kind, edges, target));
-  const std::vector<double> target_edges = compute_edges(target);
 
   AxisWeights weights(target.size());
   for (size_t index = 0; index < target.size(); ++index) {
-    const double start = target_edges[index];
-    const double end = target_edges[index + 1];
+    const double start = target_edges[range.first + index];
+    const double end = target_edges[range.first + index + 1];
     const size_t cell = find_cell(edges, target[index]);
-    const bool is_averaged = (kind == kLatitude || kind == kLongitude) &&
+    const bool is_averaged = (kind == kLatitude || kind == kLongitude) && edges.size() > 2 &&
                              end - start > 1.5 * (edges[cell + 1] - edges[cell]);
     weights[index] = is_averaged ? compute_overlap_weights(edges, start, end)
                                  : compute_linear_weights(axis.coordinates, target[index]);

@@ -20,6 +20,11 @@ struct Weight {
 using AxisWeights = std::vector<std::vector<Weight>>;
 using GridWeights = std::array<AxisWeights, kAxisKindCount>;
 
+struct IndexRange {
+  size_t first;
+  size_t count;
+};
+
 using Shape = std::array<size_t, kAxisKindCount>;
 
 // A row-major array whose axes are in canonical order.
@@ -38,13 +43,13 @@ struct RegriddedField {
 // Returns the distinct indexes of `weights`, ascending.
 std::vector<size_t> list_source_indexes(const AxisWeights& weights);
 
-// Returns weights whose indexes are file indexes of `source`. Fails if a target point lies outside
-// the source's outermost cells.
+// Returns the weights of the points in `range` of `target`, with file indexes of `source`. Fails if
+// one lies outside the source's outermost cells.
 //
 // A target point that coincides with a source point copies it, and others are interpolated
 // linearly. A target cell that spans several source cells is their mean, except in depth.
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
-                                    std::span<const double> target);
+                                    std::span<const double> target, IndexRange range);
 
 // A target point is missing if missing source points hold more than half of its weight.
 RegriddedField apply_weights(const Field& source, const GridWeights& weights);

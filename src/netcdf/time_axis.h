@@ -1,27 +1,21 @@
-// The time of each record of a variable. A mean lies at the centre of the interval that it
-// averages, wherever the file stamps it.
+// The times of records in the model's calendar of 365 days.
 #pragma once
 
 #include <string>
 
 #include "common/result.h"
 #include "netcdf/axis.h"
-#include "netcdf/dataset.h"
 #include "netcdf/input_options.h"
 #include "netcdf/record_centres.h"
 
 namespace parareal::netcdf {
 
-// Reads consecutive records of the coordinate variable `time`.
-Result<RecordTimes> read_record_times(const Variable& time, size_t first_index, size_t record_count,
-                                      TimeStamp time_stamp, Warnings& warnings);
+// Returns the axis of records with at least two distinct stamps, in years of the model: an annual
+// cycle in [0, 1) if they repeat, and otherwise with their years. It has no gap. Duplicates have
+// equal coordinates, and daily or shorter records of 29 February are omitted.
+Result<Axis> make_record_axis(const RecordCentres& centres, const InputOptions& options);
 
-// Returns the axis of at least two records, in years of the model. If they cover one year exactly
-// once, they are an annual cycle in [0, 1). Otherwise they keep their years, and must have no gap.
-Result<Axis> make_record_axis(const RecordTimes& times, Warnings& warnings);
-
-// Returns the date of one record as a valid model.start_date.
-Result<std::string> read_record_date(const Variable& time, size_t index, TimeStamp time_stamp,
-                                     Warnings& warnings);
+// Returns a valid model.start_date.
+std::string format_start_date(const Calendar& calendar, double day_number);
 
 }  // namespace parareal::netcdf

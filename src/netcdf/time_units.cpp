@@ -18,6 +18,8 @@ struct TimeDecoder {
   std::string expected_values;
   // Returns the day number of a valid value.
   std::function<std::optional<double>(double)> decode;
+  bool are_times_of_year = false;
+  bool are_centres = false;
 };
 
 Result<Calendar> parse_calendar(const std::string& name) {
@@ -94,11 +96,13 @@ Result<TimeDecoder> make_offset_decoder(const std::string& units, Calendar calen
 }
 
 TimeDecoder make_cycle_decoder(Calendar calendar, double unit_days) {
-  return {calendar, "a time within 250000 years of the cycle's start", [=](double time) {
+  return {calendar, "a time within 250000 years of the cycle's start",
+          [=](double time) {
             return std::abs(time * unit_days) < kMaxOffsetDays
                        ? std::optional(calendar.get_day_number({}) + time * unit_days)
                        : std::nullopt;
-          }};
+          },
+          /*are_times_of_year=*/true};
 }
 
 bool is_ordinal(double value, int maximum) {
@@ -107,21 +111,25 @@ bool is_ordinal(double value, int maximum) {
 
 TimeDecoder make_month_decoder() {
   constexpr Calendar kCalendar(Calendar::kNoLeap);
-  return {kCalendar, fmt::format("{}, or month numbers 1 to 12", kExampleUnits), [=](double month) {
+  return {kCalendar, fmt::format("{}, or month numbers 1 to 12", kExampleUnits),
+          [=](double month) {
             return is_ordinal(month, 12)
                        ? std::optional(kCalendar.convert_from_month_number(12 + month - 0.5))
                        : std::nullopt;
-          }};
+          },
+          /*are_times_of_year=*/true, /*are_centres=*/true};
 }
 
 TimeDecoder make_day_of_year_decoder(size_t length) {
   const Calendar calendar(length == 360   ? Calendar::k360Day
                           : length == 366 ? Calendar::kAllLeap
                                           : Calendar::kNoLeap);
-  return {calendar, "days of the year 1 to 366", [=](double day) {
+  return {calendar, "days of the year 1 to 366",
+          [=](double day) {
             return is_ordinal(day, 366) ? std::optional(calendar.get_day_number({}) + day - 0.5)
                                         : std::nullopt;
-          }};
+          },
+          /*are_times_of_year=*/true, /*are_centres=*/true};
 }
 
 TimeDecoder make_digit_decoder(Calendar calendar) {
@@ -141,7 +149,8 @@ TimeDecoder make_year_month_decoder(Calendar calendar) {
     return calendar.convert_from_month_number(12 * std::floor(time / 100) + std::fmod(time, 100) -
                                               0.5);
   };
-  return {calendar, fmt::format("{}, or months as YYYYMM", kExampleUnits), decode};
+  return {calendar, fmt::format("{}, or months as YYYYMM", kExampleUnits), decode,
+          /*are_times_of_year=*/false, /*are_centres=*/true};
 }
 
 Result<TimeDecoder> make_decoder(const TimeEncoding& encoding, double first_time) {
@@ -177,7 +186,7 @@ Result<TimeDecoder> make_decoder(const TimeEncoding& encoding, double first_time
 Result<DecodedTimes> decode_times(std::span<const double> times, const TimeEncoding& encoding) {
   const Result<TimeDecoder> decoder = make_decoder(encoding, times.front());
   RETURN_IF_ERROR(decoder);
-  DecodedTimes result{decoder->calendar, {}};
+  DecodedTimes result{decoder->calendar, {}, decoder->are_times_of_year, decoder->are_centres};
   for (const double time : times) {
     const std::optional<double> day_number = decoder->decode(time);
     if (!day_number) {

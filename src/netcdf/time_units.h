@@ -22,6 +22,8 @@ struct TimeEncoding {
 struct DecodedTimes {
   Calendar calendar;
   std::vector<double> day_numbers;
+  bool are_times_of_year = false;
+  bool are_centres = false;  // Of the months or days that the values name.
 };
 
 // Accepts "UNIT since DATE", dates as YYYYMMDD or YYYYMM, month numbers, days of the year and

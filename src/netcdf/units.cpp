@@ -1,6 +1,8 @@
 #include "netcdf/units.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <optional>
+#include <regex>
 
 #include "netcdf/text.h"
 
@@ -46,14 +48,40 @@ std::optional<UnitConversion> parse_speed(std::string_view text) {
   return std::nullopt;
 }
 
-std::optional<UnitConversion> parse_heat_flux(std::string_view text) {
-  for (const std::string_view prefix : {"watts", "watt", "w"}) {
-    if (remove_prefix(text, prefix) &&
-        is_one_of(text, {"/m2", "/m²", "m-2", "/meter2", "meter-2", "/metre2", "metre-2"})) {
-      return UnitConversion{};
-    }
-  }
+std::optional<UnitConversion> parse_heat_flux(const std::string& text) {
+  static const std::string kMetre = "m(et(er|re)s?)?";
+  static const std::string kSecond = "s(ec(onds?)?)?";
+  static const std::string kPerArea =
+      fmt::format("((/|per)({0}(2|squared)|sq(uare)?{0})|{0}-2)", kMetre);
+  static const std::string kPerTime = fmt::format("((/|per){0}|{0}-1)", kSecond);
+  static const std::regex kFlux(
+      fmt::format("(w|watts?){0}|(j|joules?)({0}{1}|{1}{0}|/m2s|/sm2)", kPerArea, kPerTime));
+  static const std::regex kEnergy(
+      fmt::format("(j|joules?|(w|watt){1}){0}|wm-2s", kPerArea, kSecond));
+  // std::regex recurses once per character.
+  if (text.size() > 100) return std::nullopt;
+  if (std::regex_match(text, kFlux)) return UnitConversion{};
+  if (std::regex_match(text, kEnergy)) return UnitConversion{.is_accumulated = true};
   return std::nullopt;
+}
+
+// Also removes typography: "W·m⁻²", "W m^{-2}" and "W m-2" give the same text.
+std::string normalize_units(std::string units) {
+  for (const auto& [symbol, replacement] :
+       std::initializer_list<std::pair<const char*, const char*>>{{"⁻", "-"},
+                                                                  {"−", "-"},
+                                                                  {"–", "-"},
+                                                                  {"¹", "1"},
+                                                                  {"²", "2"},
+                                                                  {"·", ""},
+                                                                  {"⋅", ""},
+                                                                  {"\u00a0", ""}}) {
+    boost::replace_all(units, symbol, replacement);
+  }
+  std::erase_if(units, [](char character) {
+    return std::string_view("(){}[]$").find(character) != std::string_view::npos;
+  });
+  return normalize_spelling(std::move(units));
 }
 
 Result<UnitConversion> require_conversion(const std::optional<UnitConversion>& conversion,
@@ -65,7 +93,7 @@ Result<UnitConversion> require_conversion(const std::optional<UnitConversion>& c
 }  // namespace
 
 Result<UnitConversion> parse_units(Quantity quantity, const std::string& units) {
-  const std::string text = normalize_spelling(units);
+  const std::string text = normalize_units(units);
   if (quantity == Quantity::kTemperature) {
     return require_conversion(parse_temperature(text), units, "a temperature in degC, K or degF");
   }
@@ -73,7 +101,8 @@ Result<UnitConversion> parse_units(Quantity quantity, const std::string& units) 
     return require_conversion(parse_length(text), units, "a length in m, km, cm or mm");
   }
   if (quantity == Quantity::kHeatFlux) {
-    return require_conversion(parse_heat_flux(text), units, "a heat flux in W/m^2");
+    return require_conversion(parse_heat_flux(text), units,
+                              "a heat flux in W/m^2, or its accumulation in J/m^2");
   }
   return require_conversion(parse_speed(text), units, "a speed in m/s, cm/s or mm/s");
 }

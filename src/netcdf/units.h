@@ -16,6 +16,7 @@ struct UnitConversion {
   double multiplier = 1;
   double divisor = 1;
   double offset = 0;
+  bool is_accumulated = false;  // The result is in J/m^2 instead of W/m^2.
 };
 
 Result<UnitConversion> parse_units(Quantity quantity, const std::string& units);

@@ -1,23 +1,19 @@
 // Recognizes files that store 0 on land without declaring it as a missing value.
 #pragma once
 
-#include <span>
-
+#include "common/result.h"
 #include "netcdf/regrid.h"
+#include "netcdf/units.h"
+#include "netcdf/water_mask.h"
 
 namespace parareal::netcdf {
 
-// One variable on the model's grid, converted with its zeros as values and as missing values.
-struct ZeroComparison {
-  const RegriddedField& with_zeros;
-  const RegriddedField& without_zeros;
-
-  // Whether most values on land and below the floor are 0, and most values in the water are not.
-  // `depths_m` is empty for a surface field.
-  bool are_zeros_on_land(const RegriddedField& bathymetry, std::span<const double> depths_m) const;
-
-  // The share of zeros among the values.
-  double compute_zero_share() const;
-};
+// Takes records on the model's grid, converted with their zeros as values and as missing values.
+// Returns them without the zeros that stand for land, which would enter coastal means, and with
+// those in the water. Fails if a zero could be either. `has_missing_values` shows that the file has
+// another way to mark land.
+Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
+                                            const WaterMask& mask, Quantity quantity,
+                                            bool has_missing_values);
 
 }  // namespace parareal::netcdf

@@ -38,11 +38,12 @@ Result<void> check_record_coverage(const Parameters& parameters, const Inputs& i
         year <= times.back() + kMaxExtrapolation * (times.back() - times[times.size() - 2])) {
       continue;
     }
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "model.inputs.{} has records from {} to {}, but step {} lies at {}; expected "
-        "records that cover the run: add records, or change model.start_date or steps",
-        name, format_year(times[0]), format_year(times.back()), step_index, format_year(year));
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{} has records from {} to {}, but step {} lies at {}; expected "
+                      "records that cover the run: add records, change model.start_date or steps, "
+                      "or give the input one year of records and repeat = true",
+                      name, format_year(times[0]), format_year(times.back()), step_index,
+                      format_year(year));
   }
   return {};
 }

@@ -28,8 +28,9 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
                                                     const netcdf::InputArrays& grid) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
-      std::ranges::copy(netcdf::expand_path_pattern(job_directory, input["path"]),
-                        std::back_inserter(job.input_paths));
+      // read_model_inputs reports an error, with the name of the input.
+      const auto paths = netcdf::expand_path_pattern(job_directory, input["path"]);
+      if (paths) std::ranges::copy(*paths, std::back_inserter(job.input_paths));
     }
   }
   json selection = extract_selection(model_table);

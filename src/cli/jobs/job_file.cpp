@@ -62,7 +62,7 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
         caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
     warnings = inputs->warnings;
-    apply_initial_date(*inputs, document, warnings);
+    RETURN_IF_ERROR(apply_initial_date(*inputs, document));
     if (continuation) RETURN_IF_ERROR(apply_continuation(*std::move(continuation), document, job));
   }
   Result<pb::Job> parsed_job = parse_job(document);

@@ -131,7 +131,7 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job, const json&
       model_table.contains(json::json_pointer("/inputs/initial_temperature"))) {
     return {};
   }
-  const KeySet grid_names{"longitude", "latitude", "depth", "bathymetry"};
+  const KeySet grid_names{"longitude", "latitude", "depth", "bathymetry", "initial_temperature"};
   netcdf::InputArrays grid;
   for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
     if (!grid_names.contains(input.name())) continue;

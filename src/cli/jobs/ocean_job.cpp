@@ -9,15 +9,14 @@ namespace parareal::cli {
 
 using nlohmann::json;
 
-void apply_initial_date(const netcdf::ModelInputs& inputs, json& document,
-                        std::vector<std::string>& warnings) {
+Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& document) {
   if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0 ||
       document.value("continue_from", json()).is_string()) {
-    return;
+    return {};
   }
-  if (!inputs.initial_date.empty()) document["model"]["start_date"] = inputs.initial_date;
-  warnings.insert(warnings.end(), inputs.initial_date_warnings.begin(),
-                  inputs.initial_date_warnings.end());
+  RETURN_IF_ERROR(inputs.initial_date);
+  if (!inputs.initial_date->empty()) document["model"]["start_date"] = *inputs.initial_date;
+  return {};
 }
 
 std::vector<std::string> find_ineffective_keys(const json& given_table, const json& model_table) {

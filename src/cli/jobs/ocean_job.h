@@ -11,8 +11,7 @@ namespace parareal::cli {
 
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
 // its own clock: a start_date, a first_step or a run that it continues.
-void apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document,
-                        std::vector<std::string>& warnings);
+Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document);
 
 // Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
 // affect the result. `model_table` is that table with its inputs and continuation resolved.

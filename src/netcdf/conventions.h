@@ -1,0 +1,40 @@
+// What the attributes of a variable say about its values, by the conventions of CF, COARDS, Ferret,
+// cdo and ECMWF.
+#pragma once
+
+#include <optional>
+
+#include "common/result.h"
+#include "netcdf/dataset.h"
+#include "netcdf/input_options.h"
+
+namespace parareal::netcdf {
+
+enum class TimeMethod {
+  kUndeclared,
+  kInstant,
+  kGribInstant,  // Tools keep this attribute when they compute daily or monthly means.
+  kMean,
+  kMeanBeforeStamp,  // A GRIB mean or an accumulation, unless a tool has resampled it.
+};
+
+// The key `units`, or else the attribute.
+std::string get_units(const Variable& variable, const InputOptions& options);
+// Whether the units are those of an energy per area.
+bool is_accumulated(const Variable& variable, const InputOptions& options);
+
+// `time` is the time coordinate of `variable`.
+TimeMethod identify_time_method(const Variable& variable, const Variable& time,
+                                const InputOptions& options);
+bool is_declared_climatology(const Variable& variable, const Variable& time);
+
+// Returns the divisor that converts an energy per area to a flux. `record_period_s` is that of the
+// time axis, or 0 if it gives none.
+Result<double> find_accumulation_period_s(const Variable& variable, const InputOptions& options,
+                                          double record_period_s);
+
+// Both return 1 if values are positive down, and -1 if up.
+Result<double> find_flux_sign(const Variable& variable, const InputOptions& options);
+std::optional<double> find_depth_sign(const Variable& variable, const InputOptions& options);
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,143 @@
+#include "netcdf/field_reader.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "netcdf/field_converter.h"
+#include "netcdf/missing_values.h"
+#include "netcdf/record_selection.h"
+
+namespace parareal::netcdf {
+namespace {
+
+constexpr size_t kMaxBatchValueCount = size_t{1} << 24;
+
+// The number of leading records that share a file and a conversion, from 1 to `max_count`.
+size_t count_batch_records(std::span<const SelectedRecord> records, size_t max_count) {
+  size_t count = 1;
+  while (count < std::min(max_count, records.size()) && records[count].path == records[0].path &&
+         records[count].period_s == records[0].period_s) {
+    ++count;
+  }
+  return count;
+}
+
+// Records by ascending time. Those at one time become one record.
+class RecordList {
+ public:
+  // `precision` bounds the error with which the file stores `values`.
+  Result<void> add_record(const SelectedRecord& record, std::span<const double> values,
+                          double precision) {
+    if (records_.empty() || record.time != records_.back().time) {
+      records_.push_back(record);
+      values_.insert(values_.end(), values.begin(), values.end());
+      last_precision_ = precision;
+      return {};
+    }
+    const std::span merged = std::span(values_).last(values.size());
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (std::isnan(merged[index])) merged[index] = values[index];
+      if (!(std::abs(merged[index] - values[index]) > last_precision_ + precision)) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "two records lie at {} and differ: {} has {:g} where {} has {:g}; exclude "
+          "one with `path` or time_index, or set time_stamp if their intervals differ",
+          record.date, format_record(records_.back()), merged[index], format_record(record),
+          values[index]);
+    }
+    return {};
+  }
+
+  const std::vector<SelectedRecord>& get_records() const { return records_; }
+  std::vector<double>& get_values() { return values_; }
+
+ private:
+  std::vector<SelectedRecord> records_;
+  std::vector<double> values_;
+  double last_precision_ = 0;
+};
+
+// ERA5-Land and some forecasts accumulate from 00:00, with the attributes of hourly accumulations.
+// Their magnitude grows through the day and drops in the record that ends at 01:00.
+Result<void> check_hourly_accumulations(std::span<const SelectedRecord> records,
+                                        std::span<const double> values) {
+  const size_t value_count = values.size() / records.size();
+  std::vector<double> magnitudes(records.size());
+  for (size_t index = 0; index < records.size(); ++index) {
+    for (const double value : values.subspan(index * value_count, value_count)) {
+      if (!std::isnan(value)) magnitudes[index] += std::abs(value);
+    }
+    if (index < 24 || !records[index].date.ends_with("00:30:00")) continue;
+    const std::span day = std::span(magnitudes).subspan(index - 24, 24);
+    if (day.back() >
+        std::max({4 * magnitudes[index], 4 * day.front(), std::ranges::max(day) / 2})) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the values grow for a day and restart in {}, like accumulations since "
+                        "00:00; subtract from each record the previous one of its day, or set "
+                        "period_s = 3600 if each holds one hour",
+                        format_record(records[index]));
+    }
+  }
+  return {};
+}
+
+Result<OceanRecords> read_records(const OceanField& field, const TargetGrid& grid,
+                                  const BasinInputs& basin, Warnings& warnings) {
+  const Result<std::vector<SelectedRecord>> records = select_records(field);
+  RETURN_IF_ERROR(records);
+  OceanRecords result;
+  std::ranges::transform(*records, std::back_inserter(result.times), &SelectedRecord::time);
+  result.times.erase(std::ranges::unique(result.times).begin(), result.times.end());
+  result.field.shape = get_field_shape(field.type, grid, result.times.size());
+  RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape),
+                                   /*can_split=*/field.type.quantity == Quantity::kSpeed));
+  RETURN_IF_ERROR(
+      check_input_size(std::vector{std::ssize(grid[kLatitude]), std::ssize(grid[kLongitude])}));
+  const WaterMask mask = make_water_mask(field.type, grid, basin);
+  RecordList list;
+  list.get_values().reserve(count_values(result.field.shape));
+  for (std::span remaining(*records); !remaining.empty();) {
+    const std::span batch =
+        remaining.first(count_batch_records(remaining, kMaxBatchValueCount / mask.size()));
+    ConvertedRecords part;
+    RETURN_IF_ERROR(visit_file(field, batch[0].path, [&](const OceanField& file) -> Result<void> {
+      Result<ConvertedRecords> converted = convert_records(file, batch, grid, mask, warnings);
+      RETURN_IF_ERROR(converted);
+      part = *std::move(converted);
+      return {};
+    }));
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const std::span values =
+          std::span(part.field.values).subspan(index * mask.size(), mask.size());
+      RETURN_IF_ERROR(list.add_record(batch[index], values, part.precision));
+    }
+    if (field.type.quantity == Quantity::kLength) {
+      result.field.valid_fractions = std::move(part.field.valid_fractions);
+    }
+    remaining = remaining.subspan(batch.size());
+  }
+  RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
+  if (records->front().period_s == 3600 && !field.options.period_s) {
+    RETURN_IF_ERROR(check_hourly_accumulations(list.get_records(), list.get_values()));
+  }
+  result.field.values = std::move(list.get_values());
+  return result;
+}
+
+}  // namespace
+
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const BasinInputs& basin, Warnings& warnings) {
+  Result<OceanRecords> result = read_records(field, grid, basin, warnings);
+  std::set<std::string> distinct_warnings;
+  std::erase_if(warnings,
+                [&](const std::string& text) { return !distinct_warnings.insert(text).second; });
+  if (result || warnings.empty()) return result;
+  return make_error(result.error().code, "{} ({})", result.error().message,
+                    fmt::join(warnings, "; "));
+}
+
+}  // namespace parareal::netcdf

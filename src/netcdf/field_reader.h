@@ -1,0 +1,21 @@
+// Assembles one input of ocean-heat from the records of its files.
+#pragma once
+
+#include <vector>
+
+#include "common/result.h"
+#include "netcdf/ocean_field.h"
+#include "netcdf/water_mask.h"
+
+namespace parareal::netcdf {
+
+struct OceanRecords {
+  RegriddedField field;       // Only bathymetry has valid fractions.
+  std::vector<double> times;  // Of each record, as in make_record_axis.
+};
+
+// Bathymetry is positive down and missing on land.
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const BasinInputs& basin, Warnings& warnings);
+
+}  // namespace parareal::netcdf

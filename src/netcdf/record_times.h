@@ -1,0 +1,38 @@
+// The times of records as their files state them.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/calendar.h"
+#include "common/result.h"
+#include "netcdf/conventions.h"
+
+namespace parareal::netcdf {
+
+// Times are day numbers.
+struct RecordTime {
+  double stamp;
+  std::optional<Interval> bounds;
+  TimeMethod method;
+};
+
+struct RecordTimes {
+  Calendar calendar;
+  std::vector<RecordTime> records;
+  // The following describe the whole files, of which `records` may be a part.
+  Date first_date;
+  size_t max_file_record_count;
+  bool is_declared_climatology;
+};
+
+// Reads consecutive records of `time`, the time coordinate of `variable`.
+Result<RecordTimes> read_record_times(const Variable& variable, const Variable& time,
+                                      const InputOptions& options, size_t first_index,
+                                      size_t record_count);
+
+// Joins the times of at least one file, in one calendar.
+RecordTimes concatenate_times(std::span<const RecordTimes> parts);
+
+}  // namespace parareal::netcdf
