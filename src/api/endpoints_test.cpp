@@ -185,7 +185,7 @@ TEST_F(EndpointsTest, StatusSamplesAnUntimedRunOnce) {
 }
 
 TEST_F(EndpointsTest, StatusHasTheGangAndItsWaste) {
-  pb::RunDemand& demand = backend.costs.demands[kRunId];
+  pb::SlotDemand& demand = backend.costs.demands[kRunId];
   demand.mutable_member_node_hashes()->Resize(3, 0);
   demand.mutable_gang_usage()->set_task_count(2);
   demand.mutable_gang_usage()->set_wasted_slot_us(50e6);

@@ -43,7 +43,8 @@ json format_run_with_forecast(const pb::RunStatus& run, const WorkloadForecast& 
   }
   const auto demand = forecast.costs.demands.find(run.run_id());
   if (is_active(run) && demand != forecast.costs.demands.end()) {
-    document.update(format_gang_usage(demand->second));
+    document.update(
+        format_gang_usage(demand->second, forecast.costs.list_segment_demands(run.run_id())));
   }
   return document;
 }

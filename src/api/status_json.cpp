@@ -143,12 +143,20 @@ json format_activity(const pb::RunStatus& run) {
   return slices;
 }
 
-json format_gang_usage(const pb::RunDemand& demand) {
-  const pb::GangUsage& usage = demand.gang_usage();
-  const double serial_us = static_cast<double>(usage.task_count()) * demand.fine_solve_us();
-  return {{"gang_size", demand.member_node_hashes_size()},
-          {"gang_wasted_slot_s", usage.wasted_slot_us() / 1e6},
-          {"gang_waste_ratio", serial_us > 0 ? usage.wasted_slot_us() / serial_us : 0}};
+json format_gang_usage(const pb::SlotDemand& chain, std::span<const pb::SlotDemand> segments) {
+  int slot_count = 0;
+  double serial_us = 0;
+  double wasted_us = 0;
+  const auto add_gang = [&](const pb::SlotDemand& demand) {
+    slot_count += demand.member_node_hashes_size();
+    serial_us += static_cast<double>(demand.gang_usage().task_count()) * demand.fine_solve_us();
+    wasted_us += demand.gang_usage().wasted_slot_us();
+  };
+  add_gang(chain);
+  std::ranges::for_each(segments, add_gang);
+  return {{"gang_size", slot_count},
+          {"gang_wasted_slot_s", wasted_us / 1e6},
+          {"gang_waste_ratio", serial_us > 0 ? wasted_us / serial_us : 0}};
 }
 
 json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluster) {

@@ -23,7 +23,8 @@ nlohmann::json format_run(const pb::RunStatus& run);
 // The fields that describe `job`, which is complete.
 nlohmann::json format_job_details(const pb::Job& job);
 nlohmann::json format_activity(const pb::RunStatus& run);
-nlohmann::json format_gang_usage(const pb::RunDemand& demand);
+nlohmann::json format_gang_usage(const pb::SlotDemand& chain,
+                                 std::span<const pb::SlotDemand> segments);
 // `cluster` supplies the URLs of the live holders.
 nlohmann::json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluster);
 nlohmann::json format_cluster(const pb::ClusterStatus& cluster);

@@ -1,5 +1,5 @@
-// Applies the scheduler's allocate_slots to the runs' demands, advances to the next end of any
-// run's chain or tasks, and repeats. Elapsed time is no input, so waiting cannot count as work.
+// Applies the scheduler's compute_slot_shares to the runs' requests, advances to the next end of
+// any run's chain or tasks, and repeats. Elapsed time is no input, so waiting cannot count as work.
 #include "forecast/forecast.h"
 
 #include <algorithm>
@@ -18,13 +18,9 @@ constexpr double kEventGroupingFactor = 1.01;
 constexpr double kDefaultFineSolveS = 1;
 
 void assign_shares(const std::vector<RunModel*>& runs, int slot_count) {
-  std::vector<pb::RunDemand> demands(runs.size());
-  std::vector<const pb::RunDemand*> pointers(runs.size());
-  for (size_t index = 0; index < runs.size(); ++index) {
-    demands[index] = runs[index]->make_demand();
-    pointers[index] = &demands[index];
-  }
-  const std::vector<SlotShare> shares = allocate_slots(pointers, slot_count);
+  std::vector<RunRequests> requests(runs.size());
+  std::ranges::transform(runs, requests.begin(), &RunModel::make_requests);
+  const std::vector<SlotShare> shares = compute_slot_shares(requests, slot_count);
   for (size_t index = 0; index < runs.size(); ++index) runs[index]->set_share(shares[index]);
 }
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/demands/cost_snapshot.h"
 #include "protocol/job.pb.h"
+#include "protocol/slots/cost_snapshot.h"
 
 namespace parareal {
 

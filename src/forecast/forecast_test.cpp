@@ -66,7 +66,7 @@ TEST(ForecastTest, GangWorksAtItsMeasuredEfficiencyAndSizeLimit) {
   const ForecastInput input = make_sequential_run(256);
   EXPECT_NEAR(predict_makespan_s({input}, 8) / (kSerialS / 8), 1.1, 0.1);
   CostSnapshot costs;
-  pb::RunDemand& demand = costs.demands["run"];
+  pb::SlotDemand& demand = costs.demands["run"];
   demand.set_gang_work(kSliceCount);
   demand.mutable_gang_usage()->set_task_count(5);
   demand.mutable_gang_usage()->set_slot_us_per_work(2e6 * kSolveS);

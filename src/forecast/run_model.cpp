@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
-#include "protocol/demands/demand_table.h"
+#include "protocol/core/task_properties.h"
 #include "protocol/gangs/demand_estimate.h"
+#include "protocol/slots/run_demands.h"
+#include "protocol/slots/slot_ledger.h"
 #include "scheme/selection/method.h"
 
 namespace parareal {
@@ -20,20 +23,20 @@ constexpr double kContentionSolveCount = 1;
 // A run keeps at least this share of its unsaved tasks' work.
 constexpr double kMinRemainingShare = 0.1;
 
-const pb::RunDemand* find_demand(const ForecastInput& input, const CostSnapshot& costs) {
+const pb::SlotDemand* find_demand(const ForecastInput& input, const CostSnapshot& costs) {
   const auto entry = costs.demands.find(input.run_id);
   return entry == costs.demands.end() ? nullptr : &entry->second;
 }
 
 // What the run's leader would publish if no slice beyond the accepted ones had started.
-pb::RunDemand derive_demand(const ForecastInput& input) {
+pb::SlotDemand derive_demand(const ForecastInput& input) {
   const pb::Problem& problem = input.job.problem();
   const int fine_end_index = get_method(problem) == Method::kSequential
                                  ? problem.slice_count()
                                  : problem.scheme().single_sweep().opening_index();
-  pb::RunDemand demand;
+  pb::SlotDemand demand;
   estimate_remaining_work(
-      problem, {.saved_count = input.accepted_count, .fine_end_index = fine_end_index}, demand);
+      input.job, {.saved_count = input.accepted_count, .fine_end_index = fine_end_index}, demand);
   return demand;
 }
 
@@ -53,7 +56,7 @@ double compute_time_s(double slot_time_s, double slot_count) {
 }  // namespace
 
 double estimate_fine_solve_s(const ForecastInput& input, const CostSnapshot& costs) {
-  const pb::RunDemand* demand = find_demand(input, costs);
+  const pb::SlotDemand* demand = find_demand(input, costs);
   if (demand && demand->fine_solve_us() > 0)
     return 1e-6 * demand->fine_solve_us() * costs.mean_solve_time_ratio;
   const pb::Problem& problem = input.job.problem();
@@ -71,28 +74,43 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
     : fine_solve_s_(fine_solve_s),
       fine_step_s_(fine_solve_s * input.job.problem().slice_count() /
                    input.job.problem().step_count()),
-      slots_per_solve_(std::max<int>(input.job.problem().slots_per_solve(), 1)),
       unsplit_chain_cost_s_(fine_solve_s) {
   const pb::Problem& problem = input.job.problem();
   const pb::SchemeParameters& scheme = problem.scheme();
   const int unsaved_count = problem.slice_count() - input.accepted_count;
   if (unsaved_count <= 0) return;
-  const pb::RunDemand* published = find_demand(input, costs);
+  const pb::SlotDemand* published = find_demand(input, costs);
   // A new leader knows no work until the first sweep request reaches it.
-  demand_ = published && published->gang_work() + published->task_work() > 0 ? *published
-                                                                             : derive_demand(input);
-  demand_.clear_member_node_hashes();
-  demand_.set_priority(input.job.priority());
-  demand_.set_owner_hash(compute_short_hash(input.job.owner()));
-  demand_.set_fine_solve_us(1e6 * fine_solve_s);
+  const pb::SlotDemand demand = published && published->gang_work() + published->task_work() > 0
+                                    ? *published
+                                    : derive_demand(input);
+  std::vector<const pb::SlotDemand*> demands{&demand};
+  for (const pb::SlotDemand& segment : costs.list_segment_demands(input.run_id))
+    demands.push_back(&segment);
+  requests_ = make_run_requests(demands);
+  requests_.priority = input.job.priority();
+  requests_.owner_hash = compute_short_hash(input.job.owner());
+  requests_.fine_solve_us = 1e6 * fine_solve_s;
 
-  chain_work_ = demand_.gang_work();
-  task_work_ = demand_.task_work() * compute_task_work_factor(input);
-  task_work_ = std::max(task_work_ - demand_.unsaved_task_work(), kMinRemainingShare * task_work_);
+  chain_work_ = requests_.chain.work;
+  task_work_ = requests_.tasks.work * compute_task_work_factor(input);
+  for (const SlotRequest& segment : std::exchange(requests_.segments, {}))
+    task_work_ += segment.work;
   const bool has_window = !scheme.has_single_sweep() && !scheme.has_latency();
-  demand_.set_open_slice_count(
-      slots_per_solve_ *
-      (has_window ? std::clamp(scheme.max_window(), 1, unsaved_count) : unsaved_count));
+  const int open_count = count_segments(
+      problem, input.accepted_count,
+      input.accepted_count +
+          (has_window ? std::clamp(scheme.max_window(), 1, unsaved_count) : unsaved_count));
+  const int fine_split_count = get_max_split_count(input.job, pb::TASK_KIND_FINE, 0);
+  if (fine_split_count > 1 && task_work_ > 0 &&
+      count_segments(problem, 0, problem.slice_count()) < problem.slice_count()) {
+    segment_gang_count_ = open_count;
+    requests_.tasks.max_count =
+        open_count * estimate_useful_gang_size(fine_split_count, fine_step_s_, /*is_coarse=*/false);
+  } else {
+    task_work_ = std::max(task_work_ - demand.unsaved_task_work(), kMinRemainingShare * task_work_);
+    requests_.tasks.max_count = open_count;
+  }
 
   is_chain_coarse_ = task_work_ > 0;
   const int split_count =
@@ -103,18 +121,17 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
                                  published->max_gang_size() > 0 &&
                                  published->member_node_hashes_size() >= published->max_gang_size();
   if (!has_reached_limit) {
-    demand_.set_max_gang_size(
-        std::max(demand_.max_gang_size(),
-                 estimate_useful_gang_size(split_count, fine_step_s_, is_chain_coarse_)));
+    requests_.chain.max_count =
+        std::max(requests_.chain.max_count,
+                 estimate_useful_gang_size(split_count, fine_step_s_, is_chain_coarse_));
   }
-  is_chain_split_ = split_count > 1;
-  if (!is_chain_split_) demand_.set_max_gang_size(slots_per_solve_);
+  requests_.is_chain_unsplit = split_count == 1;
 
   const double transfer_s =
       estimate_transfer_time_s(problem.state_size_bytes(), costs.transfer_bytes_per_s);
   task_cost_s_ = fine_solve_s + transfer_s;
   if (chain_work_ > 0) chain_transfer_s_ = transfer_s * unsaved_count / chain_work_;
-  const pb::GangUsage& usage = demand_.gang_usage();
+  const pb::GangUsage& usage = demand.gang_usage();
   // The first task includes the start of the workers.
   if (usage.task_count() > 1 && usage.slot_us_per_work() > 0) {
     unsplit_chain_cost_s_ =
@@ -123,16 +140,22 @@ RunModel::RunModel(const ForecastInput& input, const CostSnapshot& costs, double
     unsplit_chain_cost_s_ *= input.sample->coarse_work_s / input.sample->fine_step_s;
   }
   // The last slice is solved, copied and recorded.
-  chain_tail_s_ = (task_work_ > 0 ? task_cost_s_ : 0) + 2 * transfer_s;
-  task_tail_s_ = kDrainSolveCount * task_cost_s_ + 2 * transfer_s;
+  const double last_solve_s = task_cost_s_ * open_count / requests_.tasks.max_count;
+  chain_tail_s_ = (task_work_ > 0 ? last_solve_s : 0) + 2 * transfer_s;
+  task_tail_s_ = kDrainSolveCount * last_solve_s + 2 * transfer_s;
 }
 
-pb::RunDemand RunModel::make_demand() const {
-  pb::RunDemand demand = demand_;
-  demand.set_gang_work(chain_work_ * get_chain_cost_s() / fine_solve_s_);
-  demand.set_task_work(slots_per_solve_ * task_work_ * task_cost_s_ / fine_solve_s_);
-  if (task_work_ == 0) demand.set_open_slice_count(0);
-  return demand;
+RunRequests RunModel::make_requests() const {
+  RunRequests requests = requests_;
+  requests.chain.work = chain_work_ * get_chain_cost_s() / fine_solve_s_;
+  requests.tasks.work = task_work_ * get_task_cost_s() / fine_solve_s_;
+  if (chain_work_ == 0) requests.chain = {};
+  if (task_work_ == 0) {
+    requests.tasks = {};
+  } else if (segment_gang_count_ > 0) {
+    requests.segments = {std::exchange(requests.tasks, {})};
+  }
+  return requests;
 }
 
 double RunModel::get_time_to_next_event_s() const {
@@ -146,7 +169,9 @@ void RunModel::advance(double start_time_s, double interval_s) {
       finish_time_s_ = std::max(finish_time_s_, start_time_s + time_s + tail_s);
   };
   reduce_work(chain_work_, get_chain_time_s(), chain_tail_s_);
-  const bool is_contended = share_.task_slot_count + 1 < demand_.open_slice_count();
+  const bool is_contended =
+      segment_gang_count_ == 0 &&
+      share_.task_slot_count + 1 < requests_.slots_per_solve * requests_.tasks.max_count;
   reduce_work(task_work_, get_task_time_s(),
               task_tail_s_ + (is_contended ? kContentionSolveCount * task_cost_s_ : 0));
 }
@@ -157,17 +182,25 @@ double RunModel::estimate_efficiency(double gang_size) const {
 
 double RunModel::get_chain_cost_s() const {
   // A gang works while its outputs are transferred. A chain of single solves waits for them.
-  if (!is_chain_split_) return slots_per_solve_ * (unsplit_chain_cost_s_ + chain_transfer_s_);
-  return std::max(unsplit_chain_cost_s_ / estimate_efficiency(share_.gang_slot_count),
-                  chain_transfer_s_ * share_.gang_slot_count);
+  if (requests_.is_chain_unsplit) return unsplit_chain_cost_s_ + chain_transfer_s_;
+  return std::max(unsplit_chain_cost_s_ / estimate_efficiency(share_.chain_slot_count),
+                  chain_transfer_s_ * share_.chain_slot_count);
 }
 
 double RunModel::get_chain_time_s() const {
-  return compute_time_s(chain_work_ * get_chain_cost_s(), share_.gang_slot_count);
+  return compute_time_s(requests_.slots_per_solve * chain_work_ * get_chain_cost_s(),
+                        share_.chain_slot_count);
+}
+
+double RunModel::get_task_cost_s() const {
+  if (segment_gang_count_ == 0) return task_cost_s_;
+  return task_cost_s_ / estimate_gang_efficiency(share_.segment_slot_count / segment_gang_count_,
+                                                 fine_step_s_, /*is_coarse=*/false);
 }
 
 double RunModel::get_task_time_s() const {
-  return compute_time_s(slots_per_solve_ * task_work_ * task_cost_s_, share_.task_slot_count);
+  return compute_time_s(requests_.slots_per_solve * task_work_ * get_task_cost_s(),
+                        share_.task_slot_count + share_.segment_slot_count);
 }
 
 }  // namespace parareal

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "forecast/forecast.h"
-#include "protocol/demands/slot_allocation.h"
+#include "protocol/slots/slot_shares.h"
 
 namespace parareal {
 
@@ -18,8 +18,8 @@ class RunModel {
   RunModel(const ForecastInput& input, const CostSnapshot& costs, double fine_solve_s);
 
   bool has_work() const { return chain_work_ > 0 || task_work_ > 0; }
-  // For allocate_slots. Its work includes the slot time that is lost at the present share.
-  pb::RunDemand make_demand() const;
+  // For compute_slot_shares. Its work includes the slot time that is lost at the present share.
+  RunRequests make_requests() const;
   void set_share(const SlotShare& share) { share_ = share; }
   // Until the chain or the ordinary tasks end at the present share; infinite without a share.
   double get_time_to_next_event_s() const;
@@ -33,14 +33,14 @@ class RunModel {
   // The slot time that one fine solve's worth of chain work takes at the present share.
   double get_chain_cost_s() const;
   double get_chain_time_s() const;
+  double get_task_cost_s() const;
   double get_task_time_s() const;
 
-  pb::RunDemand demand_;
+  RunRequests requests_;
   double fine_solve_s_;
   double fine_step_s_;
-  int slots_per_solve_;
   bool is_chain_coarse_ = false;
-  bool is_chain_split_ = false;
+  int segment_gang_count_ = 0;  // 0 if the solves beside the chain are plain tasks.
   // In fine solves.
   double chain_work_ = 0;
   double task_work_ = 0;

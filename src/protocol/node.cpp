@@ -1,7 +1,7 @@
 #include "protocol/node.h"
 
 #include "protocol/client/client_service.h"
-#include "protocol/gangs/member_host.h"
+#include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
 #include "protocol/record/roster_handover.h"
@@ -26,22 +26,23 @@ struct Node::Components {
         blobs(context, stored_state),
         exchange(context, blobs),
         runs(context, blobs, exchange),
-        demands(context, neighbours),
+        ledger(context, neighbours),
         schedule_call(context.runtime,
                       [this] {
                         dispatch_tasks(scheduler, delegator, stealer);
-                        members.request_update();
+                        leases.request_update();
                       }),
-        scheduler(context, blobs, demands, schedule_call),
-        delegator(context, neighbours, loads, demands, scheduler),
+        scheduler(context, blobs, ledger, schedule_call),
+        delegator(context, neighbours, loads, ledger, scheduler),
         stealer(context, exchange, runs, scheduler),
-        members(context, runs, scheduler),
-        leaders({context, blobs, exchange, loads, demands}),
-        sweeps(context, exchange, leaders),
+        leases(context, runs, ledger, scheduler),
+        leaders({context, blobs, exchange, loads, ledger}),
+        gangs(context, exchange, leaders),
+        executor{context, blobs, ledger, scheduler, leaders, gangs},
         gossip(context, stored_state, neighbours, loads),
         copies(context, blobs, exchange, runs, scheduler),
         self_tester(context, runs, scheduler),
-        slices({context, blobs, exchange, scheduler, sweeps}, runs, stored_state),
+        slices({context, blobs, exchange, executor}, runs, stored_state),
         records(context, blobs, runs, copies, stored_state),
         handover(context, neighbours, records),
         lister(context, neighbours, records),
@@ -54,9 +55,9 @@ struct Node::Components {
                             [this](const std::string& name, const pb::Heartbeat& heartbeat) {
                               stealer.record_offer(name, heartbeat.offer());
                             }});
-    gossip.add_payload({.write = std::bind_front(&DemandTable::write_heartbeat, &demands),
+    gossip.add_payload({.write = std::bind_front(&SlotLedger::write_heartbeat, &ledger),
                         .read = [this](const std::string&, const pb::Heartbeat& heartbeat) {
-                          demands.read_heartbeat(heartbeat);
+                          ledger.read_heartbeat(heartbeat);
                         }});
   }
 
@@ -74,7 +75,7 @@ struct Node::Components {
                           scheduler.get_measured_solve_time_ratio());
     gossip.handle_tick();
     handover.handle_tick();
-    demands.handle_tick();
+    ledger.handle_tick();
     leaders.handle_tick();
     scheduler.handle_tick();
     delegator.handle_tick();
@@ -90,7 +91,7 @@ struct Node::Components {
   void sweep() {
     runs.maintain();
     exchange.remove_abandoned_fetches();
-    sweeps.remove_abandoned_requests();
+    gangs.remove_abandoned_requests();
     loads.record_unreachable_names(exchange.list_unreachable_names());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) context.membership.renew_boot_id();
@@ -107,14 +108,15 @@ struct Node::Components {
   BlobTable blobs;
   BlobExchange exchange;
   RunDirectory runs;
-  DemandTable demands;
+  SlotLedger ledger;
   DeferredCall schedule_call;
   Scheduler scheduler;
   TaskDelegator delegator;
   TaskStealer stealer;
-  MemberHost members;
-  LeaderHost leaders;
-  SweepClient sweeps;
+  SlotLeaseTable leases;
+  LeaderTable leaders;
+  GangClient gangs;
+  TaskExecutor executor;
   Gossip gossip;
   BlobRestorer copies;
   SelfTester self_tester;
@@ -204,19 +206,25 @@ void Node::handle_gang_failed(GangAttemptId attempt_id, const GangFailure& failu
       [&] { components_->leaders.handle_failed(attempt_id, failure); });
 }
 
-void Node::handle_gang_activity(GangAttemptId /*attempt_id*/, const GangActivity& /*activity*/) {}
+void Node::handle_gang_activity(GangAttemptId attempt_id, const GangActivity& activity) {
+  components_->context.runtime.process_event(
+      [&] { components_->leaders.handle_activity(attempt_id, activity); });
+}
 
-void Node::handle_gang_member_ready(GangMemberId /*member_id*/) {}
+void Node::handle_gang_member_ready(GangMemberId member_id) {
+  components_->context.runtime.process_event(
+      [&] { components_->leases.handle_member_ready(member_id); });
+}
 
 void Node::handle_gang_member_failed(GangMemberId member_id, const std::string& message) {
   components_->context.runtime.process_event(
-      [&] { components_->members.handle_member_failed(member_id, message); });
+      [&] { components_->leases.handle_member_failed(member_id, message); });
 }
 
 bool Node::is_ready() const { return components_->gossip.has_completed_join(); }
 
 CostSnapshot Node::get_cost_snapshot() const {
-  return components_->demands.make_cost_snapshot(components_->loads);
+  return components_->ledger.make_cost_snapshot(components_->loads);
 }
 
 NodeStatistics Node::get_statistics() const {

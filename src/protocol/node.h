@@ -9,7 +9,7 @@
 #include "protocol/core/environment.h"
 #include "protocol/core/node_config.h"
 #include "protocol/core/statistics.h"
-#include "protocol/demands/cost_snapshot.h"
+#include "protocol/slots/cost_snapshot.h"
 
 namespace parareal {
 

@@ -209,7 +209,8 @@ class Night {
       for (const auto counter :
            {&NodeStatistics::stolen_task_total, &NodeStatistics::hedged_task_total,
             &NodeStatistics::preemption_total, &NodeStatistics::takeover_total,
-            &NodeStatistics::repaired_copy_total}) {
+            &NodeStatistics::repaired_copy_total, &NodeStatistics::gang_attempt_total,
+            &NodeStatistics::gang_failure_total}) {
         result_.statistics.*counter += statistics.*counter;
       }
     }

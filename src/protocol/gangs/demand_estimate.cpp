@@ -1,18 +1,25 @@
 #include "protocol/gangs/demand_estimate.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "protocol/core/task_properties.h"
 
 namespace parareal {
 
-void estimate_remaining_work(const pb::Problem& problem, const ChainProgress& progress,
-                             pb::RunDemand& demand) {
+void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
+                             pb::SlotDemand& demand) {
+  const pb::Problem& problem = job.problem();
   const pb::SchemeParameters& scheme = problem.scheme();
   const int slice_count = problem.slice_count();
   const int saved_count = std::min(progress.saved_count, slice_count);
   const int unsaved_count = slice_count - saved_count;
+  demand.set_saved_count(saved_count);
+  demand.set_slots_per_solve(problem.slots_per_solve());
+  demand.set_is_chain_unsplit(!has_split_chain(job));
   if (scheme.has_latency() && progress.fine_end_index == 0) {
     demand.set_task_work(unsaved_count * scheme.predicted_work_ratio());
-    demand.set_open_slice_count(unsaved_count);
+    demand.set_open_task_count(unsaved_count);
     return;
   }
   const int head_index = std::max(progress.head_index, saved_count);
@@ -25,8 +32,14 @@ void estimate_remaining_work(const pb::Problem& problem, const ChainProgress& pr
   // The last slice has no coarse solve, and that of the head has begun.
   demand.set_gang_work(sequential_count + std::max(later_count - 2, 0) * chain_ratio);
   demand.set_task_work((sequential_count > 0 ? later_count : unsaved_count) * task_ratio);
-  demand.set_open_slice_count(
-      sequential_count > 0 || task_ratio == 0 ? 0 : head_index + 1 - saved_count);
+  int open_count = count_segments(problem, saved_count, head_index + 1);
+  // The leader does not see an unsplit chain, which keeps about this many solves busy.
+  if (demand.is_chain_unsplit()) {
+    open_count =
+        static_cast<int>(std::min<double>(count_segments(problem, saved_count, slice_count),
+                                          std::ceil(2 * task_ratio / std::max(chain_ratio, 1e-6))));
+  }
+  demand.set_open_task_count(sequential_count > 0 || task_ratio == 0 ? 0 : open_count);
 }
 
 }  // namespace parareal

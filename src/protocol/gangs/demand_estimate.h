@@ -13,8 +13,12 @@ struct ChainProgress {
   double coarse_solve_ratio = 0;
 };
 
-// Sets `gang_work`, `task_work` and `open_slice_count`.
-void estimate_remaining_work(const pb::Problem& problem, const ChainProgress& progress,
-                             pb::RunDemand& demand);
+inline int count_segments(const pb::Problem&, int begin_index, int end_index) {
+  return end_index - begin_index;
+}
+
+// Sets the fields of the chain's demand that describe the whole run's work.
+void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
+                             pb::SlotDemand& demand);
 
 }  // namespace parareal

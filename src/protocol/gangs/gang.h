@@ -2,50 +2,71 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "protocol/gangs/activity_monitor.h"
 #include "protocol/gangs/gang_recruiter.h"
 #include "protocol/gangs/gang_sizer.h"
 #include "protocol/gangs/sweep_queue.h"
+#include "protocol/runs/task_deadline.h"
 
 namespace parareal {
 
 class Gang {
  public:
-  // `last_attempt_id` is shared by all gangs of this node.
-  Gang(NodeContext& context, Run& run, SweepQueue& queue, GangRecruiter& recruiter,
-       GangAttemptId& last_attempt_id)
+  // `last_id` numbers all gangs and attempts of this node. No task precedes `begin_index`.
+  Gang(NodeContext& context, Run& run, int begin_index, SweepQueue& queue, GangRecruiter& recruiter,
+       uint64_t& last_id)
       : context_(context),
         run_(run),
+        begin_index_(begin_index),
         queue_(queue),
         recruiter_(recruiter),
-        last_attempt_id_(last_attempt_id),
-        gang_id_(++last_attempt_id) {}
+        last_id_(last_id),
+        gang_id_(++last_id) {}
 
   GangAttemptId get_attempt_id() const { return attempt_id_; }
-  // The slots that work on the tasks now, or will in a moment.
-  int get_size() const;
-  // The largest size that is allowed for tasks like `task` and is expected to gain.
-  int get_max_size(const pb::Task& task);
+  int get_size() const { return std::ssize(members_); }
+  // The largest size that is allowed for tasks like `task` and is expected to gain. Until one of
+  // them is measured, that is `unmeasured_size`.
+  int get_max_size(const pb::Task& task, int unmeasured_size);
   // The measured time of the last task; 0 before the first.
   Duration get_task_time() const { return task_time_; }
+  // The part of the current task that should be done by now.
+  double estimate_task_progress() const;
 
-  // Approaches `slot_share` slots, and keeps the attempt's queue filled.
-  void advance(double slot_share, const SweepQueue::Limits& limits);
+  // Approaches `slot_count` slots, and keeps the attempt's queue filled. With `must_shrink_now`, it
+  // does not wait for the end of the current task to release slots.
+  void advance(int slot_count, bool must_shrink_now, const SweepQueue::Limits& limits);
   // Call it before the result is added to the queue.
   void record_task(const pb::TaskResult& result, const GangTiming& timing);
-  // Whether the current task has taken far longer than its run's others.
-  bool is_task_hung() const;
-  // For a failure that no single member can be blamed for.
-  void reject_members();
-  void reject_member(int member_index);
-  // `failed_member_index` is -1 unless that member is to be avoided.
+  void record_activity(const GangActivity& activity);
+
+  // A silent coordinator, or a member of the attempt that the recruiter has lost.
+  std::optional<GangFailure> find_failure(Intervals silence_timeout) const;
+  // Whether the current task is late, and nothing shows that it is merely costly.
+  bool should_hedge() const;
+
+  // `failed_member_index` is -1 unless that member's node is to be avoided.
   void end_attempt(int failed_member_index = -1);
-  void end_gang() { get_environment().end_gang(gang_id_); }
+  // Also ends the attempt. The next one gets a new coordinator.
+  void stop_coordinator();
 
  private:
-  int choose_size(double slot_share) const;
-  bool should_restart(const std::vector<GangMemberAddress>& ready_members) const;
+  struct Solver {
+    GangSizer sizer;
+    Duration slot_time{};  // Of the last task, over all members.
+  };
+
+  Duration get_elapsed_time() const { return context_.runtime.get_time() - task_started_at_; }
+  // Both need a current task. The estimate is 0 without a timing.
+  Duration estimate_task_time() const;
+  bool is_task_late(int extra_expiry_count = 0) const;
+  bool has_recent_progress() const;
+  void retry_without_awaited_member();
+  bool should_restart(const std::vector<GangMemberAddress>& ready_members,
+                      bool must_shrink_now) const;
   bool must_check_split(const pb::Task& task);
   GangEnvironment& get_environment() const {
     return *context_.runtime.get_environment().get_gang_environment();
@@ -53,22 +74,23 @@ class Gang {
 
   NodeContext& context_;
   Run& run_;
+  const int begin_index_;
   SweepQueue& queue_;
   GangRecruiter& recruiter_;
-  GangAttemptId& last_attempt_id_;
+  uint64_t& last_id_;
   const GangId gang_id_;
-  std::map<pb::TaskKind, GangSizer> sizers_;
+  bool has_coordinator_ = false;
+  std::map<pb::TaskKind, Solver> solvers_;
 
   GangAttemptId attempt_id_ = 0;  // 0 between attempts.
   std::vector<GangMemberAddress> members_;
+  ActivityMonitor monitor_{0, {}};
   std::deque<bool> split_checks_;  // For each submitted task.
   // By kind and solver: the slice from which the next split task is solved twice.
   std::map<std::pair<pb::TaskKind, int>, int> next_check_indexes_;
-  Duration abandoned_time_{};  // Since the last result. Resizing must not hide a hung member.
-  int restart_count_ = 0;      // For changes of size, since the last result.
+  int retry_count_ = 0;  // Of late attempts, since the last result.
   Instant task_started_at_{};
   Duration task_time_{};
-  Duration task_slot_time_{};
 };
 
 }  // namespace parareal

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 #include <tuple>
 
-#include "protocol/gangs/member_host.h"
+#include "protocol/gangs/slot_lease_table.h"
 #include "protocol/placement/placement.h"
+#include "protocol/runs/task_deadline.h"
 
 namespace parareal {
 namespace {
@@ -14,7 +14,9 @@ namespace {
 using Report = pb::MemberReport;
 
 constexpr Intervals kRefusalAvoidanceTime{2};
-constexpr Intervals kFailureAvoidanceTime{60};
+// One failure is usually one process. Each further one multiplies the time by 8.
+constexpr Intervals kFirstFailureAvoidanceTime{4};
+constexpr int kMaxCountedFailureCount = 4;
 // Each refusal lets the next node finish this fraction of a fine solve first. The gang thus finds
 // idle slots if there are any, and otherwise those that are free soonest.
 constexpr double kQueueDelayPerRefusal = 1.0 / 32;
@@ -22,6 +24,8 @@ constexpr double kQueueDelayPerRefusal = 1.0 / 32;
 constexpr double kRecruitCountPerInterval = 128;
 // From this size on, the gathers need much of a core, so a one-slot leader takes no tile.
 constexpr int kDedicatedLeaderSize = 24;
+// A larger ratio comes from a costly slice rather than from a slow machine.
+constexpr double kMaxSolveTimeRatio = 3;
 
 }  // namespace
 
@@ -32,27 +36,36 @@ pb::Envelope make_member_lease(GangMemberId member_id, bool is_needed) {
   return message;
 }
 
-int GangRecruiter::get_size() const {
-  return std::ssize(members_) - std::ranges::count(members_, Report::STATE_LEAVING, &Member::state);
+// Members that were recruited together become ready in quick succession, however long they take.
+bool GangRecruiter::has_pending_members() const {
+  Instant last_ready_time = kDistantPast;
+  bool has_unready_member = false;
+  for (const Member& member : members_) {
+    if (member.state == Report::STATE_READY) {
+      last_ready_time = std::max(last_ready_time, member.state_changed_at);
+    } else {
+      has_unready_member |= !member.is_waiting_for_slot;
+    }
+  }
+  return has_unready_member &&
+         !context_.runtime.has_elapsed(
+             last_ready_time, {kTickPeriod.count + members_.size() / kRecruitCountPerInterval});
 }
 
-bool GangRecruiter::is_forming() const {
-  return std::ranges::any_of(members_, [&](const Member& member) {
-    return member.state == Report::STATE_QUEUED && !member.is_behind_task &&
-           !context_.runtime.has_elapsed(
-               member.recruited_at,
-               {kTickPeriod.count + members_.size() / kRecruitCountPerInterval});
-  });
+bool GangRecruiter::has_started_member() const {
+  return std::ranges::count(members_, Report::STATE_QUEUED, &Member::state) < std::ssize(members_);
 }
 
-bool GangRecruiter::contains(GangMemberId member_id) const {
-  return std::ranges::count(members_, member_id, &Member::member_id) > 0;
+std::set<GangMemberId> GangRecruiter::list_member_ids() const {
+  std::set<GangMemberId> member_ids;
+  for (const Member& member : members_) member_ids.insert(member.member_id);
+  return member_ids;
 }
 
 std::vector<uint32_t> GangRecruiter::get_node_hashes() const {
   std::vector<uint32_t> hashes;
   hashes.reserve(members_.size());
-  for (const Member& member : members_) hashes.push_back(compute_short_hash(member.node_name));
+  for (const Member& member : members_) hashes.push_back(member.node_hash);
   return hashes;
 }
 
@@ -66,9 +79,10 @@ bool GangRecruiter::is_usable(const std::string& node_name, int size) const {
 // The members to keep, ready ones first.
 std::vector<const GangRecruiter::Member*> GangRecruiter::rank_members(int size) const {
   std::vector<const Member*> members;
-  for (const Report::State state : {Report::STATE_READY, Report::STATE_QUEUED}) {
+  for (const Report::State state :
+       {Report::STATE_READY, Report::STATE_STARTING, Report::STATE_QUEUED}) {
     for (const Member& member : members_) {
-      if (member.state == state && std::ssize(members) < size &&
+      if (member.state == state && std::ssize(members) < size && !member.is_reclaimed &&
           is_usable(member.node_name, size)) {
         members.push_back(&member);
       }
@@ -81,7 +95,7 @@ std::vector<GangMemberAddress> GangRecruiter::choose_ready_members(int size) con
   std::vector<const Member*> members = rank_members(size);
   std::erase_if(members, [](const Member* member) { return member->state != Report::STATE_READY; });
   const bool has_speeds = std::ranges::all_of(members, [](const Member* member) {
-    return member->solve_time_ratio >= 1 && std::isfinite(member->solve_time_ratio);
+    return member->solve_time_ratio >= 1 && member->solve_time_ratio <= kMaxSolveTimeRatio;
   });
   std::vector<GangMemberAddress> addresses;
   addresses.reserve(members.size());
@@ -94,25 +108,51 @@ std::vector<GangMemberAddress> GangRecruiter::choose_ready_members(int size) con
   return addresses;
 }
 
-void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_members) {
-  std::erase_if(members_, [&](const Member& member) {
-    return !context_.membership.is_alive(member.node_name) ||
-           context_.runtime.has_elapsed(member.reported_at, kMemberLeaseTimeout);
-  });
-  std::set<GangMemberId> surplus_ids;
-  for (const Member& member : members_) surplus_ids.insert(member.member_id);
-  for (const Member* member : rank_members(size)) surplus_ids.erase(member->member_id);
-  const size_t missing_count = size - (members_.size() - surplus_ids.size());
-  for (const GangMemberAddress& member : busy_members) surplus_ids.erase(member.member_id);
-  for (const GangMemberId member_id : surplus_ids) release_member(member_id);
+void GangRecruiter::expire_leases() {
+  std::vector<GangMemberId> member_ids;
+  for (const Member& member : members_) {
+    if (!context_.membership.is_alive(member.node_name) ||
+        context_.runtime.has_elapsed(member.reported_at, kMemberLeaseTimeout)) {
+      member_ids.push_back(member.member_id);
+    }
+  }
+  for (const GangMemberId member_id : member_ids) leave_node(member_id);
+}
 
-  if (missing_count == 0 || !context_.runtime.has_elapsed(exhausted_at_, kTickPeriod)) return;
-  std::erase_if(avoidance_end_times_,
-                [&](const auto& entry) { return entry.second <= context_.runtime.get_time(); });
-  std::vector<std::string> names = list_candidates(size);
-  if (names.size() < missing_count) exhausted_at_ = context_.runtime.get_time();
+void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_members) {
+  const Runtime& runtime = context_.runtime;
+  std::set<GangMemberId> kept_ids;
+  size_t missing_count = size;
+  for (const Member* member : rank_members(size)) {
+    kept_ids.insert(member->member_id);
+    // A member that is late in starting is hedged by another.
+    missing_count -= member->state != Report::STATE_STARTING ||
+                     runtime.get_time() - member->state_changed_at < kUntimedDeadline;
+  }
+  for (const GangMemberAddress& member : busy_members) kept_ids.insert(member.member_id);
+  release_members([&](const Member& member) {
+    if (kept_ids.contains(member.member_id)) return false;
+    const bool is_hedge =
+        missing_count > 0 && !member.is_reclaimed && is_usable(member.node_name, size);
+    missing_count -= is_hedge;
+    return !is_hedge;
+  });
+
+  if (missing_count == 0 || !runtime.has_elapsed(exhausted_at_, kTickPeriod)) return;
+  std::vector<std::string> names = list_candidates(size, /*must_avoid_failures=*/true);
+  if (names.empty() && members_.empty() && !avoidances_.empty())
+    names = list_candidates(size, /*must_avoid_failures=*/false);
+  if (names.size() < missing_count) exhausted_at_ = runtime.get_time();
   names.resize(std::min(names.size(), missing_count));
   for (const std::string& name : names) recruit_member(name);
+}
+
+bool GangRecruiter::is_avoided(const std::string& node_name, bool must_avoid_failures) const {
+  const auto entry = avoidances_.find(node_name);
+  const Instant now = context_.runtime.get_time();
+  return entry != avoidances_.end() &&
+         (now < entry->second.refusal_end_time ||
+          (must_avoid_failures && now < entry->second.failure_end_time));
 }
 
 // Halos and gathers are not relayed.
@@ -125,13 +165,16 @@ bool GangRecruiter::has_broken_link(const pb::Member& node) const {
 }
 
 // One name for each slot that seems free of gangs, best first.
-std::vector<std::string> GangRecruiter::list_candidates(int size) const {
+std::vector<std::string> GangRecruiter::list_candidates(int size, bool must_avoid_failures) const {
   const pb::Member& self = context_.membership.get_self();
+  const pb::SlotDemand* own_demand = ledger_.find(key_);
+  // Gangs that recruit at the same time prefer different nodes.
+  const uint64_t seed = compute_hash(key_.run_id) + key_.end_index;
   std::vector<std::tuple<double, bool, int, bool, uint64_t, std::string>> slots;
   for (const pb::Member* node : context_.membership.get_roster()) {
     const std::string& name = node->name();
-    const int free_count = demands_.count_free_slots(*node, run_.get_id());
-    if (free_count <= 0 || avoidance_end_times_.contains(name) || !is_usable(name, size) ||
+    const int free_count = ledger_.count_free_slots(*node, own_demand);
+    if (free_count <= 0 || is_avoided(name, must_avoid_failures) || !is_usable(name, size) ||
         context_.late_nodes.contains(name) || has_broken_link(*node)) {
       continue;
     }
@@ -142,7 +185,7 @@ std::vector<std::string> GangRecruiter::list_candidates(int size) const {
          count < std::min(free_count, size); ++count) {
       slots.emplace_back(speed_rank, node != &self, -free_count,
                          node->process().failure_domain() != self.process().failure_domain(),
-                         compute_hash(name, compute_hash(run_.get_id())), name);
+                         compute_hash(name, seed), name);
     }
   }
   std::ranges::sort(slots);
@@ -159,11 +202,13 @@ void GangRecruiter::recruit_member(const std::string& node_name) {
       std::max<double>(run_.estimate_fine_solve_us(),
                        refusal_count_ * context_.runtime.get_duration(kRetryPeriod).count());
   const Instant now = context_.runtime.get_time();
-  members_.push_back({member_id, node_name, now, now});
+  members_.push_back({member_id, node_name, compute_short_hash(node_name), now, now});
   pb::Envelope message = run_.make_envelope(0);
-  message.mutable_recruit_request()->set_member_id(member_id);
-  message.mutable_recruit_request()->set_max_queue_delay_us(
-      static_cast<int64_t>(std::min(refusal_count_ * kQueueDelayPerRefusal * solve_us, 1e15)));
+  pb::RecruitRequest& request = *message.mutable_recruit_request();
+  request.set_member_id(member_id);
+  *request.mutable_role() = key_.get_role();
+  request.set_max_queue_delay_us(
+      limit_estimate(refusal_count_ * kQueueDelayPerRefusal * solve_us).count());
   const auto handle_reply = [this, member_id](const pb::Envelope* reply) {
     Report report = reply ? reply->member_report() : Report();
     report.set_member_id(member_id);
@@ -172,45 +217,72 @@ void GangRecruiter::recruit_member(const std::string& node_name) {
   context_.messenger.call(node_name, std::move(message), guard_.wrap(handle_reply));
 }
 
-void GangRecruiter::release_member(GangMemberId member_id) {
-  const auto member = std::ranges::find(members_, member_id, &Member::member_id);
-  context_.messenger.send(member->node_name, make_member_lease(member_id, /*is_needed=*/false));
-  if (member->state == Report::STATE_LEAVING) avoid_node(member->node_name, kFailureAvoidanceTime);
-  members_.erase(member);
+void GangRecruiter::release_members(const std::function<bool(const Member&)>& predicate) {
+  std::erase_if(members_, [&](const Member& member) {
+    if (!predicate(member)) return false;
+    if (member.is_reclaimed) record_refusal(member.node_name);
+    context_.messenger.send(member.node_name,
+                            make_member_lease(member.member_id, /*is_needed=*/false));
+    return true;
+  });
 }
 
-void GangRecruiter::reject_member(GangMemberId member_id) {
-  const auto member = std::ranges::find(members_, member_id, &Member::member_id);
-  if (member == members_.end()) return;
-  avoid_node(member->node_name, kFailureAvoidanceTime);
-  release_member(member_id);
+void GangRecruiter::record_refusal(const std::string& node_name) {
+  ++refusal_count_;
+  avoidances_[node_name].refusal_end_time =
+      context_.runtime.get_time() + context_.runtime.get_duration(kRefusalAvoidanceTime);
 }
 
-void GangRecruiter::avoid_node(const std::string& node_name, Intervals duration) {
-  avoidance_end_times_[node_name] =
-      context_.runtime.get_time() + context_.runtime.get_duration(duration);
+void GangRecruiter::leave_node(GangMemberId member_id) {
+  const auto member = std::ranges::find(members_, member_id, &Member::member_id);
+  if (member != members_.end()) avoid_node(member->node_name, /*min_failure_count=*/1);
+}
+
+void GangRecruiter::suspect_node(GangMemberId member_id) {
+  const auto member = std::ranges::find(members_, member_id, &Member::member_id);
+  if (member == members_.end() || member->state == Report::STATE_QUEUED) return;
+  pb::Envelope message = run_.make_envelope(0);
+  message.mutable_self_test_request();
+  context_.messenger.send(member->node_name, std::move(message));
+  avoid_node(member->node_name, /*min_failure_count=*/2);
+}
+
+void GangRecruiter::avoid_node(std::string node_name, int min_failure_count) {
+  release_members([&](const Member& member) { return member.node_name == node_name; });
+  Avoidance& avoidance = avoidances_[std::move(node_name)];
+  avoidance.failure_count =
+      std::clamp(avoidance.failure_count + 1, min_failure_count, kMaxCountedFailureCount);
+  avoidance.failure_end_time =
+      context_.runtime.get_time() + context_.runtime.get_duration(kFirstFailureAvoidanceTime) *
+                                        (1 << (3 * (avoidance.failure_count - 1)));
 }
 
 bool GangRecruiter::handle_report(const Report& report) {
   const auto member = std::ranges::find(members_, report.member_id(), &Member::member_id);
   if (member == members_.end()) return false;
-  member->reported_at = context_.runtime.get_time();
-  member->solve_time_ratio = report.solve_time_ratio();
-  if (!std::exchange(member->is_behind_task, report.is_behind_task()) && report.is_behind_task()) {
+  const Instant now = context_.runtime.get_time();
+  if (report.state() == Report::STATE_ENDED || !Report::State_IsValid(report.state())) {
+    record_refusal(member->node_name);
+    if (member->state == Report::STATE_QUEUED) {
+      members_.erase(member);
+    } else {
+      leave_node(member->member_id);
+    }
     change_call_.request();
+    return false;
   }
-  // A member never returns to the queue, so such a report is a stale one.
-  if (report.state() == member->state || report.state() == Report::STATE_QUEUED) return true;
-  change_call_.request();
-  if (report.state() == Report::STATE_READY || report.state() == Report::STATE_LEAVING) {
+  member->reported_at = now;
+  if (report.state() < member->state) return true;
+  member->solve_time_ratio = report.solve_time_ratio();
+  if (report.state() > member->state) {
     refusal_count_ /= 2;
-    member->state = report.state();
-    return true;
+    member->state_changed_at = now;
   }
-  ++refusal_count_;
-  avoid_node(member->node_name, kRefusalAvoidanceTime);
-  members_.erase(member);
-  return false;
+  auto known = std::tie(member->state, member->is_waiting_for_slot, member->is_reclaimed);
+  const std::tuple reported(report.state(), report.is_waiting_for_slot(), report.is_reclaimed());
+  if (known != reported) change_call_.request();
+  known = reported;
+  return true;
 }
 
 }  // namespace parareal

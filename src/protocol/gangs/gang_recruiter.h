@@ -2,13 +2,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/core/gang_environment.h"
-#include "protocol/demands/demand_table.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/runs/run_directory.h"
+#include "protocol/slots/slot_ledger.h"
 
 namespace parareal {
 
@@ -17,25 +18,31 @@ namespace parareal {
 class GangRecruiter {
  public:
   // `change_call` is requested when a member's state changes.
-  GangRecruiter(NodeContext& context, const DemandTable& demands, const LoadTable& loads, Run& run,
-                DeferredCall& change_call)
-      : context_(context), demands_(demands), loads_(loads), run_(run), change_call_(change_call) {}
+  GangRecruiter(NodeContext& context, const SlotLedger& ledger, const LoadTable& loads, Run& run,
+                const GangKey& key, DeferredCall& change_call)
+      : context_(context),
+        ledger_(ledger),
+        loads_(loads),
+        run_(run),
+        key_(key),
+        change_call_(change_call) {}
 
-  // Includes the members that still wait for their slots, but not those that are leaving.
-  int get_size() const;
-  // Whether some member should become ready without waiting for another task.
-  bool is_forming() const;
-  // Whether a run of a higher priority is active.
-  bool is_outranked() const { return demands_.has_priority_above(run_.get_job()->priority()); }
-  bool contains(GangMemberId member_id) const;
+  // Whether more members should be ready in a moment.
+  bool has_pending_members() const;
+  // Whether some member has a slot, ready or not.
+  bool has_started_member() const;
+  std::set<GangMemberId> list_member_ids() const;
   std::vector<uint32_t> get_node_hashes() const;
   // The best `size` of the members that are ready, or all of them.
   std::vector<GangMemberAddress> choose_ready_members(int size) const;
 
+  void expire_leases();
   // Recruits or releases members. Those in `busy_members` stay.
   void resize(int size, const std::vector<GangMemberAddress>& busy_members);
-  // Releases the member, and avoids its node for a while.
-  void reject_member(GangMemberId member_id);
+  // Releases all members on this one's node, and avoids the node for longer each time.
+  void leave_node(GangMemberId member_id);
+  // As leave_node, for a member that kept the gang waiting. The node tests itself.
+  void suspect_node(GangMemberId member_id);
   // Returns whether the member is still needed.
   bool handle_report(const pb::MemberReport& report);
 
@@ -43,29 +50,39 @@ class GangRecruiter {
   struct Member {
     GangMemberId member_id;
     std::string node_name;
-    Instant recruited_at;
+    uint32_t node_hash;
+    Instant state_changed_at;
     Instant reported_at;
-    bool is_behind_task = false;
+    bool is_waiting_for_slot = false;
+    bool is_reclaimed = false;
     pb::MemberReport::State state = pb::MemberReport::STATE_QUEUED;
     double solve_time_ratio = 0;
   };
+  struct Avoidance {
+    Instant refusal_end_time = kDistantPast;
+    Instant failure_end_time = kDistantPast;
+    int failure_count = 0;
+  };
 
   bool is_usable(const std::string& node_name, int size) const;
+  bool is_avoided(const std::string& node_name, bool must_avoid_failures) const;
   bool has_broken_link(const pb::Member& node) const;
   std::vector<const Member*> rank_members(int size) const;
-  std::vector<std::string> list_candidates(int size) const;
+  std::vector<std::string> list_candidates(int size, bool must_avoid_failures) const;
   void recruit_member(const std::string& node_name);
-  void release_member(GangMemberId member_id);
-  void avoid_node(const std::string& node_name, Intervals duration);
+  void release_members(const std::function<bool(const Member&)>& predicate);
+  void record_refusal(const std::string& node_name);
+  void avoid_node(std::string node_name, int min_failure_count);
 
   NodeContext& context_;
-  const DemandTable& demands_;
+  const SlotLedger& ledger_;
   const LoadTable& loads_;
   Run& run_;
+  const GangKey& key_;
   DeferredCall& change_call_;
   std::vector<Member> members_;  // In order of recruitment.
-  std::map<std::string, Instant> avoidance_end_times_;
-  int refusal_count_ = 0;  // Halved by each member that becomes ready.
+  std::map<std::string, Avoidance> avoidances_;
+  int refusal_count_ = 0;  // Halved by each member that gets its slot.
   Instant exhausted_at_ = kDistantPast;
   CallbackGuard guard_;
 };

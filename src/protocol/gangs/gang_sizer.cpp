@@ -2,81 +2,62 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace parareal {
 namespace {
 
-// Above this efficiency, a comparison with other sizes would only show noise.
-constexpr double kHighEfficiency = 0.6;
-// Below this one, a smaller gang may be faster.
-constexpr double kLowEfficiency = 0.2;
-// Twice the slots must be at least this much faster.
-constexpr double kMinGainPerDoubling = 0.1;
-constexpr int kMemberCountPerWarmUpTask = 64;
-// An older sample is forgotten, so that its size is tried again.
-constexpr int kSampleLifetimeTaskCount = 96;  // Plus its size, since a large gang is slow to start.
+// If exchanges cost in proportion to the size, a gang is fastest at a busy share of one half.
+constexpr double kFastestBusyShare = 0.5;
+constexpr double kMinBusyShare = 0.3;
+// From this share on, one task is enough to grow, and the size is quadrupled.
+constexpr double kHighBusyShare = 0.8;
+// Otherwise two are needed, since the first task of a size also opens its links.
+constexpr int kSampleTaskCount = 2;
+constexpr double kMinGain = 1.1;
+// A task that is this much slower than the one before a resize has become more costly.
+constexpr double kCostJumpFactor = 2;
+constexpr int kFirstRetryDelayTaskCount = 16;
+constexpr int kMaxRetryDelayDoublingCount = 4;
 
 }  // namespace
 
 void GangSizer::record_task(const GangTiming& timing, double work) {
   if (!(work > 0) || timing.solve_time.count() <= 0) return;
-  double busy_us = 0;
-  for (const GangTiming::Member& member : timing.members) busy_us += member.busy_time.count();
-  if (task_count_++ == 0 || busy_us / work < slot_time_per_work_us_)
-    slot_time_per_work_us_ = busy_us / work;
-  std::erase_if(samples_, [&](const auto& entry) {
-    return task_count_ - entry.second.task_index > kSampleLifetimeTaskCount + entry.first;
-  });
-
   const int size = std::ssize(timing.members);
-  const double time_per_work_us = timing.solve_time.count() / work;
-  const auto [entry, is_new] = samples_.try_emplace(size, size, time_per_work_us);
-  Sample& sample = entry->second;
-  // Disturbances only ever add time, so a shorter time counts at once.
-  sample.time_per_work_us =
-      std::min(time_per_work_us, std::lerp(sample.time_per_work_us, time_per_work_us, 0.25));
-  sample.task_index = task_count_;
-  is_slot_time_reliable_ |= size == 1 || get_efficiency(sample) > kHighEfficiency;
-  if (!is_slot_time_reliable_ && get_efficiency(sample) < 2 * kLowEfficiency &&
-      (!is_new || samples_.size() > 1)) {
-    max_size_ = std::max(size / 4, 1);
-    return;
+  const double solve_us = timing.solve_time.count();
+  const auto busiest = std::ranges::max(timing.members, {}, &GangTiming::Member::busy_time);
+  if (size != sample_.size) sample_ = {.size = size};
+  sample_.time_per_work_us = std::min(sample_.time_per_work_us, solve_us / work);
+  sample_.busy_share = std::max(sample_.busy_share, busiest.busy_time.count() / solve_us);
+  if (--retry_delay_task_count_ <= 0) excessive_size_ = 0;
+  const bool is_efficient = sample_.busy_share >= kHighBusyShare && !has_grown_in_vain();
+  if (++sample_.task_count < kSampleTaskCount && !is_efficient) return;
+
+  if (has_grown_in_vain()) {
+    shrink_to(previous_sample_.size);
+  } else if (sample_.busy_share < kMinBusyShare || (size > 1 && sample_.busy_share * size < 1)) {
+    shrink_to(static_cast<int>(size * sample_.busy_share / kFastestBusyShare));
+  } else if (sample_.busy_share > kFastestBusyShare) {
+    const int next_size = size * (is_efficient ? 4 : 2);
+    max_size_ = std::max(
+        max_size_, excessive_size_ > 0 ? std::min(next_size, excessive_size_ / 2) : next_size);
   }
-  // The first tasks of a size also open its links and find its halo depth.
-  if (++sample.task_count > 1 + size / kMemberCountPerWarmUpTask ||
-      get_efficiency(sample) > kHighEfficiency)
-    max_size_ = choose_max_size(sample);
+  previous_sample_ = std::exchange(sample_, {});
 }
 
-int GangSizer::choose_max_size(const Sample& latest) const {
-  if (const double efficiency = get_efficiency(latest); efficiency > kHighEfficiency) {
-    const auto larger = samples_.upper_bound(latest.size + latest.size / 2);
-    if (larger == samples_.end() || get_efficiency(larger->second) > kHighEfficiency) {
-      return std::max(max_size_, latest.size * (efficiency > 0.8 ? 4 : 2));
-    }
-  }
-  const Sample* best = &samples_.begin()->second;
-  for (const auto& [size, sample] : samples_) {
-    const double added_fraction = 1 - static_cast<double>(best->size) / size;
-    const double required_gain = 1 + 2 * kMinGainPerDoubling * added_fraction;
-    if (sample.time_per_work_us * required_gain < best->time_per_work_us) best = &sample;
-  }
-  const double efficiency = get_efficiency(*best);
-  const bool is_gaining =
-      efficiency >= kLowEfficiency && efficiency * best->size > 1 + kMinGainPerDoubling;
-  const bool has_smaller_sample = 4 * samples_.begin()->first <= 3 * best->size;
-  const bool has_larger_sample = 3 * samples_.rbegin()->first >= 4 * best->size;
-  if (!is_gaining && !has_smaller_sample) {
-    // With a speed-up near 1, halving would take many tasks to reach one slot.
-    return std::max(
-        1, std::min(best->size / 2, static_cast<int>(efficiency * best->size / kLowEfficiency)));
-  }
-  if (!is_gaining || has_larger_sample) return best->size;
-  return best->size + (efficiency > 2 * kLowEfficiency ? best->size : (best->size + 1) / 2);
+// Redundant cells and cache misses count as busy time, so the share alone would not show this.
+bool GangSizer::has_grown_in_vain() const {
+  const double gain = previous_sample_.time_per_work_us / sample_.time_per_work_us;
+  return 2 * sample_.size >= 3 * previous_sample_.size && gain < kMinGain &&
+         gain > 1 / kCostJumpFactor;
 }
 
-double GangSizer::get_efficiency(const Sample& sample) const {
-  return slot_time_per_work_us_ / (sample.size * sample.time_per_work_us);
+void GangSizer::shrink_to(int size) {
+  max_size_ = std::max(size, 1);
+  excessive_size_ = sample_.size;
+  retry_delay_task_count_ = kFirstRetryDelayTaskCount
+                            << std::min(shrink_count_++, kMaxRetryDelayDoublingCount);
 }
 
 }  // namespace parareal

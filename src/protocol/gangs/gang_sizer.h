@@ -1,38 +1,44 @@
 // Finds, from measured times alone, the size beyond which a gang does not gain.
 #pragma once
 
-#include <map>
+#include <limits>
 
 #include "protocol/core/gang_environment.h"
 
 namespace parareal {
 
-// One instance covers one solver of one run.
+// One instance covers one solver of one gang. A model's cost varies from slice to slice, so it uses
+// the share of each task in which the busiest member computed, and compares only adjacent tasks.
 class GangSizer {
  public:
-  // `work` is the task's counted work, which makes the times of different slices comparable.
+  // Large enough to shorten a long first solve, and cheap to start.
+  static constexpr int kUnmeasuredSize = 16;
+
+  explicit GangSizer(int max_size = kUnmeasuredSize) : max_size_(max_size) {}
+
+  // `work` is the task's counted work.
   void record_task(const GangTiming& timing, double work);
   int get_max_size() const { return max_size_; }
 
  private:
+  // The best values of consecutive tasks of one size.
   struct Sample {
     int size = 0;
-    double time_per_work_us = 0;
-    int task_index = 0;
+    double time_per_work_us = std::numeric_limits<double>::infinity();
+    double busy_share = 0;
     int task_count = 0;
   };
 
-  int choose_max_size(const Sample& latest) const;
-  double get_efficiency(const Sample& sample) const;
+  bool has_grown_in_vain() const;
+  void shrink_to(int size);
 
-  // Before any measurement. Large enough to shorten a long first solve, and cheap to start.
-  int max_size_ = 16;
-  std::map<int, Sample> samples_;  // By size.
-  // The lowest sum of the members' busy times, which approaches the time of one slot.
-  double slot_time_per_work_us_ = 0;
-  // Whether that sum came from an efficient gang. Heavy traffic inflates the busy times too.
-  bool is_slot_time_reliable_ = false;
-  int task_count_ = 0;
+  int max_size_;
+  Sample sample_;
+  Sample previous_sample_;
+  // A size that was too large, and the number of tasks after which it is tried again.
+  int excessive_size_ = 0;
+  int retry_delay_task_count_ = 0;
+  int shrink_count_ = 0;
 };
 
 }  // namespace parareal

@@ -28,6 +28,17 @@ TEST(GangSizerTest, FindsASizeNearTheFastest) {
   EXPECT_NEAR(find_size(/*overhead_us=*/40'000), 5, 3);
 }
 
+TEST(GangSizerTest, CostThatVariesInSpaceAndTimeDoesNotShrinkTheGang) {
+  GangSizer sizer;
+  for (int task_index = 0; task_index < 40; ++task_index) {
+    const std::chrono::microseconds time(kSlotTimeUs * (task_index / 5 % 2 == 0 ? 1 : 66));
+    GangTiming timing{time, std::vector<GangTiming::Member>(8, {0.125, time / 16})};
+    timing.members[task_index % 8].busy_time = time;
+    sizer.record_task(timing, /*work=*/100);
+    ASSERT_GE(sizer.get_max_size(), GangSizer::kUnmeasuredSize) << "task_index=" << task_index;
+  }
+}
+
 TEST(GangSizerTest, UsesOneSlotIfExchangesCostMoreThanTheyGain) {
   EXPECT_EQ(find_size(/*overhead_us=*/600'000), 1);
 }

@@ -37,14 +37,14 @@ void UsageMeter::record_gang_task(double work, const GangTiming& timing, Instant
   usage_.set_mean_size(update_mean(usage_.mean_size(), gang_size_));
 }
 
-void UsageMeter::write_demand(pb::RunDemand& demand) {
+void UsageMeter::write_demand(pb::SlotDemand& demand) {
   if (usage_.task_count() > 0) *demand.mutable_gang_usage() = usage_;
   if (demand.fine_solve_us() == 0) return;
   const double saved_work =
       std::max(std::exchange(task_work_, demand.task_work()) - demand.task_work(), 0.0);
   const double granted_work = std::exchange(task_slot_us_, 0) / demand.fine_solve_us();
   const double max_work =
-      demand.gang_work() > 0 ? kOpenSliceProgress * demand.open_slice_count() : demand.task_work();
+      demand.gang_work() > 0 ? kOpenSliceProgress * demand.open_task_count() : demand.task_work();
   unsaved_task_work_ = std::clamp(unsaved_task_work_ + granted_work - saved_work, 0.0, max_work);
   demand.set_unsaved_task_work(unsaved_task_work_);
 }

@@ -10,7 +10,7 @@ namespace parareal {
 class UsageMeter {
  public:
   // `previous` is the last demand of the run's former leader, or empty.
-  UsageMeter(const pb::RunDemand& previous, Instant now)
+  UsageMeter(const pb::SlotDemand& previous, Instant now)
       : usage_(previous.gang_usage()),
         unsaved_task_work_(previous.unsaved_task_work()),
         task_work_(previous.task_work()),
@@ -21,7 +21,7 @@ class UsageMeter {
   // The gang has finished `work` fine solves' worth.
   void record_gang_task(double work, const GangTiming& timing, Instant now);
   // Sets `gang_usage` and `unsaved_task_work`. The other fields of `demand` are current.
-  void write_demand(pb::RunDemand& demand);
+  void write_demand(pb::SlotDemand& demand);
 
  private:
   void accumulate_slot_time(Instant now);

@@ -7,8 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-pb::RunDemand read_demand(UsageMeter& meter, float task_work = 0) {
-  pb::RunDemand demand;
+pb::SlotDemand read_demand(UsageMeter& meter, float task_work = 0) {
+  pb::SlotDemand demand;
   demand.set_fine_solve_us(10e6);
   demand.set_task_work(task_work);
   meter.write_demand(demand);

@@ -5,7 +5,7 @@
 namespace parareal {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 2;
+constexpr uint32_t kProtocolVersion = 3;
 
 }  // namespace
 

@@ -51,12 +51,6 @@ void NodeHealth::record_model_fault(const std::string& run_id, const std::string
   postpone_self_test(model);
 }
 
-void NodeHealth::request_self_test(const std::string& run_id, const std::string& model_id,
-                                   const std::string& message) {
-  record_model_fault(run_id, model_id, message);
-  models_.at(model_id).retry_time = runtime_.get_time();
-}
-
 std::map<std::string, std::string> NodeHealth::list_due_self_tests() const {
   std::map<std::string, std::string> run_ids;
   for (const auto& [model_id, model] : models_) {

@@ -29,9 +29,6 @@ class NodeHealth {
   // fails. The delay before each self-test doubles.
   void record_model_fault(const std::string& run_id, const std::string& model_id,
                           const std::string& message);
-  // As record_model_fault, with the first self-test due at once.
-  void request_self_test(const std::string& run_id, const std::string& model_id,
-                         const std::string& message);
   // The ID of the run to test with, by model ID.
   std::map<std::string, std::string> list_due_self_tests() const;
   void record_self_test(const std::string& model_id, bool has_passed);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "protocol/core/task_properties.h"
 #include "protocol/placement/placement.h"
 
 namespace parareal {
@@ -72,12 +73,20 @@ double Run::get_steps_per_slice() const {
   return static_cast<double>(get_problem().step_count()) / get_problem().slice_count();
 }
 
-void Run::record_work_time(double work, Duration time) {
-  // The time of less work is mostly overhead.
-  if (!(work >= 1)) return;
+void Run::record_task_time(const pb::Task& task, double work, Duration slot_time, bool is_split) {
+  const int64_t time_us = std::max<int64_t>(slot_time.count(), 1);
   pb::RunProgress progress;
-  progress.set_derived_solve_us(
-      static_cast<int64_t>(std::min(time.count() * get_steps_per_slice() / work, 1e15)));
+  if (task.kind() == pb::TASK_KIND_FINE) {
+    progress.set_recent_solve_us(time_us);
+    progress.set_recent_saved_count(progress_.saved_count());
+    if (!is_split) progress.set_fastest_solve_us(time_us);
+  }
+  if (is_arithmetic(task)) {
+    progress.set_startup_us(time_us);
+  } else if (work >= 1) {  // The time of less work is mostly overhead.
+    progress.set_derived_solve_us(
+        static_cast<int64_t>(std::min(time_us * get_steps_per_slice() / work, 1e15)));
+  }
   merge_progress(progress);
 }
 
@@ -122,6 +131,12 @@ void Run::merge_progress(const pb::RunProgress& progress) {
       get_least_positive(progress_.fastest_solve_us(), progress.fastest_solve_us()));
   progress_.set_derived_solve_us(
       get_least_positive(progress_.derived_solve_us(), progress.derived_solve_us()));
+  progress_.set_startup_us(std::max(progress_.startup_us(), progress.startup_us()));
+  if (std::pair(progress.recent_saved_count(), progress.recent_solve_us()) >
+      std::pair(progress_.recent_saved_count(), progress_.recent_solve_us())) {
+    progress_.set_recent_saved_count(progress.recent_saved_count());
+    progress_.set_recent_solve_us(progress.recent_solve_us());
+  }
 }
 
 void Run::merge_definition_hash(uint64_t hash) {

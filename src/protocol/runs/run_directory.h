@@ -42,8 +42,8 @@ class Run {
     return get_owner_name(slice_index) != get_placed_name(slice_index);
   }
   double get_steps_per_slice() const;
-  // Derives a fine solve's time from that of `work` fine steps of another task, on one slot.
-  void record_work_time(double work, Duration time);
+  // `task` did `work` fine steps in `slot_time`, summed over its slots.
+  void record_task_time(const pb::Task& task, double work, Duration slot_time, bool is_split);
   // The expected duration of a fine solve on a fast node; 0 if it is not known yet.
   double estimate_fine_solve_us() const;
   // Whether the node is late, and repeating its solves costs less than waiting for its death.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-#include "protocol/demands/slot_allocation.h"
+#include "protocol/core/task_properties.h"
 
 namespace parareal {
 namespace {

@@ -11,8 +11,7 @@ namespace parareal {
 
 // A task preempts those of a later class. The numbers are part of the wire format.
 enum class TaskClass {
-  kArithmetic,  // Far shorter than any solve, and a chain waits for it.
-  kGangMember,  // Suspending it stops a whole gang. Until it has a slot, it ranks as a solve.
+  kGangMember = 1,  // It is never suspended. Until it has a slot, it ranks as a solve.
   // A task is unmeasured if it is long and its run has no timing yet. It may be hung, so it shares
   // its slot, but with no task of a lower priority.
   kUrgentChain,
@@ -24,7 +23,7 @@ enum class TaskClass {
   kLowChain,
   kLowSolve,
   kLowUnmeasured,
-  kSpare,  // Hedges, and tasks that take far longer than their run's others.
+  kSpare,  // Hedges and repairs, and very late tasks for half of the time.
 };
 
 // `task_class` is that of a task of normal priority.

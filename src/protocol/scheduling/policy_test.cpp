@@ -52,12 +52,10 @@ TEST(PolicyTest, OnlyAChainSolveWithAClearlyLongerPathPreemptsWithinItsClass) {
   EXPECT_FALSE(is_preempted(TaskClass::kSolve, 1000));
 }
 
-TEST(PolicyTest, OnlyArithmeticPreemptsAGangMember) {
-  std::vector tasks{make_running_task(1, TaskClass::kGangMember),
-                    make_waiting_task(2, TaskClass::kUrgentChain)};
+TEST(PolicyTest, NothingPreemptsAGangMember) {
+  const std::vector tasks{make_running_task(1, TaskClass::kGangMember),
+                          make_waiting_task(2, TaskClass::kUrgentChain)};
   EXPECT_THAT(choose_actions(tasks, 1).started_ids, IsEmpty());
-  tasks.push_back(make_waiting_task(3, TaskClass::kArithmetic));
-  EXPECT_THAT(choose_actions(tasks, 1).started_ids, ElementsAre(3));
 }
 
 TEST(PolicyTest, WideTaskWaitsForAllItsSlotsAndIsNotPassed) {

@@ -18,13 +18,6 @@ bool is_parallel_coarse_solve(const pb::Problem& problem, const pb::Task& task) 
           task.solver_index() == latency.middle_solver_index());
 }
 
-// The estimates come from jobs and peers, so they may be NaN or exceed the range of Duration.
-Duration limit_estimate(double duration_us) {
-  constexpr double kMaxEstimateUs = 1e13;
-  return Duration(duration_us > 0 ? static_cast<int64_t>(std::min(duration_us, kMaxEstimateUs))
-                                  : 0);
-}
-
 }  // namespace
 
 // Only an urgent run may preempt solves on every node (journal/scheduling.md).
@@ -35,15 +28,14 @@ bool ScheduledTask::is_chain() const {
 
 TaskClass ScheduledTask::get_class() const {
   if (is_member() && has_started()) return TaskClass::kGangMember;
-  if (is_hedge || is_repair || (must_yield && run->estimate_fine_solve_us() > 0))
+  if (needs_idle_slot() || (must_yield && run->estimate_fine_solve_us() > 0))
     return TaskClass::kSpare;
   if (must_yield) return apply_priority(TaskClass::kUnmeasured, job->priority());
-  if (is_chain() && !is_chain_solve()) return TaskClass::kArithmetic;
   return apply_priority(is_chain() ? TaskClass::kChain : TaskClass::kSolve, job->priority());
 }
 
 int ScheduledTask::get_slot_count() const {
-  if (is_member() || (is_chain() && !is_chain_solve())) return 1;
+  if (is_member() || is_arithmetic(task)) return is_member();
   return std::max<int>(job->problem().slots_per_solve(), 1);
 }
 
@@ -51,14 +43,19 @@ double ScheduledTask::get_chain_cost_ratio() const {
   return sequential_work > 0 ? sequential_work / run->get_steps_per_slice() : 1;
 }
 
-Duration ScheduledTask::estimate_fine_solve_time() const {
-  return limit_estimate(run->estimate_fine_solve_us());
+double ScheduledTask::get_cost_ratio() const {
+  if (!is_chain()) return 1;
+  return is_chain_solve() ? get_chain_cost_ratio() : 0;
 }
 
 Duration ScheduledTask::estimate_time() const {
-  if (!is_chain()) return estimate_fine_solve_time();
-  return limit_estimate(is_chain_solve() ? get_chain_cost_ratio() * run->estimate_fine_solve_us()
-                                         : 0);
+  return limit_estimate(get_cost_ratio() * run->estimate_fine_solve_us());
+}
+
+TaskDeadline ScheduledTask::get_deadline(const Runtime& runtime, double solve_time_ratio) const {
+  const double solve_us = std::max<double>(get_recent_solve_time(*run).count(),
+                                           solve_time_ratio * run->estimate_fine_solve_us());
+  return {runtime, *run, limit_estimate(get_cost_ratio() * solve_us)};
 }
 
 double ScheduledTask::estimate_remaining_chain_us() const {

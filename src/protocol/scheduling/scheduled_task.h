@@ -7,10 +7,14 @@
 #include <string>
 
 #include "protocol/core/gang_environment.h"
-#include "protocol/runs/run_directory.h"
+#include "protocol/core/task_properties.h"
+#include "protocol/runs/task_deadline.h"
 #include "protocol/scheduling/policy.h"
 
 namespace parareal {
+
+// A chain solve is pushed to at most this many peers, one after another.
+inline constexpr int kMaxPushCount = 3;
 
 struct TaskOutcome {
   std::optional<pb::TaskResult> result;
@@ -30,7 +34,11 @@ struct ScheduledTask {
   // Called once, unless the task is cancelled.
   std::function<void(const TaskOutcome& outcome)> handler;
   bool is_stealable = true;
-  bool is_hedge = false;
+  bool can_be_hedged = false;
+  bool is_hedge = false;    // It needs an idle slot.
+  bool goes_first = false;  // Within its class.
+  // The task only tests this node, which takes no new work from others meanwhile.
+  bool is_node_test = false;
   // Recomputes a lost copy, for which neither a client nor a run's progress waits.
   bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
@@ -49,6 +57,10 @@ struct ScheduledTask {
   Duration earlier_active_time{};
   // The grants that were pushed to other nodes, whether they were accepted or not.
   int push_count = 0;
+  int hedge_count = 0;
+  bool is_waiting_on_thief = false;
+  // Of a task that another node has finished. Beyond this active time, this node is faulty.
+  std::optional<Duration> probe_end_time;
 
   bool is_member() const { return member_id != 0; }
   // Whether the task preempts solves. Otherwise it is one.
@@ -56,20 +68,26 @@ struct ScheduledTask {
   // Unlike the other chain tasks, a coarse solve can be long enough to be worth a transfer.
   bool is_chain_solve() const { return is_chain() && task.kind() == pb::TASK_KIND_COARSE; }
   TaskClass get_class() const;
+  // 0 for arithmetic.
   int get_slot_count() const;
+  bool needs_idle_slot() const { return is_hedge || is_repair; }
+  bool can_move() const { return is_stealable && !has_started() && push_count < kMaxPushCount; }
 
   // The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.
   double get_chain_cost_ratio() const;
-  // On a fast node. Both are 0 if the run has no timing yet.
-  Duration estimate_fine_solve_time() const;
+  // The expected cost of this task, in fine solves.
+  double get_cost_ratio() const;
+  // On a fast node. 0 if the run has no timing yet.
   Duration estimate_time() const;
+  TaskDeadline get_deadline(const Runtime& runtime, double solve_time_ratio) const;
   // The time that the run's chain needs on one slot after this slice.
   double estimate_remaining_chain_us() const;
 
   bool has_started() const { return state == State::kRunning || state == State::kSuspended; }
   // A task that may be hung alternates between running and yielding, which is no wait.
   bool is_waiting_for_slot() const {
-    return state == State::kQueued || (state == State::kSuspended && !has_yielded);
+    return state == State::kQueued || (state == State::kSuspended && !has_yielded) ||
+           (state == State::kDelegated && is_waiting_on_thief);
   }
   Duration get_active_time(Instant now) const {
     return earlier_active_time + (state == State::kRunning ? now - resumed_at : Duration(0));

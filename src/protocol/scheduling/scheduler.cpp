@@ -11,11 +11,6 @@ namespace {
 
 using State = ScheduledTask::State;
 
-// A task is stalled after this many times its run's fine solve, plus the grace period.
-constexpr double kStallFactor = 8;
-constexpr Intervals kStallGracePeriod{10};
-// Before an overdue task counts as a fault of this node. It covers the creation of a model.
-constexpr Intervals kFaultGracePeriod{20};
 // Of a queued solve, per fine solve of waiting. One that is older by half a solve is worth
 // stealing.
 constexpr double kPriorityGainPerSolve = 0.2;
@@ -24,9 +19,9 @@ constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
 
 }  // namespace
 
-Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, DemandTable& demands,
+Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
                      DeferredCall& schedule_call)
-    : context_(context), blobs_(blobs), demands_(demands), schedule_call_(schedule_call) {}
+    : context_(context), blobs_(blobs), ledger_(ledger), schedule_call_(schedule_call) {}
 
 TaskId Scheduler::submit(ScheduledTask task) {
   CHECK(task.run->has_definition(), "run_id={} has a task but no definition", task.run->get_id());
@@ -58,6 +53,20 @@ void Scheduler::finish(TaskId task_id, const TaskOutcome& outcome) {
   cancel(task_id);
 }
 
+void Scheduler::handle_overtaken(TaskId task_id, Duration other_time) {
+  const auto entry = tasks_.find(task_id);
+  if (entry == tasks_.end()) return;
+  const Runtime& runtime = context_.runtime;
+  ScheduledTask& task = entry->second;
+  const Duration active_time = task.get_active_time(runtime.get_time());
+  if (!task.has_started() || !TaskDeadline(runtime, *task.run, other_time).has_expired(active_time))
+    return cancel(task_id);
+  task.handler = [](const TaskOutcome&) {};
+  task.is_stealable = task.can_be_hedged = false;
+  task.is_node_test = true;
+  task.probe_end_time = active_time + get_probe_timeout(runtime, *task.run, other_time);
+}
+
 void Scheduler::set_delegated(TaskId task_id, bool is_delegated) {
   ScheduledTask& task = tasks_.at(task_id);
   if (!task.has_started()) task.state = is_delegated ? State::kDelegated : State::kQueued;
@@ -82,6 +91,12 @@ int Scheduler::get_busy_slot_count() const {
   return slot_count;
 }
 
+bool Scheduler::is_testing_node() const {
+  return std::ranges::any_of(tasks_, [](const auto& entry) {
+    return entry.second.is_node_test && !entry.second.is_waiting_for_slot();
+  });
+}
+
 int Scheduler::get_unreserved_slot_count() const {
   return context_.runtime.get_config().solve_slot_count -
          std::ranges::count_if(tasks_, [](const auto& entry) { return entry.second.is_member(); });
@@ -90,7 +105,7 @@ int Scheduler::get_unreserved_slot_count() const {
 PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
   PriorityKey key{.task_class = task.get_class(),
                   .is_unstarted_solve = !task.is_chain() && !task.has_started()};
-  if (task.is_member()) {
+  if (task.is_member() || task.goes_first || is_arithmetic(task.task)) {
     key.deadline_us = -std::numeric_limits<double>::infinity();
     return key;
   }
@@ -102,7 +117,7 @@ PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
   // Gangs pace all such chains to end with the night, so the oldest of their solves goes first.
   const Duration age = context_.runtime.get_time() - task.submitted_at + task.earlier_queued_time;
   const double solve_count = age.count() / std::max(task.run->estimate_fine_solve_us(), 1.0);
-  key.deadline_us = -demands_.get_horizon_us() * (1 + kPriorityGainPerSolve * solve_count);
+  key.deadline_us = -ledger_.get_horizon_us() * (1 + kPriorityGainPerSolve * solve_count);
   return key;
 }
 
@@ -116,7 +131,7 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
     const bool is_blocking = other.state == State::kRunning
                                  ? !can_preempt(key, get_key(other))
                                  : other.state != State::kDelegated && get_key(other) < key;
-    if (other.is_member() || !is_blocking) continue;
+    if (other.is_member() || is_arithmetic(other.task) || !is_blocking) continue;
     blocked_slot_count += other.get_slot_count();
     // A task that is overdue, or has no estimate, is expected to take its excess again.
     total_time += std::chrono::abs(get_solve_time_ratio() * other.estimate_time() -
@@ -130,8 +145,10 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
 }
 
 void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_better_solve) {
-  SlotActions actions =
-      choose_actions(take_snapshot(), context_.runtime.get_config().solve_slot_count);
+  const int slot_count = context_.runtime.get_config().solve_slot_count;
+  // Arithmetic runs beside the solves, in as many workers again.
+  apply_actions(choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count));
+  SlotActions actions = choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count);
   if (!actions.started_ids.empty() && actions.suspended_ids.empty() &&
       actions.free_slot_count == 0) {
     const ScheduledTask& last = tasks_.at(actions.started_ids.back());
@@ -139,6 +156,10 @@ void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_be
       actions.started_ids.pop_back();
     }
   }
+  apply_actions(actions);
+}
+
+void Scheduler::apply_actions(const SlotActions& actions) {
   for (const TaskId task_id : actions.suspended_ids) vacate_slots(task_id);
   for (const TaskId task_id : actions.started_ids) occupy_slots(task_id);
 }
@@ -148,6 +169,7 @@ void Scheduler::handle_finished(TaskId task_id, const pb::TaskResult& result) {
   const auto task = tasks_.find(task_id);
   if (task == tasks_.end()) return;
   if (result.failure().empty()) record_solve_time(task->second, result.work());
+  task->second.earlier_active_time = task->second.get_active_time(context_.runtime.get_time());
   task->second.state = State::kQueued;
   finish(task_id, {.result = result, .thief_name = {}, .message = {}});
 }
@@ -170,44 +192,46 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
 
 void Scheduler::handle_tick() {
   const Instant now = context_.runtime.get_time();
+  std::vector<TaskId> ended_probe_ids;
   for (auto& [task_id, task] : tasks_) {
     for (const pb::Blob& input : task.task.inputs()) blobs_.touch(input.digest());
-    // A stalled task may be hung or merely long, so it gets half the time while others wait.
-    task.must_yield = is_stalled(task) && 2 * task.get_active_time(now) > now - task.started_at;
-    task.has_yielded |= task.must_yield;
-    // A chain's task is normally far shorter than a fine solve, and a whole run waits for it.
-    const Duration timeout =
-        std::max(task.estimate_fine_solve_time(),
-                 std::chrono::duration_cast<Duration>(kStallFactor * task.estimate_time()));
     const Duration active_time = task.get_active_time(now);
-    if (task.is_member() || timeout == Duration(0) ||
-        active_time < timeout + context_.runtime.get_duration(kFaultGracePeriod)) {
-      continue;
-    }
+    // It may also be merely long, so it gets half the time while others wait.
+    task.must_yield = may_be_hung(task) && 2 * active_time > now - task.started_at;
+    task.has_yielded |= task.must_yield;
+    if (!task.probe_end_time) continue;
+    const bool is_faulty = active_time > *task.probe_end_time;
+    if (is_faulty || context_.catalog.has_ended(task.run->get_id()))
+      ended_probe_ids.push_back(task_id);
+    if (!is_faulty) continue;
     context_.health.record_model_fault(
         task.run->get_id(), get_model_id(task.run->get_problem()),
-        fmt::format("a task has run for {:.0f} s; a fine solve normally takes {:.3g} s",
-                    1e-6 * active_time.count(), 1e-6 * task.run->estimate_fine_solve_us()));
+        fmt::format("a task of slice_index={} has run for {:.0f} s, over eight times as long as "
+                    "on another node",
+                    task.task.slice_index(), 1e-6 * active_time.count()));
   }
+  for (const TaskId task_id : ended_probe_ids) cancel(task_id);
   schedule_call_.request();
 }
 
-bool Scheduler::is_stalled(const ScheduledTask& task) const {
-  if (!task.has_started() || task.is_member()) return false;
-  const Duration excess = task.get_active_time(context_.runtime.get_time()) -
-                          context_.runtime.get_duration(kStallGracePeriod);
-  return excess > kStallFactor * task.estimate_fine_solve_time();
+bool Scheduler::may_be_hung(const ScheduledTask& task) const {
+  const Runtime& runtime = context_.runtime;
+  return task.has_started() && !task.is_member() &&
+         task.get_deadline(runtime, get_solve_time_ratio())
+             .has_expired(task.get_active_time(runtime.get_time()), kYieldExpiryCount);
 }
 
-std::vector<TaskSnapshot> Scheduler::take_snapshot() const {
+std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
   // A run whose tasks hang must not fill the node with more of them. Its frontier's tasks start,
   // since the stall defence ignores a task that is queued.
   std::map<std::pair<const Run*, bool>, int> stalled_counts;
   for (const auto& [task_id, task] : tasks_) {
-    if (is_stalled(task)) ++stalled_counts[{task.run.get(), task.is_chain()}];
+    if (is_arithmetic(task.task) == of_arithmetic && may_be_hung(task))
+      ++stalled_counts[{task.run.get(), task.is_chain()}];
   }
   std::vector<TaskSnapshot> snapshot;
   for (const auto& [task_id, task] : tasks_) {
+    if (is_arithmetic(task.task) != of_arithmetic) continue;
     const bool is_frontier =
         !task.is_member() && task.task.slice_index() <= task.run->get_progress().saved_count();
     const bool may_start = task.state == State::kQueued &&
@@ -225,19 +249,15 @@ void Scheduler::vacate_slots(TaskId task_id) {
   task.earlier_active_time = task.get_active_time(context_.runtime.get_time());
   task.state = State::kSuspended;
   ++context_.statistics.preemption_total;
-  Environment& environment = context_.runtime.get_environment();
-  if (task.is_member()) return environment.get_gang_environment()->suspend_member(task.member_id);
-  environment.suspend_task(task_id);
+  context_.runtime.get_environment().suspend_task(task_id);
 }
 
 void Scheduler::occupy_slots(TaskId task_id) {
   ScheduledTask& task = tasks_.at(task_id);
   Environment& environment = context_.runtime.get_environment();
   task.resumed_at = context_.runtime.get_time();
-  if (std::exchange(task.state, State::kRunning) == State::kSuspended) {
-    if (task.is_member()) return environment.get_gang_environment()->resume_member(task.member_id);
+  if (std::exchange(task.state, State::kRunning) == State::kSuspended)
     return environment.resume_task(task_id);
-  }
   task.started_at = task.resumed_at;
   if (task.is_member()) {
     return environment.get_gang_environment()->start_member(task.member_id, task.run->get_id(),
@@ -252,12 +272,9 @@ void Scheduler::occupy_slots(TaskId task_id) {
 
 void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
   const Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
-  if (task.task.kind() == pb::TASK_KIND_COARSE) task.run->record_work_time(work, time);
+  task.run->record_task_time(task.task, work, time, /*is_split=*/false);
   if (task.task.kind() != pb::TASK_KIND_FINE) return;
   context_.health.record_fine_solve(get_model_id(task.run->get_problem()));
-  pb::RunProgress progress;
-  progress.set_fastest_solve_us(time.count());
-  task.run->merge_progress(progress);
   const double ratio =
       static_cast<double>(time.count()) / task.run->get_progress().fastest_solve_us();
   // The weight of the latest solve in the moving average.

@@ -6,33 +6,40 @@
 #include <map>
 #include <string>
 
-#include "protocol/demands/demand_table.h"
 #include "protocol/scheduling/fair_share.h"
 #include "protocol/scheduling/scheduled_task.h"
+#include "protocol/slots/slot_ledger.h"
 
 namespace parareal {
 
 class Scheduler {
  public:
   // `schedule_call` is requested whenever `schedule` should be called.
-  Scheduler(NodeContext& context, BlobTable& blobs, DemandTable& demands,
+  Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
             DeferredCall& schedule_call);
 
   // The inputs of the task and of its job are in the store.
   TaskId submit(ScheduledTask task);
   // Both do nothing for an unknown ID.
   void cancel(TaskId task_id);
-  void finish(TaskId task_id, const TaskOutcome& outcome);
+  // Another node has finished the task in `other_time`. If it is late here, it continues without
+  // its handler, to show whether this node is faulty. Otherwise it is cancelled.
+  void handle_overtaken(TaskId task_id, Duration other_time);
   // A queued task that is delegated to another node does not start here.
   void set_delegated(TaskId task_id, bool is_delegated);
   void set_repair(TaskId task_id, bool is_repair) { tasks_.at(task_id).is_repair = is_repair; }
   void forbid_stealing(TaskId task_id) { tasks_.at(task_id).is_stealable = false; }
   void count_push(TaskId task_id) { ++tasks_.at(task_id).push_count; }
+  void count_hedge(TaskId task_id) { ++tasks_.at(task_id).hedge_count; }
+  void set_waiting_on_thief(TaskId task_id, bool is_waiting) {
+    tasks_.at(task_id).is_waiting_on_thief = is_waiting;
+  }
 
   const std::map<TaskId, ScheduledTask>& get_tasks() const { return tasks_; }
   const ScheduledTask* find_task(TaskId task_id) const;
   int get_running_count() const;
   int get_busy_slot_count() const;
+  bool is_testing_node() const;
   // The slots that no gang member holds or waits for.
   int get_unreserved_slot_count() const;
   // This node's time for a fine solve, relative to the fastest node's.
@@ -54,15 +61,17 @@ class Scheduler {
   void handle_tick();
 
  private:
-  bool is_stalled(const ScheduledTask& task) const;
-  std::vector<TaskSnapshot> take_snapshot() const;
+  void finish(TaskId task_id, const TaskOutcome& outcome);
+  bool may_be_hung(const ScheduledTask& task) const;
+  std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
+  void apply_actions(const SlotActions& actions);
   void vacate_slots(TaskId task_id);
   void occupy_slots(TaskId task_id);
   void record_solve_time(const ScheduledTask& task, double work);
 
   NodeContext& context_;
   BlobTable& blobs_;
-  DemandTable& demands_;
+  SlotLedger& ledger_;
   DeferredCall& schedule_call_;
   std::map<TaskId, ScheduledTask> tasks_;
   TaskId last_task_id_ = 0;

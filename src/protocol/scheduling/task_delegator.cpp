@@ -9,8 +9,6 @@ namespace {
 
 using State = ScheduledTask::State;
 
-// A solve that has taken this many times its expected duration is expected to take as long again.
-constexpr double kOverdueFactor = 2;
 // A delegated solve transfers two states, and takes at least the start of a worker. The margin
 // keeps a marginal solve where it is.
 constexpr double kTransferTimeMargin = 3;
@@ -18,12 +16,7 @@ constexpr Duration kMinDelegationCost = std::chrono::milliseconds(30);
 // A solve's transfers compete with the chain's, so it leaves a node only to avoid a chain solve of
 // this many times the delegation cost.
 constexpr double kLongChainSolveFactor = 10;
-// A thief that is alive but takes this many fine solves, plus the grace period, loses the solve.
-constexpr int kMaxGrantSolveCount = 16;
-constexpr Intervals kGrantGracePeriod{60};
 constexpr size_t kMinPeerCount = 8;
-// A chain solve is pushed to at most this many peers, one after another.
-constexpr int kMaxPushCount = 3;
 
 // Whether the task occupies a slot for so long that the solves behind it should run elsewhere.
 bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
@@ -50,11 +43,11 @@ Duration estimate_delegation_cost(const NodeContext& context, const pb::Problem&
 }
 
 TaskDelegator::TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
-                             const DemandTable& demands, Scheduler& scheduler)
+                             const SlotLedger& ledger, Scheduler& scheduler)
     : context_(context),
       neighbours_(neighbours),
       loads_(loads),
-      demands_(demands),
+      ledger_(ledger),
       scheduler_(scheduler) {
   context.messenger.set_handler(pb::Envelope::kStealRequest,
                                 std::bind_front(&TaskDelegator::handle_steal_request, this));
@@ -83,13 +76,13 @@ std::vector<std::string> TaskDelegator::choose_peers() const {
   const Membership& membership = context_.membership;
   std::vector<std::string> names = neighbours_.get_live_names();
   const size_t held_count = std::erase_if(names, [&](const std::string& name) {
-    return demands_.count_free_slots(*membership.find(name)) <= 0;
+    return ledger_.count_free_slots(*membership.find(name)) <= 0;
   });
   if (held_count == 0 || names.size() >= kMinPeerCount) return names;
   const std::string& own_name = context_.runtime.get_name();
   for (const std::string& name : rank_eligible_nodes(membership, own_name, {})) {
     if (name == own_name || neighbours_.contains(name) ||
-        demands_.count_free_slots(*membership.find(name)) <= 0)
+        ledger_.count_free_slots(*membership.find(name)) <= 0)
       continue;
     names.push_back(name);
     if (names.size() == kMinPeerCount) break;
@@ -112,8 +105,7 @@ pb::Offer TaskDelegator::make_offer(const ScheduledTask& task) const {
 
 void TaskDelegator::push_chain_solves() {
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (task.is_chain_solve() && task.state == State::kQueued && task.is_stealable &&
-        task.push_count < kMaxPushCount) {
+    if (task.is_chain_solve() && task.state == State::kQueued && task.can_move()) {
       push_chain_solve(task_id, task);
     }
   }
@@ -132,7 +124,7 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
                         remote_time + estimate_delegation_cost(context_, task.job->problem())) ||
            !context_.membership.can_compute(name, offer.model_id()) ||
            has_declined_slice(context_.membership, name, task) ||
-           demands_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
+           ledger_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
   });
   if (names.empty()) return;
@@ -140,8 +132,8 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
   const std::string& name = names[context_.runtime.pick_index(names.size())];
   pb::Envelope message =
       grant_solve(task_id, offer, name, find_solve_time_ratio(name).value_or(own_ratio));
-  const auto handler =
-      std::bind_front(&TaskDelegator::handle_push_reply, this, message.solve_grant().grant_id());
+  const auto handler = std::bind_front(&TaskDelegator::handle_push_reply, this,
+                                       message.solve_grant().grant_id(), /*is_hedge=*/false);
   context_.messenger.call(name, std::move(message), handler, kTickPeriod);
   scheduler_.count_push(task_id);
 }
@@ -153,13 +145,30 @@ void TaskDelegator::handle_tick() {
     if (!task || task->run->should_bypass(value.thief_name) ||
         context_.runtime.has_elapsed(value.renewed_at, kSuspicionTimeout)) {
       revoke_grant(grant_id);
-    } else if (const Duration solve_time = task->estimate_fine_solve_time();
-               solve_time > Duration(0) &&
-               context_.runtime.has_elapsed(value.granted_at + kMaxGrantSolveCount * solve_time,
-                                            kGrantGracePeriod)) {
-      scheduler_.forbid_stealing(value.task_id);
-      revoke_grant(grant_id);
     }
+  }
+  if (context_.runtime.restart_if_elapsed(hedges_pushed_at_, kRetryPeriod)) push_hedges();
+}
+
+void TaskDelegator::push_hedges() {
+  const Runtime& runtime = context_.runtime;
+  for (const auto& [task_id, task] : scheduler_.get_tasks()) {
+    const TaskCopies copies = list_copies(task_id, task);
+    // Idle nodes get one interval to take the offer.
+    if (!needs_hedge(runtime, task, copies,
+                     copies.active_time - runtime.get_duration(kRetryPeriod)))
+      continue;
+    const std::vector<std::string> names =
+        list_hedge_nodes(context_.membership, ledger_, task, copies);
+    if (names.empty()) continue;
+    const std::string& name = names[context_.runtime.pick_index(names.size())];
+    pb::Offer offer;
+    offer.set_task_class(static_cast<int>(apply_priority(TaskClass::kSolve, task.job->priority())));
+    offer.set_remaining_ratio(1);
+    pb::Envelope message = grant_solve(task_id, offer, name, /*thief_solve_time_ratio=*/1);
+    const auto handler = std::bind_front(&TaskDelegator::handle_push_reply, this,
+                                         message.solve_grant().grant_id(), /*is_hedge=*/true);
+    context_.messenger.call(name, std::move(message), handler);
   }
 }
 
@@ -189,8 +198,9 @@ TaskDelegator::Candidate TaskDelegator::find_surplus_solve() const {
 TaskDelegator::Candidate TaskDelegator::find_late_solve() const {
   Candidate latest;
   for (const auto& [task_id, task] : scheduler_.get_tasks()) {
-    if (task.is_chain() || !task.is_stealable || task.state == State::kQueued) continue;
-    const double ratio = estimate_remaining_ratio(task_id, task);
+    if (!task.can_be_hedged || is_arithmetic(task.task)) continue;
+    const double ratio =
+        estimate_remaining_ratio(context_.runtime, task, list_copies(task_id, task));
     if (ratio <= std::max(kHedgeMargin, latest.offer.remaining_ratio())) continue;
     latest = {task_id, make_offer(task)};
     latest.offer.set_task_class(static_cast<int>(TaskClass::kSpare));
@@ -204,29 +214,31 @@ TaskDelegator::Candidate TaskDelegator::find_candidate() const {
   return candidate.task_id ? std::move(candidate) : find_late_solve();
 }
 
-// Returns 0 for a solve that must not be hedged.
-double TaskDelegator::estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const {
+TaskCopies TaskDelegator::list_copies(TaskId task_id, const ScheduledTask& task) const {
   const Instant now = context_.runtime.get_time();
-  int copy_count = task.has_started();
-  double solve_time_ratio = scheduler_.get_solve_time_ratio();
-  Duration age = now - task.started_at;
-  Duration active_time = task.get_active_time(now);
+  TaskCopies copies;
+  const auto add_copy = [&](const std::string& name, Duration age, Duration active_time,
+                            double solve_time_ratio) {
+    copies.node_names.push_back(name);
+    if (age < copies.age) return;
+    copies = {std::move(copies.node_names), age, active_time, solve_time_ratio};
+  };
+  const Duration task_age = now - task.submitted_at;
+  const std::string& own_name = context_.runtime.get_name();
+  // Queued arithmetic waits only for other arithmetic, which may be hung.
+  if (is_arithmetic(task.task)) {
+    add_copy(own_name, task_age, task_age, 1);
+  } else if (task.has_started()) {
+    add_copy(own_name, now - task.started_at, task.get_active_time(now),
+             scheduler_.get_solve_time_ratio());
+  }
   for (const auto& [grant_id, grant] : grants_) {
     if (grant.task_id != task_id) continue;
-    ++copy_count;
-    solve_time_ratio = grant.solve_time_ratio;
-    age = active_time = now - grant.granted_at;
+    const Duration age = now - grant.granted_at;
+    add_copy(grant.thief_name, age, age - grant.waiting_time, grant.solve_time_ratio);
   }
-  const double fastest_us = task.run->get_progress().fastest_solve_us();
-  if (copy_count != 1 || fastest_us == 0) return 0;
-
-  const double retry_period_us = context_.runtime.get_duration(kRetryPeriod).count();
-  if (age.count() > kOverdueFactor * solve_time_ratio * fastest_us + retry_period_us) {
-    return age.count() / fastest_us;
-  }
-  // Only fine solves are timed, and timings much shorter than a heartbeat are noise.
-  if (task.task.kind() != pb::TASK_KIND_FINE || fastest_us < retry_period_us / 4) return 0;
-  return solve_time_ratio - active_time.count() / fastest_us;
+  if (task.is_hedge) copies.age = copies.active_time = task_age;
+  return copies;
 }
 
 std::optional<double> TaskDelegator::find_solve_time_ratio(const std::string& name) const {
@@ -267,14 +279,16 @@ pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
   return message;
 }
 
-void TaskDelegator::handle_push_reply(uint64_t grant_id, const pb::Envelope* reply) {
+void TaskDelegator::handle_push_reply(uint64_t grant_id, bool is_hedge, const pb::Envelope* reply) {
   const auto grant = grants_.find(grant_id);
-  if (grant == grants_.end() || (reply && !reply->solve_report().is_abandoned())) return;
+  if (grant == grants_.end()) return;
+  const TaskId task_id = grant->second.task_id;
+  const bool is_accepted = reply && !reply->solve_report().is_abandoned();
+  if (!is_accepted) revoke_grant(grant_id);
+  if (!scheduler_.find_task(task_id)) return;
+  if (is_hedge && is_accepted) scheduler_.count_hedge(task_id);
   // After a timeout the chain has waited long enough.
-  if (!reply && scheduler_.find_task(grant->second.task_id)) {
-    scheduler_.forbid_stealing(grant->second.task_id);
-  }
-  revoke_grant(grant_id);
+  if (!is_hedge && !reply) scheduler_.forbid_stealing(task_id);
 }
 
 void TaskDelegator::revoke_grant(uint64_t grant_id) {
@@ -297,8 +311,26 @@ void TaskDelegator::handle_steal_request(const pb::Envelope& message) {
        kHedgeMargin * request.solve_time_ratio() < candidate.offer.remaining_ratio())) {
     reply = grant_solve(candidate.task_id, candidate.offer, message.sender().name(),
                         request.solve_time_ratio());
+    if (is_hedge) scheduler_.count_hedge(candidate.task_id);
   }
   context_.messenger.reply(Caller(message), std::move(reply));
+}
+
+void TaskDelegator::finish_task(const Grant& winner, const pb::SolveReport& report) {
+  const TaskId task_id = winner.task_id;
+  // The handler goes first, so that the tasks that it causes compete for the slot.
+  scheduler_.find_task(task_id)->handler(
+      {.result = report.result(), .thief_name = winner.thief_name, .message = {}});
+  scheduler_.handle_overtaken(task_id, limit_estimate(report.active_time_us()));
+  std::erase_if(grants_, [&](const auto& entry) {
+    if (entry.second.task_id != task_id) return false;
+    pb::Envelope message;
+    message.mutable_solve_overtaken()->set_grant_id(entry.first);
+    message.mutable_solve_overtaken()->set_active_time_us(report.active_time_us());
+    if (entry.first != report.grant_id())
+      context_.messenger.send(entry.second.thief_name, std::move(message));
+    return true;
+  });
 }
 
 void TaskDelegator::handle_solve_report(const pb::Envelope& message) {
@@ -311,15 +343,16 @@ void TaskDelegator::handle_solve_report(const pb::Envelope& message) {
     const TaskId task_id = grant->second.task_id;
     task->run->merge_progress(message.progress());
     if (report.has_result()) {
-      scheduler_.finish(
-          task_id,
-          {.result = report.result(), .thief_name = message.sender().name(), .message = {}});
+      finish_task(grant->second, report);
     } else if (report.is_abandoned()) {
       // Worker failures are counted where the slice is.
       if (report.has_failed()) scheduler_.forbid_stealing(task_id);
       revoke_grant(report.grant_id());
     } else {
-      grant->second.renewed_at = context_.runtime.get_time();
+      const Instant now = context_.runtime.get_time();
+      const Duration interval = now - std::exchange(grant->second.renewed_at, now);
+      if (report.is_waiting_for_slot()) grant->second.waiting_time += interval;
+      scheduler_.set_waiting_on_thief(task_id, report.is_waiting_for_slot());
       reply.mutable_solve_report_result()->set_is_needed(true);
     }
   }

@@ -7,6 +7,7 @@
 
 #include "protocol/gossip/load_table.h"
 #include "protocol/gossip/neighbours.h"
+#include "protocol/scheduling/hedging.h"
 #include "protocol/scheduling/scheduler.h"
 
 namespace parareal {
@@ -23,14 +24,14 @@ Duration estimate_delegation_cost(const NodeContext& context, const pb::Problem&
 class TaskDelegator {
  public:
   TaskDelegator(NodeContext& context, Neighbours& neighbours, const LoadTable& loads,
-                const DemandTable& demands, Scheduler& scheduler);
+                const SlotLedger& ledger, Scheduler& scheduler);
 
   const pb::Offer& get_announced_offer() const { return announced_offer_; }
   // Tells the peers if another solve, or none, is on offer now.
   void update_offer();
   // Grants each queued chain solve to a peer that should finish it sooner, if there is one.
   void push_chain_solves();
-  // Takes back the solves of silent thieves.
+  // Takes back the solves of silent thieves, and pushes the hedges that no idle node has taken.
   void handle_tick();
 
  private:
@@ -40,6 +41,7 @@ class TaskDelegator {
     double solve_time_ratio;
     Instant granted_at;
     Instant renewed_at;
+    Duration waiting_time{};  // For a slot on the thief.
   };
   struct Candidate {
     TaskId task_id = 0;
@@ -53,26 +55,29 @@ class TaskDelegator {
   Candidate find_surplus_solve() const;
   Candidate find_late_solve() const;
   Candidate find_candidate() const;
-  double estimate_remaining_ratio(TaskId task_id, const ScheduledTask& task) const;
+  TaskCopies list_copies(TaskId task_id, const ScheduledTask& task) const;
+  void push_hedges();
   // Empty until that node has timed a solve.
   std::optional<double> find_solve_time_ratio(const std::string& name) const;
   double estimate_own_solve_time_ratio(const std::vector<std::string>& peer_names) const;
   pb::Envelope grant_solve(TaskId task_id, const pb::Offer& offer, const std::string& thief_name,
                            double thief_solve_time_ratio);
-  void handle_push_reply(uint64_t grant_id, const pb::Envelope* reply);
+  void handle_push_reply(uint64_t grant_id, bool is_hedge, const pb::Envelope* reply);
   void revoke_grant(uint64_t grant_id);
   void handle_steal_request(const pb::Envelope& message);
+  void finish_task(const Grant& winner, const pb::SolveReport& report);
   void handle_solve_report(const pb::Envelope& message);
 
   NodeContext& context_;
   Neighbours& neighbours_;
   const LoadTable& loads_;
-  const DemandTable& demands_;
+  const SlotLedger& ledger_;
   Scheduler& scheduler_;
   std::map<uint64_t, Grant> grants_;
   TaskId announced_task_id_ = 0;
   pb::Offer announced_offer_;
   Instant announced_at_ = kDistantPast;
+  Instant hedges_pushed_at_ = kDistantPast;
 };
 
 }  // namespace parareal

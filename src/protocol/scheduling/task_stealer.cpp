@@ -13,6 +13,10 @@ constexpr int kSpareClass = static_cast<int>(TaskClass::kSpare);
 // A silent lender idles this node, so the wait is short. A late grant expires at the lender.
 constexpr Intervals kStealTimeout{1};
 
+bool is_pushed_hedge(const pb::SolveGrant& grant) {
+  return grant.is_hedge() && grant.task_class() != kSpareClass;
+}
+
 }  // namespace
 
 TaskStealer::TaskStealer(NodeContext& context, BlobExchange& exchange, RunDirectory& runs,
@@ -27,6 +31,12 @@ TaskStealer::TaskStealer(NodeContext& context, BlobExchange& exchange, RunDirect
   });
   context.messenger.set_run_handler(pb::Envelope::kSolveGrant,
                                     std::bind_front(&TaskStealer::handle_pushed_grant, this));
+  context.messenger.set_handler(pb::Envelope::kSolveOvertaken, [this](const pb::Envelope& message) {
+    if (const auto solve = solves_.extract(message.solve_overtaken().grant_id())) {
+      scheduler_.handle_overtaken(solve.mapped().task_id,
+                                  limit_estimate(message.solve_overtaken().active_time_us()));
+    }
+  });
 }
 
 void TaskStealer::record_offer(const std::string& name, const pb::Offer& offer) {
@@ -73,14 +83,14 @@ bool TaskStealer::has_better_solve(const ScheduledTask& task) {
 bool TaskStealer::advance_solve(StolenSolve& solve) {
   if (context_.runtime.has_elapsed(solve.confirmed_at, kQuorumTimeout)) return false;
   if (solve.is_fetching()) submit_when_fetched(solve);
-  if (solve.grant.is_hedge() && is_behind_solve(solve.task_id)) end_solve(solve);
+  if (is_behind_solve(solve.task_id)) end_solve(solve);
   if (context_.runtime.restart_if_elapsed(solve.reported_at, kRetryPeriod)) send_report(solve);
   return true;
 }
 
 bool TaskStealer::is_behind_solve(TaskId task_id) const {
   const ScheduledTask* task = scheduler_.find_task(task_id);
-  if (!task || task->state == ScheduledTask::State::kRunning) return false;
+  if (!task || !task->is_hedge || task->state == ScheduledTask::State::kRunning) return false;
   const auto solve_count = std::ranges::count_if(scheduler_.get_tasks(), [](const auto& entry) {
     const ScheduledTask& other = entry.second;
     return !other.is_chain() && !other.is_hedge && other.has_started();
@@ -105,13 +115,16 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
   task.run = solve.run;
   task.task = solve.grant.task();
   task.is_stealable = false;
-  task.is_hedge = solve.grant.is_hedge();
+  task.goes_first = is_pushed_hedge(solve.grant);
+  task.is_hedge = solve.grant.is_hedge() && !task.goes_first;
   task.earlier_queued_time = std::chrono::milliseconds(solve.grant.queued_time_ms());
   task.sequential_work = solve.grant.sequential_work();
   // The solve cancels its task before it is erased.
   task.handler = [this, &solve](const TaskOutcome& outcome) {
     if (outcome.result) *solve.report.mutable_result() = *outcome.result;
     solve.report.set_has_failed(!outcome.result);
+    solve.report.set_active_time_us(
+        scheduler_.find_task(solve.task_id)->earlier_active_time.count());
     end_solve(solve);
   };
   solve.task_id = scheduler_.submit(std::move(task));
@@ -124,7 +137,9 @@ void TaskStealer::end_solve(StolenSolve& solve) {
   send_report(solve);
 }
 
-void TaskStealer::send_report(const StolenSolve& solve) {
+void TaskStealer::send_report(StolenSolve& solve) {
+  const ScheduledTask* task = scheduler_.find_task(solve.task_id);
+  solve.report.set_is_waiting_for_slot(task && task->is_waiting_for_slot());
   pb::Envelope message = solve.run->make_envelope(solve.grant.task().slice_index());
   *message.mutable_solve_report() = solve.report;
   const auto handle_reply = [this, grant_id = solve.grant.grant_id()](const pb::Envelope* reply) {
@@ -156,7 +171,7 @@ int TaskStealer::find_worst_acceptable_class() const {
 }
 
 void TaskStealer::steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit) {
-  if (is_stealing_ || !context_.is_ready) return;
+  if (is_stealing_ || !context_.is_ready || scheduler_.is_testing_node()) return;
   const auto get_key = [&](const pb::Offer& offer) {
     return PriorityKey{.task_class = TaskClass(offer.task_class()),
                        .is_owner_over_share = scheduler_.get_shares().is_over_share(offer.owner()),
@@ -191,9 +206,21 @@ void TaskStealer::steal_best_offer(int worst_class, const std::optional<Priority
   context_.messenger.call(chosen.key(), std::move(message), handle_reply, kStealTimeout);
 }
 
+bool TaskStealer::can_take_pushed_grant(const pb::SolveGrant& grant) const {
+  if (!is_pushed_hedge(grant))
+    return !scheduler_.is_testing_node() && grant.task_class() <= find_worst_acceptable_class();
+  return std::ranges::none_of(solves_, [&](const auto& entry) {
+    const pb::SolveGrant& other = entry.second.grant;
+    const ScheduledTask* task = scheduler_.find_task(entry.second.task_id);
+    return is_pushed_hedge(other) && other.task_class() <= grant.task_class() &&
+           is_arithmetic(other.task()) == is_arithmetic(grant.task()) &&
+           !(task && task->has_yielded);
+  });
+}
+
 void TaskStealer::handle_pushed_grant(const pb::Envelope& message) {
   const pb::SolveGrant& grant = message.solve_grant();
-  if (context_.is_ready && grant.task_class() <= find_worst_acceptable_class()) {
+  if (context_.is_ready && can_take_pushed_grant(grant)) {
     accept_grant(message);
     request_update();
   }

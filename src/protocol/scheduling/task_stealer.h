@@ -1,5 +1,5 @@
-// The thief's side of work stealing: takes its neighbours' best offer, or a chain solve that one of
-// them pushes, and reports the result.
+// The thief's side of work stealing: takes its neighbours' best offer, or a chain solve or hedge
+// that a node pushes, and reports the result.
 #pragma once
 
 #include <map>
@@ -43,15 +43,16 @@ class TaskStealer {
   void update();
   // Returns whether the solve should be kept.
   bool advance_solve(StolenSolve& solve);
-  // Whether the task must wait for a whole solve, after which a hedge cannot win.
+  // Whether the task is a hedge that must wait for a whole solve, after which it cannot win.
   bool is_behind_solve(TaskId task_id) const;
   void submit_when_fetched(StolenSolve& solve);
   void end_solve(StolenSolve& solve);
-  void send_report(const StolenSolve& solve);
+  void send_report(StolenSolve& solve);
   // The latest class of which one more task would get a slot at once; -1 if there is none.
   int find_worst_acceptable_class() const;
   // Steals the best offer of at most `worst_class` that ranks before `key_limit`, if there is one.
   void steal_best_offer(int worst_class, const std::optional<PriorityKey>& key_limit);
+  bool can_take_pushed_grant(const pb::SolveGrant& grant) const;
   void handle_pushed_grant(const pb::Envelope& message);
   void accept_grant(const pb::Envelope& message);
 

@@ -16,21 +16,26 @@ SelfTester::SelfTester(NodeContext& context, RunDirectory& runs, Scheduler& sche
         const std::shared_ptr<Run> run = runs_.get_run(message.run_id());
         run->merge_progress(message.progress());
         if (!run->has_definition()) return;
-        context_.health.request_self_test(run->get_id(), get_model_id(run->get_problem()),
-                                          "a gang with a member on this node hung");
+        tests_.try_emplace(get_model_id(run->get_problem()),
+                           Test{.run = run, .is_suspicion = true});
+        advance_call_.request();
       });
 }
 
 void SelfTester::handle_tick() {
   const std::map<std::string, std::string> run_ids = context_.health.list_due_self_tests();
   std::erase_if(tests_, [&](const auto& entry) {
-    if (run_ids.contains(entry.first)) return false;
-    scheduler_.cancel(entry.second.task_id);
+    const Test& test = entry.second;
+    if (test.is_suspicion ? !context_.catalog.has_ended(test.run->get_id())
+                          : run_ids.contains(entry.first))
+      return false;
+    scheduler_.cancel(test.task_id);
     return true;
   });
-  for (const auto& [model_id, run_id] : run_ids) {
-    Test& test = tests_[model_id];
-    if (!test.run) test.run = runs_.get_run(run_id);
+  for (const auto& [model_id, run_id] : run_ids)
+    tests_.try_emplace(model_id, Test{runs_.get_run(run_id)});
+  // A copy, since a test may end.
+  for (const auto& [model_id, test] : std::map(tests_)) {
     if (const ScheduledTask* task = scheduler_.find_task(test.task_id)) {
       const Duration active_time = task->get_active_time(context_.runtime.get_time());
       if (active_time > get_stall_timeout(context_.runtime, *test.run))
@@ -47,6 +52,8 @@ void SelfTester::submit_task(const std::string& model_id, const pb::Task& task) 
   scheduled.run = test.run;
   scheduled.task = task;
   scheduled.is_stealable = false;
+  scheduled.goes_first = true;
+  scheduled.is_node_test = test.is_suspicion;
   scheduled.handler = [this, model_id, kind = task.kind()](const TaskOutcome& outcome) {
     if (kind == pb::TASK_KIND_FINE || !outcome.result || outcome.result->outputs().empty()) {
       return end_test(model_id, outcome.result.has_value());
@@ -57,8 +64,13 @@ void SelfTester::submit_task(const std::string& model_id, const pb::Task& task) 
 }
 
 void SelfTester::end_test(const std::string& model_id, bool has_passed) {
-  scheduler_.cancel(tests_.extract(model_id).mapped().task_id);
-  context_.health.record_self_test(model_id, has_passed);
+  const Test test = tests_.extract(model_id).mapped();
+  scheduler_.cancel(test.task_id);
+  if (!test.is_suspicion) return context_.health.record_self_test(model_id, has_passed);
+  if (has_passed) return;
+  context_.health.record_model_fault(
+      test.run->get_id(), model_id,
+      "it kept a gang waiting, and then failed to solve slice_index=0 of that run");
 }
 
 }  // namespace parareal

@@ -1,5 +1,4 @@
-// Tests a node that has a model fault with a solve that no run waits for, so that trying the node
-// again delays nothing.
+// Tests a node that has a model fault, or that a gang suspects, with a solve that no run waits for.
 #pragma once
 
 #include <map>
@@ -21,6 +20,7 @@ class SelfTester {
   struct Test {
     std::shared_ptr<Run> run;
     TaskId task_id = 0;
+    bool is_suspicion = false;  // The node has no fault unless the test fails.
   };
 
   void submit_task(const std::string& model_id, const pb::Task& task);

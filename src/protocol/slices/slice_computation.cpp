@@ -1,6 +1,7 @@
 #include "protocol/slices/slice_computation.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace parareal {
 namespace {
@@ -20,17 +21,10 @@ SliceComputation::SliceComputation(const SliceServices& services, std::shared_pt
       slice_index_(log.get_stored().slice_index()),
       machine_(create_slice_machine(run_->get_problem(), slice_index_)) {}
 
-SliceComputation::~SliceComputation() {
-  for (const auto& [key, task_id] : task_ids_) services_.scheduler.cancel(task_id);
-}
-
 void SliceComputation::begin_pass(bool may_start, bool is_repair) {
   may_start_ = may_start;
-  if (std::exchange(is_repair_, is_repair) != is_repair) {
-    for (const auto& [key, task_id] : task_ids_) services_.scheduler.set_repair(task_id, is_repair);
-  }
+  is_repair_ = is_repair;
   is_fetching_ = false;
-  gang_size_ = 0;
   required_task_keys_.clear();
   const auto& inputs = log_.get_stored().inputs();
   for (; added_input_count_ < inputs.size(); ++added_input_count_) {
@@ -52,7 +46,8 @@ bool SliceComputation::require_blob(const Digest& digest) {
   const auto producer = producers_.find(digest);
   if (producer == producers_.end()) return false;
   const std::optional<pb::Task>& task = producer->second;
-  if (task && task_ids_.contains(get_task_key(*task))) {
+  const auto execution = task ? executions_.find(get_task_key(*task)) : executions_.end();
+  if (execution != executions_.end() && execution->second.has_plain_task()) {
     require_task(*task);
     return false;
   }
@@ -79,11 +74,8 @@ void SliceComputation::prefetch_blobs() {
 }
 
 void SliceComputation::end_pass() {
-  std::erase_if(task_ids_, [&](const auto& entry) {
-    if (required_task_keys_.contains(entry.first)) return false;
-    services_.scheduler.cancel(entry.second);
-    return true;
-  });
+  std::erase_if(executions_,
+                [&](const auto& entry) { return !required_task_keys_.contains(entry.first); });
 }
 
 void SliceComputation::add_source(const std::string& name) {
@@ -91,34 +83,37 @@ void SliceComputation::add_source(const std::string& name) {
   source_names_.insert(source_names_.begin(), name);
 }
 
+bool SliceComputation::has_tasks() const {
+  return std::ranges::any_of(std::views::values(executions_), &TaskExecution::has_plain_task);
+}
+
+bool SliceComputation::has_advancing_gang() const {
+  return std::ranges::any_of(std::views::values(executions_), &TaskExecution::is_advancing);
+}
+
+// A chain task is shown before a solve, and either before a task that is queued.
 void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
-  activity.set_phase(get_phase());
-  activity.set_gang_size(gang_size_);
-  if (activity.phase() != pb::SliceActivity::PHASE_QUEUED) return;
-  for (const auto& [task_id, task] : services_.scheduler.get_tasks()) {
-    if (task.state == ScheduledTask::State::kRunning) {
-      activity.set_blocking_run_id(task.run->get_id());
+  using Activity = pb::SliceActivity;
+  Activity shown;
+  if (is_fetching_) shown.set_phase(Activity::PHASE_FETCHING);
+  for (const auto& [key, execution] : executions_) {
+    Activity other;
+    execution.describe_phase(other);
+    if (other.phase() == Activity::PHASE_CORRECTING ||
+        (other.phase() > shown.phase() && shown.phase() != Activity::PHASE_CORRECTING)) {
+      shown = std::move(other);
     }
   }
+  if (get_output().certificate && shown.phase() == Activity::PHASE_WAITING_FOR_PREDECESSOR)
+    shown.set_phase(Activity::PHASE_SAVING);
+  activity.clear_phase();
+  activity.MergeFrom(shown);
 }
 
 pb::SliceActivity::Phase SliceComputation::get_phase() const {
-  if (get_output().certificate && !has_tasks() && !is_fetching_)
-    return pb::SliceActivity::PHASE_SAVING;
-  if (gang_size_ > 0) return pb::SliceActivity::PHASE_SOLVING;
-  pb::SliceActivity::Phase phase = is_fetching_ ? pb::SliceActivity::PHASE_FETCHING
-                                                : pb::SliceActivity::PHASE_WAITING_FOR_PREDECESSOR;
-  for (const auto& [key, task_id] : task_ids_) {
-    const ScheduledTask& task = *services_.scheduler.find_task(task_id);
-    if (task.is_waiting_for_slot()) {
-      phase = std::max(phase, pb::SliceActivity::PHASE_QUEUED);
-    } else if (task.is_chain()) {
-      return pb::SliceActivity::PHASE_CORRECTING;
-    } else {
-      phase = pb::SliceActivity::PHASE_SOLVING;
-    }
-  }
-  return phase;
+  pb::SliceActivity activity;
+  describe_phase(activity);
+  return activity.phase();
 }
 
 const pb::TaskResult* SliceComputation::request_task(const pb::Task& task) {
@@ -133,67 +128,41 @@ const pb::TaskResult* SliceComputation::request_task(const pb::Task& task) {
 
 const pb::TaskResult* SliceComputation::request_sweep_task(const pb::Task& task,
                                                            int sweep_end_index) {
-  sweep_end_indexes_[get_task_key(task)] = sweep_end_index;
+  sequences_[get_task_key(task)] = {std::nullopt, sweep_end_index};
+  return request_task(task);
+}
+
+const pb::TaskResult* SliceComputation::request_segment_task(const pb::Task& task, int begin_index,
+                                                             int end_index) {
+  sequences_[get_task_key(task)] = {begin_index, end_index};
   return request_task(task);
 }
 
 void SliceComputation::require_task(const pb::Task& task) {
-  std::string key = get_task_key(task);
+  const std::string key = get_task_key(task);
   if (!required_task_keys_.insert(key).second) return;
-  const bool is_in_gang = may_start_ && may_use_gang() && delegate_to_gang(task, key);
-  if (task_ids_.contains(key)) return;
-  bool is_runnable =
-      may_start_ && services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod);
-  for (const pb::Blob& input : task.inputs()) is_runnable &= require_blob(input.digest());
-  if (!is_runnable || is_in_gang) return;
-
-  services_.sweeps.announce_run(run_, slice_index_);
-  ScheduledTask scheduled;
-  scheduled.run = run_;
-  scheduled.task = task;
-  scheduled.is_repair = is_repair_;
-  scheduled.is_stealable = !is_repair_;
-  scheduled.sequential_work = log_.find_chain_work();
-  // The destructor cancels the task.
-  scheduled.handler = std::bind_front(&SliceComputation::handle_outcome, this, task);
-  task_ids_[std::move(key)] = services_.scheduler.submit(std::move(scheduled));
-}
-
-// If the slice has stalled, its gang may be the cause.
-bool SliceComputation::may_use_gang() const {
-  const Membership& membership = services_.context.membership;
-  const auto has_stalled = [&](const pb::Member* member) {
-    const pb::DeclinedSlice* decline = find_declined_slice(*member, run_->get_id(), slice_index_);
-    return decline && !decline->stall_cause().empty();
-  };
-  return !is_repair_ && !(run_->is_substitute(slice_index_) &&
-                          std::ranges::any_of(membership.get_roster(), has_stalled));
-}
-
-bool SliceComputation::delegate_to_gang(const pb::Task& task, const std::string& key) {
-  const auto sweep_end_index = sweep_end_indexes_.find(key);
-  if (sweep_end_index == sweep_end_indexes_.end()) return false;
-  pb::SweepRequest request;
-  *request.mutable_task() = task;
-  request.set_sweep_end_index(sweep_end_index->second);
-  request.set_has_input(services_.blobs.contains(task.inputs(0).digest()));
-  const SweepAnswer answer = services_.sweeps.request_task(run_, std::move(request), advance_call_);
-  if (answer.gang_size == 0) return false;
-  if (const auto task_id = task_ids_.find(key); task_id != task_ids_.end()) {
-    const bool is_ahead =
-        services_.scheduler.find_task(task_id->second)->state == ScheduledTask::State::kRunning;
-    if (is_ahead && answer.gang_size == 1 && !answer.result) return false;
-    services_.scheduler.cancel(task_ids_.extract(task_id).mapped());
+  auto entry = executions_.find(key);
+  if (entry == executions_.end()) {
+    TaskRequest request{run_, task, std::bind_front(&SliceComputation::handle_outcome, this, task)};
+    entry =
+        executions_.try_emplace(key, services_.executor, std::move(request), advance_call_).first;
   }
-  gang_size_ = answer.gang_size;
-  if (answer.result)
-    handle_outcome(task, {.result = answer.result, .thief_name = {}, .message = {}});
-  return true;
+  TaskConditions conditions{
+      .may_start = may_start_,
+      .may_run_here = services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod),
+      .is_repair = is_repair_,
+      .sequential_work = log_.find_chain_work()};
+  if (const auto sequence = sequences_.find(key); sequence != sequences_.end())
+    conditions.sequence = sequence->second;
+  if (!entry->second.has_plain_task()) {
+    for (const pb::Blob& input : task.inputs())
+      conditions.may_run_here &= require_blob(input.digest());
+  }
+  entry->second.advance(conditions);
 }
 
 void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& outcome) {
   const std::string key = get_task_key(task);
-  task_ids_.erase(key);
   advance_call_.request();
   if (outcome.result) {
     pb::TaskRecord record;

@@ -8,8 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/gangs/sweep_client.h"
-#include "protocol/scheduling/scheduler.h"
+#include "protocol/execution/task_executor.h"
 #include "protocol/slices/slice_log.h"
 #include "scheme/machines/slice_machine.h"
 
@@ -19,8 +18,7 @@ struct SliceServices {
   NodeContext& context;
   BlobTable& blobs;
   BlobExchange& exchange;
-  Scheduler& scheduler;
-  SweepClient& sweeps;
+  TaskExecutor& executor;
 };
 
 // One pass is `begin_pass`, any number of `require_blob`, then `end_pass`. Whatever a pass does
@@ -30,7 +28,6 @@ class SliceComputation : private TaskSource {
   // `run` has its definition. `advance_call` is requested when another pass should follow.
   SliceComputation(const SliceServices& services, std::shared_ptr<Run> run, SliceLog& log,
                    DeferredCall& advance_call);
-  ~SliceComputation() override;
 
   // Without `may_start`, tasks in progress continue but nothing new is fetched or computed.
   // With `is_repair`, the tasks use only slots that nothing else needs.
@@ -50,7 +47,9 @@ class SliceComputation : private TaskSource {
   std::optional<TaskOutcome> take_repeated_failure() {
     return std::exchange(repeated_failure_, std::nullopt);
   }
-  bool has_tasks() const { return !task_ids_.empty(); }
+  // Whether a task is in this node's scheduler.
+  bool has_tasks() const;
+  bool has_advancing_gang() const;
   pb::SliceActivity::Phase get_phase() const;
   // Sets the phase, and the gang or the other run for which the slice waits.
   void describe_phase(pb::SliceActivity& activity) const;
@@ -58,10 +57,9 @@ class SliceComputation : private TaskSource {
  private:
   const pb::TaskResult* request_task(const pb::Task& task) override;
   const pb::TaskResult* request_sweep_task(const pb::Task& task, int sweep_end_index) override;
+  const pb::TaskResult* request_segment_task(const pb::Task& task, int begin_index,
+                                             int end_index) override;
   void require_task(const pb::Task& task);
-  // Returns whether the run's gang has solved the task or is doing so.
-  bool delegate_to_gang(const pb::Task& task, const std::string& key);
-  bool may_use_gang() const;
   void handle_outcome(const pb::Task& task, const TaskOutcome& outcome);
 
   SliceServices services_;
@@ -78,8 +76,9 @@ class SliceComputation : private TaskSource {
   std::vector<std::string> source_names_;
   // No source had these. They stay required while the sources are asked again.
   std::set<Digest> regenerated_digests_;
-  std::map<std::string, TaskId> task_ids_;
-  std::map<std::string, int> sweep_end_indexes_;  // By task key.
+  // By task key.
+  std::map<std::string, TaskExecution> executions_;
+  std::map<std::string, TaskSequence> sequences_;
   std::map<std::pair<std::string, TaskFailure>, int> failure_counts_;
   Instant task_failed_at_ = kDistantPast;
   std::optional<TaskOutcome> repeated_failure_;
@@ -87,7 +86,6 @@ class SliceComputation : private TaskSource {
   bool may_start_ = false;
   bool is_repair_ = false;
   bool is_fetching_ = false;
-  int gang_size_ = 0;
   std::vector<pb::Task> requested_tasks_;
   std::set<std::string> required_task_keys_;
 };

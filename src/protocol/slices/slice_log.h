@@ -4,13 +4,12 @@
 #include <map>
 #include <string>
 
+#include "protocol/core/task_properties.h"
 #include "protocol/state.pb.h"
 
 namespace parareal {
 
 using TaskRecords = google::protobuf::RepeatedPtrField<pb::TaskRecord>;
-
-inline std::string get_task_key(const pb::Task& task) { return task.SerializeAsString(); }
 
 // Append-only. Two different values for one key are never merged: `has_conflict` becomes true.
 class SliceLog {

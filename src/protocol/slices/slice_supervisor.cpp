@@ -13,21 +13,9 @@ namespace {
 // A run fails once its workers have died on this many nodes, or on all that are left.
 constexpr size_t kMaxFailedNodeCount = 4;
 constexpr Intervals kFailureLifetime{10};
-constexpr double kStallSolveCount = 8;
-constexpr Intervals kMinStallTimeout{30};
-// It stands for a long solve, so it does not scale with the heartbeat interval.
-constexpr Duration kUnmeasuredStallTimeout = std::chrono::minutes(15);
-constexpr double kMaxStallTimeoutUs = 1e13;
 constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 
 }  // namespace
-
-Duration get_stall_timeout(const Runtime& runtime, const Run& run) {
-  const double timeout_us = kStallSolveCount * run.estimate_fine_solve_us();
-  if (!(timeout_us > 0)) return kUnmeasuredStallTimeout;
-  return std::max(runtime.get_duration(kMinStallTimeout),
-                  Duration(static_cast<int64_t>(std::min(timeout_us, kMaxStallTimeoutUs))));
-}
 
 void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   const Membership& membership = context_.membership;
@@ -118,8 +106,8 @@ std::string SliceSupervisor::describe_phase(pb::SliceActivity::Phase phase) cons
       return "waiting for a copy in a second failure domain, or for a majority of the record "
              "holders";
     default:
-      return fmt::format("computing; a fine solve normally takes {:.3g} s",
-                         1e-6 * run_.estimate_fine_solve_us());
+      return fmt::format("computing; a recent fine solve took {:.3g} s",
+                         1e-6 * get_recent_solve_time(run_).count());
   }
 }
 

@@ -9,9 +9,6 @@
 
 namespace parareal {
 
-// How long one step of the run may take before it is attempted on another node too.
-Duration get_stall_timeout(const Runtime& runtime, const Run& run);
-
 class SliceSupervisor {
  public:
   SliceSupervisor(NodeContext& context, Run& run, int slice_index)

@@ -1,14 +1,14 @@
-// The node that publishes a run's demand and answers its sweep requests with a gang. Any node can
-// take over at any time, and two leaders only duplicate work.
+// The node that publishes a gang's demand and answers its sweep requests. Any node can take over at
+// any time, and two leaders only duplicate work.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "protocol/gangs/demand_estimate.h"
+#include "protocol/gangs/demand_publisher.h"
 #include "protocol/gangs/gang.h"
 #include "protocol/gangs/usage_meter.h"
 
@@ -19,17 +19,17 @@ struct LeaderServices {
   BlobTable& blobs;
   BlobExchange& exchange;
   const LoadTable& loads;
-  DemandTable& demands;
-  GangAttemptId last_attempt_id = 0;
+  SlotLedger& ledger;
+  uint64_t last_id = 0;
 };
 
-class RunLeader {
+class GangLeader {
  public:
-  // Claims the run for the sake of `slice_index`.
-  RunLeader(LeaderServices& services, std::shared_ptr<Run> run, int slice_index);
+  // Claims the gang for the sake of `slice_index`.
+  GangLeader(LeaderServices& services, std::shared_ptr<Run> run, GangKey key, int slice_index);
 
-  // False once the run has ended or another node has taken over. Then call `dissolve_gang`.
-  bool is_current() const;
+  // Once this is false, call `dissolve_gang`.
+  bool is_current() const { return publisher_.is_current(); }
   void dissolve_gang();
   GangAttemptId get_attempt_id() const { return gang_.get_attempt_id(); }
   void request_advance() { advance_call_.request(); }
@@ -37,6 +37,7 @@ class RunLeader {
   void handle_request(const pb::Envelope& message);
   // Returns whether the member is still needed.
   bool handle_member_report(const pb::Envelope& message);
+  void handle_activity(const GangActivity& activity) { gang_.record_activity(activity); }
   void handle_result(const pb::TaskResult& result, const GangTiming& timing);
   void handle_failure(const GangFailure& failure);
 
@@ -45,37 +46,43 @@ class RunLeader {
     pb::SweepRequest request;
     std::string requester_name;
     Instant received_at;
-    std::optional<int> answered_gang_size;
+    std::optional<std::pair<pb::SweepReply::State, int>> answered_state_and_size;
   };
 
-  void record_fallback(int slice_index);
-  void advance();
+  int get_end_index() const;
+  bool is_declined(const pb::Task& task) const;
+  void decline_slices(const pb::Task& task, int slice_count);
+  void advance_gang();
+  void abandon_attempt();
   void maintain_sweeps();
+  pb::SweepReply::State get_state() const;
   void answer_requests();
   SweepQueue::Limits get_limits() const;
-  void publish_demand();
+  int find_unmeasured_size() const;
+  void update_demand();
 
   LeaderServices& services_;
   NodeContext& context_;
   std::shared_ptr<Run> run_;
+  const GangKey key_;
   DeferredCall advance_call_;
   SweepQueue queue_;
   GangRecruiter recruiter_;
   Gang gang_;
-  UsageMeter meter_{{}, context_.runtime.get_time()};
+  DemandPublisher publisher_;
+  pb::SlotDemand& demand_ = publisher_.get_demand();
+  UsageMeter meter_{demand_, context_.runtime.get_time()};
 
   std::map<std::pair<std::string, std::string>, Request> requests_;  // By task and requester.
-  // The kinds and slices of tasks that failed on the gang. Their owners run them on one slot.
-  std::set<std::pair<pb::TaskKind, int>> unsplit_tasks_;
-  int failure_count_ = 0;  // Since the last result.
-  Instant failure_reported_at_ = kDistantPast;
-
+  pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;
   ChainProgress progress_;
   pb::Task latest_task_;
+  int next_slice_index_;            // After the latest result.
   Instant busy_at_ = kDistantPast;  // When the gang last had a task to do.
-  pb::RunDemand demand_;
   const Instant claimed_at_ = context_.runtime.get_time();
-  Instant published_at_ = kDistantPast;  // kDistantPast makes the next publication urgent.
+  // When the gang last had a running task, no task or no grant.
+  Instant unblocked_at_ = claimed_at_;
+  Instant failure_reported_at_ = kDistantPast;
 };
 
 }  // namespace parareal

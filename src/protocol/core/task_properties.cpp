@@ -1,0 +1,28 @@
+#include "protocol/core/task_properties.h"
+
+#include <algorithm>
+
+namespace parareal {
+
+int get_priority_rank(pb::Priority priority) {
+  return 1 - (priority == pb::PRIORITY_URGENT) + (priority == pb::PRIORITY_LOW);
+}
+
+int get_max_split_count(const pb::Job& job, pb::TaskKind kind, int solver_index) {
+  const pb::Problem& problem = job.problem();
+  const bool can_split = kind == pb::TASK_KIND_FINE ||
+                         (kind == pb::TASK_KIND_COARSE &&
+                          std::ranges::count(problem.split_solver_indexes(), solver_index) > 0);
+  const int count = can_split ? std::max<int>(problem.max_tile_count(), 1) : 1;
+  return job.max_gang_size() > 0 ? std::min<int>(count, job.max_gang_size()) : count;
+}
+
+bool has_split_chain(const pb::Job& job) {
+  const pb::SchemeParameters& scheme = job.problem().scheme();
+  const int solver_index = scheme.coarse_solver_index();
+  return !scheme.has_latency() &&
+         get_max_split_count(job, solver_index < 0 ? pb::TASK_KIND_FINE : pb::TASK_KIND_COARSE,
+                             solver_index) > 1;
+}
+
+}  // namespace parareal

@@ -1,0 +1,314 @@
+#include "protocol/gangs/gang_leader.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/core/failure.h"
+#include "protocol/core/task_properties.h"
+
+namespace parareal {
+namespace {
+
+using Reply = pb::SweepReply;
+
+// Longer than the takeover of a slice whose owner has died.
+constexpr Intervals kSweepLifetime{2.5 * kFailureTimeout.count};
+// A gang without a task keeps its slots for this long, plus half of a task's time.
+constexpr Intervals kIdleTimeout{1};
+constexpr int kMaxFailureCount = 3;
+constexpr int kMaxFallbackCount = 6;
+// The gang works ahead of the slices' owners by this time, within the limits that follow.
+constexpr Intervals kLookaheadTime{2};
+constexpr int64_t kMaxLookaheadCount = 64;
+constexpr int64_t kMaxLookaheadBytes = int64_t{512} << 20;
+// A chain's fine solves stay within this many lookaheads of the saved slices.
+constexpr int kSaveLagFactor = 4;
+
+}  // namespace
+
+GangLeader::GangLeader(LeaderServices& services, std::shared_ptr<Run> run, GangKey key,
+                       int slice_index)
+    : services_(services),
+      context_(services.context),
+      run_(std::move(run)),
+      key_(std::move(key)),
+      advance_call_(context_.runtime, [this] { advance_gang(); }),
+      recruiter_(context_, services.ledger, services.loads, *run_, key_, advance_call_),
+      gang_(context_, *run_, key_.begin_index, queue_, recruiter_, services.last_id),
+      publisher_(context_.runtime, services.ledger, *run_, key_, slice_index),
+      progress_{.head_index = slice_index},
+      next_slice_index_(slice_index) {
+  update_demand();
+}
+
+void GangLeader::dissolve_gang() {
+  gang_.stop_coordinator();
+  recruiter_.resize(0, {});
+}
+
+int GangLeader::get_end_index() const {
+  return key_.is_chain() ? run_->get_problem().slice_count() : key_.end_index;
+}
+
+bool GangLeader::is_declined(const pb::Task& task) const {
+  return task.slice_index() >= demand_.unsplit_begin_index() &&
+         task.slice_index() < demand_.unsplit_end_index();
+}
+
+void GangLeader::handle_request(const pb::Envelope& message) {
+  run_->merge_progress(message.progress());
+  const pb::SweepRequest& request = message.sweep_request();
+  const pb::Task& task = request.task();
+  const int slice_index = task.slice_index();
+  if (run_->is_duplicate() || slice_index < key_.begin_index || slice_index >= get_end_index() ||
+      task.inputs_size() != 1 ||
+      (task.kind() != pb::TASK_KIND_FINE && task.kind() != pb::TASK_KIND_COARSE)) {
+    return;
+  }
+  const Instant now = context_.runtime.get_time();
+  const std::string& name = message.sender().name();
+  requests_[{get_task_key(task), name}] = {request, name, now, std::nullopt};
+  advance_call_.request();
+
+  const int end_index = std::clamp(request.sweep_end_index(), slice_index + 1, get_end_index());
+  progress_.head_index = std::max(progress_.head_index, slice_index);
+  if (task.kind() == pb::TASK_KIND_FINE) {
+    progress_.fine_end_index = end_index;
+    // A sequence of fine solves discards whatever a coarse sweep had started beyond it.
+    if (end_index > progress_.head_index) progress_.head_index = slice_index;
+  }
+  if (is_declined(task)) return;
+  latest_task_ = task;
+  if (!queue_.contains(task)) next_slice_index_ = slice_index;
+  if (queue_.add_request(task, end_index, now)) abandon_attempt();
+}
+
+bool GangLeader::handle_member_report(const pb::Envelope& message) {
+  run_->merge_progress(message.progress());
+  return recruiter_.handle_report(message.member_report());
+}
+
+void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& timing) {
+  const double work = result.work() / run_->get_steps_per_slice();
+  gang_.record_task(result, timing);
+  meter_.record_gang_task(work, timing, context_.runtime.get_time());
+  const pb::Task& task = queue_.add_result(result, context_.runtime.get_time()).task();
+  next_slice_index_ = task.slice_index() + 1;
+  demand_.clear_failure_count();
+  demand_.clear_fallback_count();
+  advance_call_.request();
+  if (task.kind() == pb::TASK_KIND_COARSE) {
+    double& ratio = progress_.coarse_solve_ratio;
+    ratio = std::lerp(ratio, work, ratio > 0 ? 0.25 : 1);
+  }
+  // A short slice can finish before the demand reaches the next owner, which would take over.
+  if (!context_.runtime.has_elapsed(claimed_at_, kCallTimeout))
+    services_.ledger.send_demand(key_, run_->get_owner_name(next_slice_index_));
+  // The owner will ask for the output, but possibly only after its predecessor's transfer.
+  if (const pb::Member* owner =
+          context_.membership.find(run_->get_owner_name(task.slice_index()))) {
+    for (const pb::Blob& output : result.outputs()) {
+      services_.exchange.send_blob(owner->process().address(), output.digest());
+    }
+  }
+}
+
+void GangLeader::handle_failure(const GangFailure& failure) {
+  context_.runtime.write_log(LogLevel::kWarning, "gang failed: run_id={}: {}", run_->get_id(),
+                             failure.message);
+  ++context_.statistics.gang_failure_total;
+  advance_call_.request();
+  const pb::Task* current_task = queue_.get_current_task();
+  const std::optional<pb::Task> task = current_task ? std::optional(*current_task) : std::nullopt;
+  gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
+  if (failure.cause == GangFailure::Cause::kLeader) gang_.stop_coordinator();
+  if (!task) return;
+  demand_.set_failure_count(std::clamp(demand_.failure_count(), 0, kMaxFailureCount) + 1);
+  if (failure.cause == GangFailure::Cause::kSplitMismatch) {
+    *demand_.mutable_failure() =
+        make_failure("split_changes_result",
+                     fmt::format("slice_index={} gave different results on two layouts of tiles; "
+                                 "fix the model's advance_tile, or set max_gang_size = 1",
+                                 task->slice_index()));
+  } else if (failure.cause == GangFailure::Cause::kSolve) {
+    decline_slices(*task, 1);
+  } else if (demand_.failure_count() >= kMaxFailureCount) {
+    // The job itself may kill coordinators or members, so the attempts back off exponentially.
+    const int count = std::clamp(demand_.fallback_count(), 0, kMaxFallbackCount);
+    demand_.set_fallback_count(count + 1);
+    decline_slices(*task, 1 << count);
+  }
+}
+
+void GangLeader::decline_slices(const pb::Task& task, int slice_count) {
+  demand_.set_unsplit_begin_index(task.slice_index());
+  demand_.set_unsplit_end_index(task.slice_index() + slice_count);
+  queue_.remove_sweeps([&](const auto& sweep) { return is_declined(sweep.task); });
+}
+
+void GangLeader::advance_gang() {
+  if (!is_current()) return;
+  const Runtime& runtime = context_.runtime;
+  if (demand_.has_failure() || run_->is_duplicate()) {
+    dissolve_gang();
+    if (demand_.has_failure()) update_demand();
+    if (!runtime.restart_if_elapsed(failure_reported_at_, kRetryPeriod)) return;
+    pb::RecordReport report;
+    *report.mutable_failure() =
+        demand_.has_failure() ? demand_.failure() : make_duplicate_run_failure();
+    return run_->report(report, [](bool) {});
+  }
+  if (key_.is_chain()) run_->poll_progress(kRetryPeriod);
+  // A large state can keep a coordinator busy for longer, so the timeout doubles.
+  const Intervals timeout{
+      std::ldexp(kFailureTimeout.count, std::clamp(demand_.failure_count(), 0, kMaxFailureCount))};
+  recruiter_.expire_leases();
+  if (const std::optional<GangFailure> failure = gang_.find_failure(timeout))
+    handle_failure(*failure);
+  maintain_sweeps();
+  const SweepQueue::Limits limits = get_limits();
+  if (queue_.get_current_task() || queue_.has_unfinished_request() || queue_.has_next_task(limits))
+    busy_at_ = runtime.get_time();
+  update_demand();
+  SlotLedger& ledger = services_.ledger;
+  const int slot_count = ledger.get_grant(key_);
+  const bool must_shrink_now =
+      gang_.get_size() > 0 && ledger.has_priority_above(demand_.priority());
+  gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
+  if (slot_count == 0 || queue_.get_current_task() || !queue_.has_unfinished_request())
+    unblocked_at_ = runtime.get_time();
+  meter_.set_slot_counts(gang_.get_size(), key_.is_chain() ? ledger.get_task_share(key_.run_id) : 0,
+                         runtime.get_time());
+  if (!std::ranges::equal(recruiter_.get_node_hashes(), demand_.member_node_hashes()))
+    update_demand();
+  state_ = get_state();
+  answer_requests();
+}
+
+// No owner needs the attempt's tasks any more. If they were late, a hedge has overtaken them.
+void GangLeader::abandon_attempt() {
+  gang_.end_attempt();
+  if (std::exchange(state_, Reply::STATE_QUEUED) != Reply::STATE_LATE) return;
+  for (const GangMemberId member_id : recruiter_.list_member_ids())
+    recruiter_.suspect_node(member_id);
+}
+
+void GangLeader::maintain_sweeps() {
+  const Runtime& runtime = context_.runtime;
+  BlobTable& blobs = services_.blobs;
+  std::erase_if(requests_, [&](const auto& entry) {
+    return runtime.has_elapsed(entry.second.received_at, kCallTimeout);
+  });
+  const auto is_stored = [&](const pb::Blob& blob) { return blobs.contains(blob.digest()); };
+  const auto is_obsolete = [&](const SweepQueue::Sweep& sweep) {
+    return runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
+           !std::ranges::all_of(sweep.results, [&](const pb::TaskRecord& record) {
+             return std::ranges::all_of(record.result().outputs(), is_stored);
+           });
+  };
+  if (queue_.remove_sweeps(is_obsolete)) abandon_attempt();
+  for (const SweepQueue::Sweep& sweep : queue_.get_sweeps()) {
+    blobs.touch(sweep.task.inputs(0).digest());
+    for (const pb::TaskRecord& record : sweep.results) {
+      for (const pb::Blob& output : record.result().outputs()) blobs.touch(output.digest());
+    }
+  }
+  for (const auto& [key, entry] : requests_) {
+    const pb::Task& task = entry.request.task();
+    if (entry.request.has_input() && queue_.contains(task) && !queue_.find_result(task)) {
+      services_.exchange.fetch_and_time(task.inputs(0), entry.requester_name, advance_call_);
+    }
+  }
+}
+
+Reply::State GangLeader::get_state() const {
+  // A granted slot is released by the end of another gang's task, which may take a whole solve.
+  const Duration start_timeout = std::max(
+      kUntimedDeadline,
+      TaskDeadline(context_.runtime, *run_, get_recent_solve_time(*run_)).get_expiry_time());
+  if (gang_.should_hedge() || context_.runtime.get_time() - unblocked_at_ > start_timeout)
+    return Reply::STATE_LATE;
+  return recruiter_.has_started_member() ? Reply::STATE_SOLVING : Reply::STATE_QUEUED;
+}
+
+void GangLeader::answer_requests() {
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    Request& request = entry->second;
+    const pb::Task& task = request.request.task();
+    const pb::TaskResult* result = queue_.find_result(task);
+    const auto answer = queue_.contains(task) ? std::pair(state_, gang_.get_size())
+                                              : std::pair(Reply::STATE_DECLINED, 0);
+    if (std::exchange(request.answered_state_and_size, answer) != answer || result) {
+      pb::Envelope message = run_->make_envelope(task.slice_index());
+      Reply& reply = *message.mutable_sweep_reply();
+      *reply.mutable_task() = task;
+      reply.set_state(answer.first);
+      reply.set_gang_size(answer.second);
+      if (result) *reply.mutable_result() = *result;
+      context_.messenger.send(request.requester_name, std::move(message));
+    }
+    entry = result ? requests_.erase(entry) : std::next(entry);
+  }
+}
+
+SweepQueue::Limits GangLeader::get_limits() const {
+  const Duration task_time = gang_.get_task_time();
+  const int64_t timed_count =
+      task_time > Duration(0) ? context_.runtime.get_duration(kLookaheadTime) / task_time : 0;
+  const int64_t stored_count =
+      kMaxLookaheadBytes / std::max<int64_t>(run_->get_problem().state_size_bytes(), 1);
+  const int lookahead_count =
+      2 + static_cast<int>(std::min({timed_count, stored_count, kMaxLookaheadCount}));
+  return {lookahead_count,
+          key_.is_chain() ? run_->get_progress().saved_count() + kSaveLagFactor * lookahead_count
+                          : key_.end_index,
+          [this](const Digest& digest) { return services_.blobs.contains(digest); }};
+}
+
+// A segment is too short to find its size alone, so it starts from that of the largest other one.
+int GangLeader::find_unmeasured_size() const {
+  std::pair best(0.0F, GangSizer::kUnmeasuredSize);
+  if (key_.is_chain() || gang_.get_task_time() > Duration(0)) return best.second;
+  for (const pb::SlotDemand* other : services_.ledger.list_demands(key_.run_id)) {
+    if (other->role().end_index() > 0 && other->useful_gang_size() > 0 && other->has_gang_usage())
+      best = std::max(best, std::pair(other->gang_usage().mean_size(), other->useful_gang_size()));
+  }
+  return best.second;
+}
+
+void GangLeader::update_demand() {
+  const Runtime& runtime = context_.runtime;
+  const bool expects_task =
+      next_slice_index_ < get_end_index() &&
+      !runtime.has_elapsed(busy_at_ + gang_.get_task_time() / 2, kIdleTimeout);
+  const bool is_busy = busy_at_ == runtime.get_time() || expects_task;
+  if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();
+  if (key_.is_chain()) {
+    progress_.saved_count = run_->get_progress().saved_count();
+    estimate_remaining_work(*run_->get_job(), progress_, demand_);
+    if (is_busy) demand_.clear_is_chain_unsplit();
+  } else {
+    const double ratio =
+        latest_task_.kind() == pb::TASK_KIND_COARSE && progress_.coarse_solve_ratio > 0
+            ? progress_.coarse_solve_ratio
+            : 1;
+    demand_.set_gang_work(
+        is_busy * ratio *
+        (key_.end_index - latest_task_.slice_index() - gang_.estimate_task_progress()));
+    demand_.clear_open_task_count();
+  }
+  if (is_busy && demand_.gang_work() == 0) demand_.set_gang_work(1);
+  if (std::ranges::any_of(
+          requests_, [&](const auto& entry) { return is_declined(entry.second.request.task()); }))
+    demand_.set_open_task_count(std::max(demand_.open_task_count(), 1));
+  demand_.set_fine_solve_us(run_->estimate_fine_solve_us());
+  if (is_busy)
+    demand_.set_useful_gang_size(gang_.get_max_size(latest_task_, find_unmeasured_size()));
+  demand_.set_max_gang_size(is_busy ? demand_.useful_gang_size() : 0);
+  const std::vector<uint32_t> hashes = recruiter_.get_node_hashes();
+  demand_.mutable_member_node_hashes()->Assign(hashes.begin(), hashes.end());
+  meter_.write_demand(demand_);
+  publisher_.publish_changes();
+}
+
+}  // namespace parareal

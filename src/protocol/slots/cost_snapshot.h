@@ -1,0 +1,29 @@
+// What one node knows of the cluster's measured costs.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/cost_model.h"
+#include "protocol/gang.pb.h"
+
+namespace parareal {
+
+struct CostSnapshot {
+  // The ledger's entries by run ID: that of each chain, and those of the segments in slice order.
+  std::map<std::string, pb::SlotDemand> demands;
+  std::map<std::string, std::vector<pb::SlotDemand>> segment_demands;
+  double transfer_bytes_per_s = kDefaultTransferBytesPerS;
+  // The time of a solve at the slots' mean speed, relative to the fastest node's.
+  double mean_solve_time_ratio = 1;
+
+  std::span<const pb::SlotDemand> list_segment_demands(const std::string& run_id) const {
+    const auto entry = segment_demands.find(run_id);
+    if (entry == segment_demands.end()) return {};
+    return entry->second;
+  }
+};
+
+}  // namespace parareal

@@ -1,0 +1,130 @@
+#include "protocol/slots/slot_allocation.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <queue>
+
+#include "protocol/core/task_properties.h"
+
+namespace parareal {
+namespace {
+
+// A chain advances this many times faster than its run, so that enough segments are open.
+constexpr double kChainLeadFactor = 2;
+// A gang keeps a slot that is contested until another has this much more claim to it.
+constexpr double kHolderAdvantage = 1.5;
+
+// Adds up to `slot_count` slots to `counts`, each time to the request with the highest
+// `get_claim(index)`, of those below their limit.
+template <typename Function>
+void apportion_slots(std::span<const SlotRequest> requests, int slot_count,
+                     std::vector<int>& counts, Function get_claim) {
+  // Of equal claims, the earlier request's wins.
+  std::priority_queue<std::pair<decltype(get_claim(0)), int>> claims;
+  const auto add_claim = [&](int index) {
+    if (counts[index] < requests[index].max_count) claims.emplace(get_claim(index), -index);
+  };
+  for (int index = 0; index < std::ssize(requests); ++index) add_claim(index);
+  for (; slot_count > 0 && !claims.empty(); --slot_count) {
+    const int index = -claims.top().second;
+    claims.pop();
+    ++counts[index];
+    add_claim(index);
+  }
+}
+
+// The chain's request, and then the segments'.
+std::vector<SlotRequest> list_gang_requests(const RunRequests& run) {
+  std::vector<SlotRequest> requests{run.is_chain_unsplit ? SlotRequest() : run.chain};
+  requests.insert(requests.end(), run.segments.begin(), run.segments.end());
+  return requests;
+}
+
+// A resize costs time, so a gang keeps a size that is close to `needed_count`.
+int choose_gang_size(const SlotRequest& request, double needed_count) {
+  const double surplus = request.held_count - needed_count;
+  const bool is_close = request.held_count > 0 && surplus > -std::max(0.5, 0.15 * needed_count) &&
+                        surplus < std::max(1.5, 0.3 * needed_count);
+  return static_cast<int>(std::min<double>(
+      is_close ? request.held_count : std::max(std::ceil(needed_count), 1.0), request.max_count));
+}
+
+// In slice order, each gang gets the fewest slots with which it ends with its run. The later ones
+// thus start when earlier ones end, without a resize. Further slots even out the sizes.
+void divide_among_gangs(const RunRequests& run, int slot_count, RunGrants& grants) {
+  const std::vector<SlotRequest> requests = list_gang_requests(run);
+  const double slots_per_work =
+      slot_count / std::max(requests[0].work + get_segment_work(run), 1e-9);
+  std::vector<int> counts;
+  for (const SlotRequest& request : requests) {
+    const double needed_count =
+        (counts.empty() ? kChainLeadFactor : 1) * request.work * slots_per_work;
+    counts.push_back(std::min(choose_gang_size(request, needed_count), slot_count));
+    slot_count -= counts.back();
+  }
+  apportion_slots(requests, slot_count, counts, [&](int index) {
+    return (counts[index] < requests[index].held_count ? kHolderAdvantage : 1) /
+           (counts[index] + 1);
+  });
+  grants.chain_slot_count = counts[0];
+  grants.segment_slot_counts.assign(counts.begin() + 1, counts.end());
+}
+
+// One request for all gangs of the run.
+SlotRequest sum_gang_requests(const RunRequests& run, int slot_count) {
+  SlotRequest total;
+  for (const SlotRequest& request : list_gang_requests(run)) {
+    total.max_count += std::min(request.max_count, slot_count - total.max_count);
+    total.held_count += request.held_count;
+  }
+  return total;
+}
+
+}  // namespace
+
+std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slot_count) {
+  std::vector<RunGrants> grants;
+  std::map<int, std::vector<size_t>> run_indexes_by_rank;
+  for (const SlotShare& share : compute_slot_shares(runs, slot_count)) {
+    run_indexes_by_rank[get_priority_rank(runs[grants.size()].priority)].push_back(grants.size());
+    grants.push_back({share});
+  }
+  const std::vector<double> work_times_us = compute_work_times_us(runs);
+  int free_count = slot_count;
+  for (const auto& [rank, run_indexes] : run_indexes_by_rank) {
+    std::vector<SlotRequest> requests;
+    std::vector<double> gang_shares;
+    double task_share = 0;
+    int gang_run_count = 0;
+    for (const size_t index : run_indexes) {
+      const SlotShare& share = grants[index].share;
+      const double unsplit_share = runs[index].is_chain_unsplit ? share.chain_slot_count : 0;
+      task_share += share.task_slot_count + unsplit_share;
+      gang_shares.push_back(share.segment_slot_count + share.chain_slot_count - unsplit_share);
+      requests.push_back(sum_gang_requests(runs[index], slot_count));
+      requests.back().work = work_times_us[index];
+      gang_run_count += requests.back().max_count > 0;
+    }
+    // A small run must not wait for the end of the night, so both kinds get some slots.
+    const int task_count = std::min(task_share > 0 ? std::max<int>(std::lround(task_share), 1) : 0,
+                                    free_count - std::min(gang_run_count, (free_count + 1) / 2));
+    std::vector<int> counts(requests.size());
+    apportion_slots(requests, free_count - task_count, counts, [&](int index) {
+      const bool is_held = counts[index] < requests[index].held_count;
+      // Each run gets one slot first, the shortest before the others.
+      if (counts[index] == 0)
+        return std::pair(true, -requests[index].work / (is_held ? kHolderAdvantage : 1));
+      return std::pair(false, gang_shares[index] / (counts[index] + (is_held ? 0.1 : 0.9)));
+    });
+    free_count -= task_count;
+    for (size_t position = 0; position < counts.size(); ++position) {
+      const size_t index = run_indexes[position];
+      divide_among_gangs(runs[index], counts[position], grants[index]);
+      free_count -= counts[position];
+    }
+  }
+  return grants;
+}
+
+}  // namespace parareal

@@ -1,0 +1,128 @@
+#include "protocol/slots/slot_allocation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+namespace parareal {
+namespace {
+
+using testing::ElementsAre;
+
+RunRequests make_sequential_run(double work, int max_gang_size = 1000) {
+  return {.fine_solve_us = 1e6, .chain = {work, max_gang_size}};
+}
+
+std::vector<RunGrants> allocate_two_runs(const RunRequests& first, const RunRequests& second) {
+  return allocate_slots(std::vector{first, second}, 40);
+}
+
+int count_gang_slots(const RunGrants& grants) {
+  return std::reduce(grants.segment_slot_counts.begin(), grants.segment_slot_counts.end(),
+                     grants.chain_slot_count);
+}
+
+TEST(SlotAllocationTest, RunsOfOneOwnerEndTogether) {
+  const auto grants = allocate_two_runs(make_sequential_run(100), make_sequential_run(300));
+  EXPECT_EQ(grants[0].chain_slot_count, 10);
+  EXPECT_EQ(grants[1].chain_slot_count, 30);
+}
+
+TEST(SlotAllocationTest, OwnerWithLittleWorkEndsAtMostTwiceAsSoon) {
+  RunRequests small = make_sequential_run(50);
+  small.owner_hash = 1;
+  EXPECT_EQ(allocate_two_runs(small, make_sequential_run(900))[0].chain_slot_count, 4);
+}
+
+TEST(SlotAllocationTest, RunWithoutATimingCountsAsTheMean) {
+  RunRequests unmeasured = make_sequential_run(100);
+  unmeasured.fine_solve_us = 0;
+  EXPECT_EQ(allocate_two_runs(unmeasured, make_sequential_run(100))[0].chain_slot_count, 20);
+}
+
+TEST(SlotAllocationTest, UrgentRunGetsItsLargestUsefulGang) {
+  RunRequests urgent = make_sequential_run(1, /*max_gang_size=*/32);
+  urgent.priority = pb::PRIORITY_URGENT;
+  const auto grants = allocate_two_runs(make_sequential_run(500), urgent);
+  EXPECT_EQ(grants[0].chain_slot_count, 8);
+  EXPECT_EQ(grants[1].chain_slot_count, 32);
+}
+
+TEST(SlotAllocationTest, UrgentUnsplitRunKeepsTheSlotsOfOneSolveFromALowPriorityGang) {
+  RunRequests urgent = make_sequential_run(4, /*max_gang_size=*/1);
+  urgent.priority = pb::PRIORITY_URGENT;
+  urgent.is_chain_unsplit = true;
+  urgent.slots_per_solve = 4;
+  const auto grants = allocate_two_runs(make_sequential_run(500), urgent);
+  EXPECT_EQ(grants[0].chain_slot_count, 36);
+  EXPECT_EQ(grants[1].chain_slot_count, 0);
+}
+
+TEST(SlotAllocationTest, TinyRunGetsASlotBesideALongOne) {
+  RunRequests tiny = make_sequential_run(1);
+  EXPECT_EQ(allocate_two_runs(tiny, make_sequential_run(1e5))[0].chain_slot_count, 1);
+  tiny.is_chain_unsplit = true;
+  EXPECT_EQ(allocate_two_runs(tiny, make_sequential_run(1e5))[1].chain_slot_count, 39);
+}
+
+TEST(SlotAllocationTest, ChainUsesTheSlotsOfItsRunsSolvesUntilTheseExist) {
+  RunRequests iterated = make_sequential_run(1000);
+  iterated.tasks.work = 5000;
+  EXPECT_EQ(allocate_two_runs(iterated, make_sequential_run(4000))[0].chain_slot_count, 24);
+  iterated.tasks.max_count = 100;
+  const auto grants = allocate_two_runs(iterated, make_sequential_run(4000));
+  EXPECT_NEAR(grants[0].share.task_slot_count, 20, 0.1);
+  EXPECT_EQ(grants[0].chain_slot_count, 4);
+  EXPECT_EQ(grants[1].chain_slot_count, 16);
+}
+
+TEST(SlotAllocationTest, SmallImbalanceResizesNoGang) {
+  RunRequests first = make_sequential_run(103);
+  RunRequests second = make_sequential_run(97);
+  first.chain.held_count = second.chain.held_count = 20;
+  EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 20);
+  first.chain.work = 110;
+  EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 21);
+}
+
+TEST(SlotAllocationTest, SegmentsGetTheFewestSlotsThatEndThemWithTheRunAndThenTheIdleOnes) {
+  RunRequests run{.fine_solve_us = 1e6, .segments = std::vector<SlotRequest>(4, {16, 64})};
+  EXPECT_THAT(allocate_slots({&run, 1}, 6)[0].segment_slot_counts, ElementsAre(2, 2, 2, 0));
+  run.tasks.work = 400;
+  EXPECT_THAT(allocate_slots({&run, 1}, 3)[0].segment_slot_counts, ElementsAre(1, 1, 1, 0));
+  EXPECT_THAT(allocate_slots({&run, 1}, 41)[0].segment_slot_counts, ElementsAre(11, 10, 10, 10));
+}
+
+TEST(SlotAllocationTest, GrantsRespectEveryLimitAndLeaveNoUsableSlotIdle) {
+  std::mt19937 random(1);
+  const auto draw_count = [&](int limit) { return static_cast<int>(random() % limit); };
+  const auto draw_request = [&] {
+    return SlotRequest{0.5 * draw_count(100), draw_count(20), draw_count(20)};
+  };
+  for (int trial_index = 0; trial_index < 500; ++trial_index) {
+    std::vector<RunRequests> runs(1 + draw_count(8));
+    int usable_count = 0;
+    for (RunRequests& run : runs) {
+      run = {.priority = pb::Priority(draw_count(3)),
+             .owner_hash = static_cast<uint32_t>(draw_count(3)),
+             .fine_solve_us = 1e6 * draw_count(4),
+             .chain = draw_request()};
+      usable_count += run.chain.max_count;
+      for (int count = draw_count(4); count > 0; --count)
+        usable_count += run.segments.emplace_back(draw_request()).max_count;
+    }
+    const int slot_count = draw_count(200);
+    const std::vector<RunGrants> grants = allocate_slots(runs, slot_count);
+    int granted_count = 0;
+    for (size_t index = 0; index < runs.size(); ++index) {
+      ASSERT_LE(grants[index].chain_slot_count, runs[index].chain.max_count);
+      granted_count += count_gang_slots(grants[index]);
+    }
+    ASSERT_EQ(granted_count, std::min(slot_count, usable_count)) << "trial_index=" << trial_index;
+  }
+}
+
+}  // namespace
+}  // namespace parareal

@@ -1,0 +1,29 @@
+// What the consumers of solve slots ask for.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/job.pb.h"
+
+namespace parareal {
+
+struct SlotRequest {
+  double work = 0;     // In fine solves.
+  int max_count = 0;   // The slots that it can use now.
+  int held_count = 0;  // A gang keeps these unless another request needs them clearly more.
+};
+
+struct RunRequests {
+  pb::Priority priority = pb::PRIORITY_NORMAL;
+  uint32_t owner_hash = 0;
+  double fine_solve_us = 0;  // 0 counts as the mean of the other runs.
+  int slots_per_solve = 1;   // Multiplies the work and the counts of `chain` and `tasks`.
+  bool is_chain_unsplit = false;
+  SlotRequest chain{};
+  // The plain tasks, and all work for which no gang has been asked yet.
+  SlotRequest tasks{};
+  std::vector<SlotRequest> segments{};  // Those that have a gang with a task, in slice order.
+};
+
+}  // namespace parareal
