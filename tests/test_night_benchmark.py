@@ -3,11 +3,21 @@
 import json
 import subprocess
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
+from night_benchmark.accounting import divide_slot_time_s
+from night_benchmark.client import TimedRuns
 from night_benchmark.cluster import compute_cost_scales
+from night_benchmark.monitoring import (
+    Sample,
+    compute_steady_duration_s,
+    count_stalls,
+    find_blamed_nodes,
+)
 from night_benchmark.options import parse_options
+from night_benchmark.report import estimate_full_night, format_report
 from night_benchmark.timing import compute_floor_s
 from night_benchmark.workload import choose_cases, make_night_jobs
 
@@ -31,6 +41,94 @@ def test_defaults_are_standard_night():
     assert Counter(choose_cases(40)) == {"DN": 12, "AN": 14, "DNW": 6, "ANW": 8}
     assert Counter(choose_cases(20)) == {"DN": 6, "AN": 7, "DNW": 3, "ANW": 4}
     assert parse_options(["--runs", "5"]).nodes == 64
+
+
+def test_reference_night_has_the_real_size_and_cost():
+    options = parse_options(["--reference", "--nodes", "64"])
+    assert (options.night, options.runs, options.grid) == ("mixed", 5, [200, 200, 50])
+    assert (options.steps, options.slices) == (50_000, 128)
+    assert (options.step_cost_us, options.cost_mode) == (540_000, "spin")
+    assert parse_options(["--steps", "9", "--reference", "--nodes", "64"]).steps == 9
+
+
+def test_slot_time_is_divided_by_use():
+    totals = {
+        "solve_slots": 4,
+        "task_work_steps": 50,
+        "task_finished_seconds": 105,
+        "task_abandoned_seconds": 7,
+        "gang_task_work_steps": 80,
+        "gang_tile_work_steps": 84,
+        "gang_member_seconds": 200,
+        "gang_busy_seconds": 170,
+        "gang_communication_seconds": 11,
+        "gang_abandoned_seconds": 3,
+    }
+    run = {"step_count": 100, "slice_count": 4, "accepted_count": 4, "work_ratio": 1.25}
+    assert divide_slot_time_s(totals, [run], step_cost_s=2, slot_count=5, duration_s=100) == {
+        "accepted_work": 200,
+        "further_solver_work": 50,
+        "redundant_cells": 8,
+        "abandoned_work": 10 + 7 + 3,
+        "task_overhead": 5 + 2,
+        "gang_waits_in_exchanges": 11,
+        "gang_waits_between_tasks": 16,
+        "idle": 88,
+        "lost_nodes": 100,
+    }
+
+
+def test_full_night_estimate_counts_the_start_once():
+    run = {"run_id": "a", "step_count": 50_000, "slice_count": 100}
+    # Nothing is saved for 100 s, and then one slice every 3 s.
+    samples = [Sample(100 + 3 * n, {"a": run | {"accepted_count": n}}, []) for n in range(101)]
+    steady_duration_s = compute_steady_duration_s(samples, TimedRuns([run], 0, 400))
+    figures = {"settings": {"steps": 50_000}, "floor_s": 200, "floor_ratio": 2}
+    expected_h = 2.34375 * (400 + 3 * 300) / (4 * 200)
+    assert estimate_full_night(figures, steady_duration_s)["estimate_h"] == pytest.approx(
+        expected_h
+    )
+
+
+def test_stalls_and_faults_that_have_ended_are_reported():
+    run, node = {"run_id": "a"}, {"name": "ocean1", "alive": True}
+    healthy = Sample(0, {"a": run}, [node])
+    faulty = Sample(0, {"a": run | {"stall_cause": "no progress"}}, [node | {"model_faults": [{}]}])
+    samples = [faulty, faulty, healthy, faulty, healthy]
+    assert count_stalls(samples, TimedRuns([run], 0, 0)) == 2
+    assert find_blamed_nodes(samples, [node]) == ["ocean1"]
+
+
+def test_blamed_node_fails_a_night_that_injected_no_fault(start_cluster):
+    cluster = start_cluster(4, "--heartbeat-interval-ms", 250)
+    options = [
+        *SMALL_NIGHT,
+        "--config",
+        cluster.config_path,
+        "--step-cost-us",
+        1500,
+        "--sequential",
+    ]
+    with ThreadPoolExecutor() as executor:
+        night = executor.submit(run_night, *options, exit_code=1)
+        wait_until(lambda: len(cluster.read_json("list")["runs"]) == 3)
+        cluster.kill_node(3)
+    report = night.result()
+    assert (report["verified_count"], report["miss_count"]) == (3, 0)
+    assert "node-3" in report["health"]["blamed_nodes"]
+    assert "node-3" in format_report(report)
+    times_s = report["slot_time_s"]
+    assert times_s["lost_nodes"] == pytest.approx(sum(times_s.values()) / 4)
+
+
+def test_nodes_count_all_work_of_a_night(cluster):
+    size = ["--grid", "32x32x4", "--steps", 200, "--slices", 8]
+    cost = ["--step-cost-us", 20000, "--cost-mode", "sleep"]
+    report = run_night("--reference", "--config", cluster.config_path, *size, *cost)
+    assert len(report["runs"]) == 1
+    assert report["slot_time_s"]["accepted_work"] == pytest.approx(4, rel=0.01)
+    assert report["slot_time_s"]["gang_waits_in_exchanges"] > 0
+    assert report["health"]["gang_attempt_count"] > 0
 
 
 def test_speed_spread_keeps_total_capacity():
