@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import Client, compute_digests, wait_until
+from harness import TIMEOUT_S, Client, assert_within_bounds, compute_digests, wait_until
 
 GANG_JOB = {
     "steps": 480,
@@ -117,6 +117,72 @@ def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, 
         os.kill(signalled_pids[-1], signal_number)
         wait_until(lambda count=attempt_count: sum_metric(cluster, "gang_attempts_total") > count)
     assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
+
+
+def test_default_parareal_run_survives_a_node_loss(start_cluster, make_job, tmp_path):
+    cluster = start_cluster(5, "--solve-slots", 4, "--heartbeat-interval-ms", 250)
+    cost = {"step_cost_us": 1000, "mode": "sleep"}
+    model = {"grid": [32, 24, 6]}
+    job_path = make_job(steps=51200, slices=128, splitting=True, model=model, cost=cost)
+    run_id = cluster.submit(job_path)
+    wait_until(lambda: sum_metric(cluster, "gang_task_work_steps_total") > 0)
+    cluster.wait_for_slices(run_id, 8)
+    cluster.kill_node(4)
+    assert cluster.read_json("wait", run_id)["error_bound"] > 0  # It was parallel in time.
+    assert_within_bounds(cluster, job_path, run_id, tmp_path, 1e-3)
+    expected_slices = cluster.read_json("run", "--in-process", job_path)["slices"]
+    assert get_run_digests(cluster, run_id) == [entry["sha256"] for entry in expected_slices]
+
+
+def test_resizing_gangs_with_long_tasks_causes_no_failure(start_cluster, make_job, tmp_path):
+    """Two gangs yield half of their slots to an urgent run, and get them back.
+
+    The heartbeat interval is the default, so the failure timeout is 6 s. A task takes 15 s on a
+    gang of 8, and 30 s on a gang of 4, as does the urgent run.
+    """
+    cluster = start_cluster(16)
+    step_cost_s, steps_per_slice = 1.2, 100
+    job_paths, gang_sizes = {}, collections.defaultdict(list)
+
+    def submit_run(slice_count, **keys):
+        keys |= {"steps": slice_count * steps_per_slice, "slices": slice_count}
+        cost = {"step_cost_us": 1e6 * step_cost_s, "mode": "sleep"}
+        job_path = make_job(**(GANG_JOB | keys), cost=cost)
+        run_id = cluster.submit(job_path)
+        job_paths[run_id] = job_path
+        return run_id
+
+    def sample_runs():
+        time.sleep(0.25)
+        assert sum_metric(cluster, "gang_failures_total") == 0
+        nodes = cluster.read_json("cluster", "status")["nodes"]
+        assert [node for node in nodes if "model_faults" in node or not node["alive"]] == []
+        runs = cluster.read_json("list")["runs"]
+        for run in runs:
+            assert "stall_cause" not in run
+            gang_sizes[run["run_id"]].append(run.get("gang_size", 0))
+        return runs
+
+    normal_ids = [submit_run(4) for _ in range(2)]
+    wait_until(lambda: all(run["accepted_count"] for run in sample_runs()), TIMEOUT_S)
+    urgent_id = submit_run(2, priority="urgent", max_gang_size=8)
+    wait_until(lambda: all("finished_at_ms" in run for run in sample_runs()), TIMEOUT_S)
+
+    assert max(gang_sizes[urgent_id]) == 8
+    for run_id in normal_ids:
+        sizes = gang_sizes[run_id][gang_sizes[urgent_id].index(8) :]
+        shrink_index = [size <= 4 for size in sizes].index(True)
+        assert max(sizes[shrink_index:]) >= 8
+    computed_step_count = sum(
+        sum_metric(cluster, f"{work}_work_steps_total")
+        + sum_metric(cluster, f"{role}_abandoned_seconds_total") / step_cost_s
+        for work, role in [("task", "task"), ("gang_tile", "gang")]
+    )
+    step_count = sum(run["step_count"] for run in sample_runs())
+    assert 0.99 <= computed_step_count / step_count <= 1.1
+    for run_id, job_path in job_paths.items():
+        expected_digests = compute_serial_digests(job_path, tmp_path / run_id)
+        assert get_run_digests(cluster, run_id) == expected_digests
 
 
 def test_solve_of_several_slots_excludes_other_solves(start_cluster, make_job, tmp_path):
