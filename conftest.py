@@ -43,7 +43,13 @@ def start_cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def make_job(tmp_path):
+def job_keys():
+    """The keys of every job of make_job. A test may parametrize it."""
+    return {}
+
+
+@pytest.fixture
+def make_job(tmp_path, job_keys):
     """make_job(**keys) writes a small job file with these keys replaced, and returns its path."""
     indexes = itertools.count()
-    return lambda **keys: write_job(tmp_path / f"job-{next(indexes)}.toml", **keys)
+    return lambda **keys: write_job(tmp_path / f"job-{next(indexes)}.toml", **(job_keys | keys))

@@ -10,6 +10,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("PARAREAL_BUILD_DIRECTORY", REPOSITORY / "build")).resolve()
 BINARY_DIRECTORY = BUILD_DIRECTORY / "bin"
@@ -26,6 +28,10 @@ SLOW_JOB = {
     "tolerance": 0,
     "cost": {"step_cost_us": 20000, "mode": "sleep"},
 }
+# Runs a test's jobs as SMALL_JOB has them, and with the product's default of splitting.
+parametrize_splitting = pytest.mark.parametrize(
+    "job_keys", [{}, {"splitting": True}], ids=["no-splitting", "splitting"]
+)
 
 
 def format_toml(table, prefix=""):

@@ -4,7 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import is_process_running, wait_until
+from harness import is_process_running, parametrize_splitting, wait_until
 
 
 def get_modes(client):
@@ -69,6 +69,7 @@ def test_one_failure_domain_refuses_submissions(start_cluster, make_job):
     assert "failure domain" in process.stderr
 
 
+@parametrize_splitting
 def test_drained_node_holds_nothing_and_can_be_removed(start_cluster, make_job):
     cluster = start_cluster(6)
     run_id = cluster.complete_run(make_job())

@@ -19,6 +19,7 @@ from harness import (
     TIMEOUT_S,
     compute_digests,
     is_process_running,
+    parametrize_splitting,
     start_daemon,
     wait_until,
 )
@@ -68,6 +69,7 @@ def test_second_process_cannot_use_data_directory(cluster):
     assert "in use by another process" in json.loads(process.stderr)["message"]
 
 
+@parametrize_splitting
 def test_sigterm_under_load_exits_with_0_and_run_completes(start_cluster, make_job):
     cluster = start_cluster(3)
     cluster.kill_node(2)

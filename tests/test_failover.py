@@ -10,7 +10,15 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_S, Client, compute_digests, format_toml, start_daemon, wait_until
+from harness import (
+    TIMEOUT_S,
+    Client,
+    compute_digests,
+    format_toml,
+    parametrize_splitting,
+    start_daemon,
+    wait_until,
+)
 
 STEADY_JOB = {"slices": 40, "cost": {"step_cost_us": 1500, "mode": "sleep"}}
 
@@ -101,6 +109,7 @@ def test_run_without_majority_is_unreachable_not_unknown(start_cluster, make_job
     cluster.run("status", run_id, "--retry-timeout", 1, exit_code=3)
 
 
+@parametrize_splitting
 def test_watch_and_wait_survive_restart_of_every_node(start_cluster, make_job):
     cluster = start_cluster(3)
     job = make_job(**STEADY_JOB)
@@ -185,6 +194,7 @@ def test_wiped_seeds_found_a_cluster_only_if_every_member_is_empty(start_cluster
     cluster.run("submit", other_job, "--request-id", "a")
 
 
+@parametrize_splitting
 def test_error_gives_the_command_that_completes_a_run_without_a_majority(start_cluster, make_job):
     cluster = start_cluster(6)
     run_id = cluster.submit(make_job(**STEADY_JOB))

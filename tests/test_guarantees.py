@@ -1,7 +1,12 @@
 """Accuracy, determinism and ordering of a cluster's results."""
 
 import pytest
-from harness import TEST_MODEL_ENVIRONMENT, assert_within_bounds, compute_digests
+from harness import (
+    TEST_MODEL_ENVIRONMENT,
+    assert_within_bounds,
+    compute_digests,
+    parametrize_splitting,
+)
 
 GRID = [16, 12, 6]
 
@@ -16,6 +21,7 @@ GRID = [16, 12, 6]
     ids=lambda scheme: scheme["method"],
 )
 @pytest.mark.parametrize("tolerance", [1e-2, 1e-5])
+@parametrize_splitting
 def test_true_error_is_within_bound_and_bound_within_tolerance(
     cluster, make_job, tmp_path, scheme, tolerance
 ):
@@ -24,6 +30,7 @@ def test_true_error_is_within_bound_and_bound_within_tolerance(
     assert_within_bounds(cluster, job, cluster.complete_run(job), tmp_path, tolerance)
 
 
+@parametrize_splitting
 def test_zero_tolerance_equals_serial_at_one_fine_solve_per_slice(cluster, make_job, tmp_path):
     job = make_job(tolerance=0)
     submitted = cluster.read_json("submit", job)
@@ -47,6 +54,7 @@ def test_result_equals_in_process_executor_on_any_node_count(start_cluster, make
         ]
 
 
+@parametrize_splitting
 def test_name_priority_owner_and_cost_do_not_change_result(cluster, make_job):
     cost = {"step_cost_us": 20, "mode": "spin"}
     jobs = [make_job(), make_job(name="other", priority="urgent", owner="someone", cost=cost)]
@@ -57,6 +65,7 @@ def test_name_priority_owner_and_cost_do_not_change_result(cluster, make_job):
     assert first == second
 
 
+@parametrize_splitting
 def test_slices_are_reported_in_order_with_two_holders(cluster, make_job):
     events = cluster.get_accepted_events(cluster.submit(make_job(slices=40)))
     assert [event["slice_index"] for event in events] == list(range(40))
@@ -64,6 +73,7 @@ def test_slices_are_reported_in_order_with_two_holders(cluster, make_job):
     assert all(len(names & set(event["holders"])) >= 2 for event in events)
 
 
+@parametrize_splitting
 def test_early_slices_are_saved_while_later_ones_iterate(cluster, make_job):
     """A lock-step iteration would save every slice at the end."""
     run_id = cluster.submit(make_job(slices=200, cost={"step_cost_us": 20000, "mode": "sleep"}))
@@ -76,12 +86,14 @@ def test_early_slices_are_saved_while_later_ones_iterate(cluster, make_job):
 
 
 @pytest.mark.parametrize("behavior", ["wrong", "noise", "nan", "error", "absent"])
+@parametrize_splitting
 def test_bad_coarse_solver_never_gives_wrong_result(start_cluster, make_job, tmp_path, behavior):
     cluster = start_cluster(3, environment=TEST_MODEL_ENVIRONMENT)
     job = make_job(model={"name": "test-ring", "coarse_behavior": behavior})
     assert_within_bounds(cluster, job, cluster.complete_run(job), tmp_path, 1e-3)
 
 
+@parametrize_splitting
 def test_model_error_fails_run_explicitly(start_cluster, make_job, tmp_path):
     cluster = start_cluster(3, environment=TEST_MODEL_ENVIRONMENT)
     job = make_job(model={"name": "test-ring", "failure_step": 2100})

@@ -3,7 +3,7 @@
 import resource
 
 import pytest
-from harness import BINARY_DIRECTORY, SLOW_JOB, wait_until
+from harness import BINARY_DIRECTORY, SLOW_JOB, parametrize_splitting, wait_until
 
 MEMORY_LIMIT_BYTES = 200_000_000
 
@@ -18,6 +18,7 @@ def restart_with_memory_limit(cluster, node_index):
     cluster.nodes = cluster.read_json(*arguments, preexec_fn=limit_memory)["nodes"]
 
 
+@parametrize_splitting
 def test_job_is_refused_only_if_it_fits_no_node(start_cluster, make_job):
     if b"san_init" in (BINARY_DIRECTORY / "parareald").read_bytes():
         pytest.skip("a sanitizer's shadow memory exceeds RLIMIT_DATA")
@@ -30,6 +31,7 @@ def test_job_is_refused_only_if_it_fits_no_node(start_cluster, make_job):
     assert f"memory_bytes={MEMORY_LIMIT_BYTES}" in refusal.stderr
 
 
+@parametrize_splitting
 def test_stalled_run_has_a_cause_and_no_expected_finish(start_cluster, make_job):
     cluster = start_cluster(2)
     run_id = cluster.submit(make_job(**SLOW_JOB))

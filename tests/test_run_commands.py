@@ -4,7 +4,7 @@ import json
 import signal
 
 import pytest
-from harness import REPOSITORY, SLOW_JOB, Client, compute_digests, wait_until
+from harness import REPOSITORY, SLOW_JOB, Client, compute_digests, parametrize_splitting, wait_until
 
 UNKNOWN_RUN_ID = "0123456789abcdef"
 
@@ -103,6 +103,7 @@ def test_watch_starts_at_requested_slice(cluster, make_job):
     assert cluster.read_json_lines("watch", run_id, "--from-slice", 16) == [{"event": "complete"}]
 
 
+@parametrize_splitting
 def test_active_run_shows_activity_and_can_be_cancelled(cluster, make_job):
     run_id = cluster.submit(make_job(**SLOW_JOB))
     cluster.wait_for_slices(run_id, 1)
