@@ -99,8 +99,8 @@ share of wet points that are missing and not next to land or the floor, in the w
 |---|---|---|
 | Currents with the mask of Levitus | 0.7%; up to 6.8% in the Mediterranean region without an initial temperature | 3% |
 | An edge from the atlas | 0 with its own initial temperature. Otherwise 2.9% at 1 degree and 19% at 0.25; 74% in the Mediterranean region | 3% |
-| COADS surface temperature | 21%, in the Nordic seas; the Southern Ocean region was refused before this count | 40% |
-| Initial temperature | 11% | 50% |
+| COADS surface temperature | 21%, in the Nordic seas; the Southern Ocean region was refused before this count | 5% |
+| Initial temperature | 11% | 15% |
 
 The refused edges did have long walls. No job had a missing value above a present one, or currents or edges
 whose mask changed in time.
@@ -110,8 +110,23 @@ slower. `serial --step 5` with 12 records of 200 x 200 x 50 cells, three alterna
 1.8 to 2.1 s before and 1.7 to 1.9 s after with compressed levels. Uncompressed, it fell from 1.8 to 2.1 s to 0.7
 to 0.8 s. `glob()` with `GLOB_ERR` was not used, because it does not open the directory of a literal last name.
 
-One guess remains: monthly means without bounds that are stamped on the first day belong to that month, unless the
-series starts on 1 February. Nothing in such a file distinguishes the two conventions.
+### Review
+
+A second reader generated 900 series with random calendars, spacings, stamps, bounds, units, packing, axis orders,
+overlapping files and removed leap days, and compared the forcing with each record's known value. Two kinds of
+ordinary input were refused: overlapping files whose times are float days, and a file without bounds in a series
+without 29 February. Means without bounds that are stamped at their ends were a whole interval late. The remaining
+warnings also hid wrong results, so the reader now has none.
+
+| Question | Rejected | Kept |
+|---|---|---|
+| Means on the 1st without bounds | Always refusing: ERA5, NOAA and xarray write them. Refusing only a series from February: a selection from CESM's output is a month late. | Refusing on any sign of a model's output: lost bounds, or a declared mean in a model calendar or from another month than January. |
+| A realistic value outside the valid range | Keeping it: a flag becomes data. Masking it: a stale range removes data. | `use_valid_range`. A range without any realistic value is in other units, and is ignored. |
+| Missing surface values | 40%: COADS lacks 33% of a month around the Agulhas current, which took values from far away. Refusing every value that another record has: the North Atlantic example lacks 2.7%. | 5%, and in a dated series none offshore that another record has. |
+| A file smaller than the region, or depth bounds with gaps | Another basin than the job or the file states. | A refusal with the `model.region` key that gives that basin. |
+
+One guess remains: end-stamped means without bounds and without any of those signs are read as start-stamped.
+Nothing in such a file distinguishes the two conventions.
 
 ## Not built: fetching only a slice's parts
 

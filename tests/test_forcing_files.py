@@ -185,7 +185,7 @@ def test_transposed_and_partly_missing_bounds_apply(solver, count):
 @pytest.mark.parametrize(
     ("stamps", "cell_methods", "expected", "is_ambiguous_alone"),
     [
-        (["2019-07-01", "2019-08-01"], "time: mean", "2019-07-16 12", True),
+        (["2019-01-01", "2019-02-01"], "time: mean", "2019-01-16 12", True),
         (["2019-07-01", "2019-08-01"], "", "2019-07-16 12", True),
         (["2019-07-31", "2019-08-31"], "", "2019-07-16 12", True),
         (["2019-07-01", "2019-08-01"], "time: point", "2019-07-01 00", False),
@@ -206,6 +206,59 @@ def test_initial_date_does_not_depend_on_merging(
         else:
             result, _ = read_initial_state(tmp_path, dataset, {"time_index": 0})
             assert str(result.time.values[0]) == f"{expected}:00:00"
+
+
+@pytest.mark.parametrize(
+    ("first_index", "cell_methods", "time_attributes"),
+    [
+        (1, "", {}),
+        (4, "time: mean", {}),
+        (0, "", {"bounds": "dropped"}),
+        (0, "time: mean", {"calendar": "noleap"}),
+    ],
+)
+def test_monthly_means_that_may_be_stamped_at_their_ends_need_the_key_time_stamp(
+    solver, first_index, cell_methods, time_attributes
+):
+    dataset = make_records(MONTHS[:12], 10 + np.arange(12), cell_methods=cell_methods)
+    dataset.time.attrs |= time_attributes
+    solver.write_input(dataset.isel(time=slice(first_index, None)))
+    assert "month before or after its stamp" in read_forcing_refusal(solver, "2019-06-16")
+    assert solver.read_forcing("2019-06-16", time_stamp="start") == 15
+    assert solver.read_forcing("2019-06-16", time_stamp="end") == 16
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [("thetao", {"GRIB_stepType": "avgua"}), ("time", {"avg_period": "0000-01-00 00:00:00"})],
+)
+def test_monthly_means_of_ecmwf_and_noaa_may_start_in_february(solver, name, attributes):
+    dataset = make_records(MONTHS[1:12], 11 + np.arange(11))
+    dataset[name].attrs |= attributes
+    solver.write_input(dataset)
+    assert solver.read_forcing("2019-06-16") == 15
+
+
+def test_daily_means_from_the_second_day_need_the_key_time_stamp(solver):
+    solver.write_input(make_records(HOURS[24::24], [10, 11, 12], cell_methods="time: mean"))
+    assert "set time_stamp" in read_forcing_refusal(solver, "2019-01-02 12:00")
+    assert solver.read_forcing("2019-01-02 12:00", time_stamp="end") == 11
+
+
+def test_overlapping_records_match_although_float_rounds_their_times(solver):
+    dataset = make_records(HOURS[:40], 10 + np.arange(40))
+    solver.write_input(dataset.isel(time=slice(8)), "sst_1.nc")
+    days = np.float32(43464 + np.arange(40) / 24)
+    dataset["time"] = ("time", days, {"units": "days since 1900-01-01"})
+    solver.write_input(dataset.isel(time=slice(4, None)), "sst_2.nc")
+    assert solver.read_forcing("2019-01-01 10:00", path="sst_*.nc") == 20
+
+
+def test_file_without_bounds_continues_a_series_without_its_leap_day(solver):
+    days = np.datetime64("2020-02-27") + np.array([0, 1, 3, 4])
+    solver.write_input(make_records(days[:2], [10, 11], [days[:2], days[:2] + 1]), "sst_1.nc")
+    solver.write_input(make_records(days[2:], [12, 13]), "sst_2.nc")
+    assert solver.read_forcing("2020-03-01 12:00", path="sst_*.nc") == 12
 
 
 def test_python_client_refuses_an_ambiguous_initial_date(cluster, tmp_path):
@@ -406,6 +459,34 @@ def test_half_written_surface_record_is_refused(solver):
     solver.write_input(dataset)
     assert "allow_missing" in read_forcing_refusal(solver, "2019-01-02")
     assert solver.read_forcing("2019-01-02", allow_missing=True) == 10
+
+
+@pytest.mark.parametrize(
+    ("name", "selection", "expected_text"),
+    [
+        ("surface_temperature", np.s_[1, 0, 4, 4], "another record has one"),
+        ("surface_temperature", np.s_[..., 0], "10 of 100 points"),
+        ("initial_temperature", np.s_[..., :2], "20 of 100 points"),
+    ],
+)
+def test_hole_in_open_water_needs_the_key_allow_missing(solver, name, selection, expected_text):
+    axes = {"lat": 40.0 + np.arange(10), "lon": 10.0 + np.arange(10)}
+    dataset = make_daily_fields(10, **axes)
+    dataset.thetao[selection] = np.nan
+    inputs = write_basin(solver, **axes) | {
+        "bathymetry": solver.write_input(make_dataset(100, **axes), "floor.nc", units="m"),
+        name: solver.write_input(dataset.isel(time=0) if name.startswith("initial") else dataset),
+    }
+    assert expected_text in solver.read_refusal(inputs)
+    inputs[name]["allow_missing"] = True
+    assert solver.compute_surface(inputs)[4, 4] == 10
+
+
+@pytest.mark.parametrize("name", ["surface_temperature", "boundary_temperature"])
+def test_file_of_deep_levels_does_not_cover_the_surface(solver, name):
+    keys = solver.write_input(make_dataset(4, depth=[500.0, 600.0]))
+    expected_text = "lies at 500 m" if name == "surface_temperature" else "covers depth 450 to 650"
+    assert expected_text in solver.read_refusal(write_basin(solver) | {name: keys})
 
 
 def test_missing_level_of_the_initial_temperature_is_not_the_floor(tmp_path):

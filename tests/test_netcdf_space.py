@@ -88,26 +88,34 @@ def test_water_at_zero_degrees_is_kept_and_zero_kelvin_is_land(tmp_path):
 @pytest.mark.parametrize(
     ("input_keys", "expected"),
     [
-        ({}, [20, 25, np.nan, np.nan]),
+        ({"missing_value": 25}, [20, np.nan, np.nan, np.nan]),
         ({"use_valid_range": True}, [20, np.nan, np.nan, np.nan]),
         ({"use_valid_range": False, "missing_value": -999}, [20, 25, -9, np.nan]),
     ],
 )
-def test_stale_valid_range_masks_no_realistic_value(tmp_path, input_keys, expected):
+def test_realistic_value_outside_the_valid_range_needs_a_key(tmp_path, input_keys, expected):
     dataset = make_dataset([20, 25, -9, -999], **COAST)
     for variable in dataset.variables.values():
         variable.attrs |= {"valid_min": 15.0, "valid_max": 24.0}
     result, stderr = read_initial_state(tmp_path, dataset, input_keys)
     np.testing.assert_array_equal(result.temperature[0, 0, 0], expected)
-    assert stderr.count("valid_max") == (0 if input_keys else 2)
+    assert stderr == ""
+    assert "set use_valid_range" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
 
 
-def test_region_keeps_rounded_limits_and_warns_about_a_small_file(tmp_path):
+def test_valid_range_in_other_units_is_ignored(tmp_path):
+    dataset = make_dataset([20, 1, -5, 45], **COAST)
+    dataset.thetao.attrs["valid_range"] = [185.0, 331.0]
+    result, _ = read_initial_state(tmp_path, dataset)
+    np.testing.assert_array_equal(result.temperature[0, 0, 0], [20, 1, -5, 45])
+
+
+def test_region_keeps_rounded_limits_and_refuses_a_small_file(tmp_path):
     dataset = make_dataset(10, lat=[39.99998, 40.5, 41.00002, 41.5], lon=[10.08, 10.17, 10.25])
     region = {"latitude": [40, 41], "longitude": [10 + 1 / 12, 10 + 2 / 12]}
     result, stderr = read_initial_state(tmp_path, dataset, region=region)
     assert (result.sea_mask.shape, stderr) == ((1, 3, 2), "")
-    _, stderr = read_initial_state(tmp_path, dataset, region={"latitude": [30, 41]})
+    _, stderr = read_initial_state(tmp_path, dataset, region={"latitude": [30, 41]}, exit_code=2)
     assert "model.region.latitude is 30 to 41, but the file has points only from 40" in stderr
 
 
@@ -122,7 +130,10 @@ def test_layer_bounds_give_the_thicknesses(tmp_path, sign):
     assert result.ocean_heat_content[0] == pytest.approx(1.54183e20, rel=1e-5)
     result, _ = read_initial_state(tmp_path, dataset, region={"max_depth_m": 50})
     np.testing.assert_array_equal(result.depth_bounds, bounds[:2])
-    assert "end midway" in read_initial_state(tmp_path, dataset.isel(depth=[0, 2]))[1]
+    subset = dataset.isel(depth=[0, 2])
+    assert "levels_m = [0, 100]" in read_initial_state(tmp_path, subset, exit_code=2)[1]
+    result, _ = read_initial_state(tmp_path, subset, region={"levels_m": [0, 100]})
+    np.testing.assert_array_equal(result.depth_bounds, [[0, 50], [50, 150]])
 
 
 @pytest.mark.parametrize("is_generated", [False, True])

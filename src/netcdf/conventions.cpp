@@ -52,6 +52,11 @@ bool has_forecast_steps(const Variable& variable) {
   return std::ranges::count(variable.get_dimensions(), "step", &Dimension::name) > 0;
 }
 
+// Selecting a variable with xarray drops the bounds and keeps the attribute that names them.
+bool has_lost_bounds(const Variable& time) {
+  return !time.get_text_attribute("bounds").empty() && !time.find_bounds_variable("bounds");
+}
+
 std::optional<double> find_positive_direction(const Variable& variable,
                                               const InputOptions& options) {
   for (const std::string& direction :
@@ -89,12 +94,10 @@ TimeMethod identify_time_method(const Variable& variable, const Variable& time,
       is_ecmwf_flux(variable, options)) {
     return TimeMethod::kMeanBeforeStamp;
   }
-  // Selecting a variable with xarray drops the bounds and keeps the attribute that names them.
-  const bool is_mean =
-      !cell_method.empty() || step_type.starts_with("avg") ||
-      (!time.get_text_attribute("bounds").empty() && !time.find_bounds_variable("bounds")) ||
-      contains_any(variable.get_normalized_attribute("long_name"),
-                   {"lymean", "timemean", "meansurface"});
+  const bool is_mean = !cell_method.empty() || step_type.starts_with("avg") ||
+                       has_lost_bounds(time) ||
+                       contains_any(variable.get_normalized_attribute("long_name"),
+                                    {"lymean", "timemean", "meansurface"});
   return is_mean ? TimeMethod::kMean : TimeMethod::kUndeclared;
 }
 
@@ -109,6 +112,15 @@ bool is_declared_climatology(const Variable& variable, const Variable& time) {
          (contains_any(history,
                        {"ydaymean", "ydayavg", "ymonmean", "ymonavg", "yseasmean", "yseasavg"}) &&
           !contains_any(history, {"add ", "sub ", "mul ", "div "}));
+}
+
+StampConvention identify_stamp_convention(const Variable& variable, const Variable& time) {
+  // The monthly means of ECMWF, and the means of NOAA's Physical Sciences Laboratory.
+  if (is_one_of(variable.get_normalized_attribute("GRIB_stepType"), {"avgad", "avgid", "avgua"}) ||
+      time.has_attribute("avg_period")) {
+    return StampConvention::kStart;
+  }
+  return has_lost_bounds(time) ? StampConvention::kLostBounds : StampConvention::kUnknown;
 }
 
 Result<double> find_accumulation_period_s(const Variable& variable, const InputOptions& options,

@@ -18,6 +18,13 @@ enum class TimeMethod {
   kMeanBeforeStamp,  // A GRIB mean or an accumulation, unless a tool has resampled it.
 };
 
+// Whether a daily or monthly mean that is stamped at 00:00 on its limit follows that stamp.
+enum class StampConvention {
+  kUnknown,
+  kStart,
+  kLostBounds,  // The producer relied on bounds, so it may have used either limit.
+};
+
 // The key `units`, or else the attribute.
 std::string get_units(const Variable& variable, const InputOptions& options);
 // Whether the units are those of an energy per area.
@@ -27,6 +34,7 @@ bool is_accumulated(const Variable& variable, const InputOptions& options);
 TimeMethod identify_time_method(const Variable& variable, const Variable& time,
                                 const InputOptions& options);
 bool is_declared_climatology(const Variable& variable, const Variable& time);
+StampConvention identify_stamp_convention(const Variable& variable, const Variable& time);
 
 // Returns the divisor that converts an energy per area to a flux. `record_period_s` is that of the
 // time axis, or 0 if it gives none.

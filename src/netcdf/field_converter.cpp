@@ -12,6 +12,13 @@
 namespace parareal::netcdf {
 namespace {
 
+Interval convert_to_file_units(Interval range, const UnitConversion& conversion) {
+  const double scale = conversion.divisor / conversion.multiplier;
+  const auto [minimum, maximum] = std::minmax(
+      {(range.first - conversion.offset) * scale, (range.last - conversion.offset) * scale});
+  return {minimum, maximum};
+}
+
 class FieldConverter {
  public:
   FieldConverter(const OceanField& field, std::span<const SelectedRecord> records,
@@ -22,16 +29,10 @@ class FieldConverter {
         units_(std::move(units)),
         conversion_(conversion),
         mask_(field.source.get_variable(), field.options,
-              [conversion, range = field.type.realistic_range](double value) {
-                const bool is_flag =
-                    value == 0 || std::abs(value) == 999 || std::abs(value) == 9999;
-                return !is_flag && range.contains(conversion.convert(value));
-              }) {
+              convert_to_file_units(field.type.realistic_range, conversion)) {
     // 0 K is a fill value.
     if (!field.type.plausible_range.contains(conversion.convert(0))) mask_.add_missing_value(0);
   }
-
-  Warnings get_mask_warnings() const { return mask_.get_warnings(); }
 
   // Land becomes missing, so that mountains do not enter the mean depth of a coastal cell.
   Result<RegriddedField> read_water_depths() {
@@ -65,7 +66,7 @@ class FieldConverter {
   template <typename Adjustment>
   Result<RegriddedField> read_values(const Adjustment& adjust) {
     return regrid_records(field_, records_, grid_, [&](std::span<double> values) -> Result<void> {
-      mask_.mask_values(values);
+      RETURN_IF_ERROR(mask_.mask_values(values));
       RETURN_IF_ERROR(convert_units(values));
       std::ranges::for_each(values, adjust);
       return {};
@@ -133,8 +134,7 @@ Result<void> check_accumulations(const OceanField& field, std::span<const double
 
 Result<ConvertedRecords> convert_records(const OceanField& field,
                                          std::span<const SelectedRecord> records,
-                                         const TargetGrid& grid, const WaterMask& water,
-                                         Warnings& warnings) {
+                                         const TargetGrid& grid, const WaterMask& water) {
   const Variable& variable = field.source.get_variable();
   const std::string units = get_units(variable, field.options);
   Result<UnitConversion> conversion = parse_units(field.type.quantity, units);
@@ -157,7 +157,6 @@ Result<ConvertedRecords> convert_records(const OceanField& field,
   Result<RegriddedField> result = field.type.quantity == Quantity::kLength
                                       ? converter.read_water_depths()
                                       : converter.read_water_property(water);
-  std::ranges::copy(converter.get_mask_warnings(), std::back_inserter(warnings));
   RETURN_IF_ERROR(result);
   if (conversion->is_accumulated && field.options.units.empty()) {
     RETURN_IF_ERROR(check_accumulations(field, result->values, conversion->divisor));

@@ -17,7 +17,6 @@ struct ConvertedRecords {
 // `records` lie in the one file of `field`, and have the same period.
 Result<ConvertedRecords> convert_records(const OceanField& field,
                                          std::span<const SelectedRecord> records,
-                                         const TargetGrid& grid, const WaterMask& water,
-                                         Warnings& warnings);
+                                         const TargetGrid& grid, const WaterMask& water);
 
 }  // namespace parareal::netcdf

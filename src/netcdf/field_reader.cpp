@@ -1,10 +1,7 @@
 #include "netcdf/field_reader.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "netcdf/field_converter.h"
 #include "netcdf/missing_values.h"
@@ -84,8 +81,10 @@ Result<void> check_hourly_accumulations(std::span<const SelectedRecord> records,
   return {};
 }
 
-Result<OceanRecords> read_records(const OceanField& field, const TargetGrid& grid,
-                                  const BasinInputs& basin, Warnings& warnings) {
+}  // namespace
+
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const BasinInputs& basin) {
   const Result<std::vector<SelectedRecord>> records = select_records(field);
   RETURN_IF_ERROR(records);
   OceanRecords result;
@@ -104,7 +103,7 @@ Result<OceanRecords> read_records(const OceanField& field, const TargetGrid& gri
         remaining.first(count_batch_records(remaining, kMaxBatchValueCount / mask.size()));
     ConvertedRecords part;
     RETURN_IF_ERROR(visit_file(field, batch[0].path, [&](const OceanField& file) -> Result<void> {
-      Result<ConvertedRecords> converted = convert_records(file, batch, grid, mask, warnings);
+      Result<ConvertedRecords> converted = convert_records(file, batch, grid, mask);
       RETURN_IF_ERROR(converted);
       part = *std::move(converted);
       return {};
@@ -125,19 +124,6 @@ Result<OceanRecords> read_records(const OceanField& field, const TargetGrid& gri
   }
   result.field.values = std::move(list.get_values());
   return result;
-}
-
-}  // namespace
-
-Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                      const BasinInputs& basin, Warnings& warnings) {
-  Result<OceanRecords> result = read_records(field, grid, basin, warnings);
-  std::set<std::string> distinct_warnings;
-  std::erase_if(warnings,
-                [&](const std::string& text) { return !distinct_warnings.insert(text).second; });
-  if (result || warnings.empty()) return result;
-  return make_error(result.error().code, "{} ({})", result.error().message,
-                    fmt::join(warnings, "; "));
 }
 
 }  // namespace parareal::netcdf

@@ -16,6 +16,6 @@ struct OceanRecords {
 
 // Bathymetry is positive down and missing on land.
 Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                      const BasinInputs& basin, Warnings& warnings);
+                                      const BasinInputs& basin);
 
 }  // namespace parareal::netcdf

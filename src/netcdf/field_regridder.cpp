@@ -18,7 +18,14 @@ Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind ki
   }
   const Result<Axis> axis = field.source.read_axis(kind);
   RETURN_IF_ERROR(axis);
-  if (is_surface) return select_index(axis->file_indexes.front());
+  if (is_surface) {
+    if (compute_weights(kDepth, *axis, std::array{0.0}, {0, 1}))
+      return select_index(axis->file_indexes.front());
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the first level lies at {:g} m; expected a `variable` that covers the surface",
+        axis->coordinates.front());
+  }
   if (grid[kind].empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the continued run has a generated {} axis; expected one from an input file",

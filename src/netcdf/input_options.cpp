@@ -205,13 +205,9 @@ Result<Region> parse_region(const json& table) {
   return region;
 }
 
-std::string add_input_context(const InputOptions& options, const std::string& message) {
-  return fmt::format("model.inputs.{} (variable \"{}\" of {}): {}", options.name, options.variable,
-                     options.path.string(), message);
-}
-
 Error add_input_context(const InputOptions& options, const Error& error) {
-  return {error.code, add_input_context(options, error.message)};
+  return make_error(error.code, "model.inputs.{} (variable \"{}\" of {}): {}", options.name,
+                    options.variable, options.path.string(), error.message);
 }
 
 }  // namespace parareal::netcdf

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <limits>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -21,7 +22,8 @@ struct Interval {
   bool contains(double value) const { return value >= first && value <= last; }
 };
 
-using Warnings = std::vector<std::string>;
+inline constexpr Interval kUnboundedInterval = {-std::numeric_limits<double>::infinity(),
+                                                std::numeric_limits<double>::infinity()};
 
 // Where a record's time lies in the interval that the record stands for.
 enum class TimeStamp { kStart, kCentre, kEnd };
@@ -67,7 +69,6 @@ Result<InputOptions> parse_input_options(const std::string& name, const nlohmann
 Result<Region> parse_region(const nlohmann::json& table);
 
 // Prefixes the message with the input's key, file and variable.
-std::string add_input_context(const InputOptions& options, const std::string& message);
 Error add_input_context(const InputOptions& options, const Error& error);
 
 }  // namespace parareal::netcdf

@@ -7,21 +7,22 @@ namespace parareal::netcdf {
 namespace {
 
 // The share of the wet points that may be missing away from the coast, as on islands and seamounts
-// that only one data set has, or under sea ice. journal/dated-forcing.md has the measured shares.
+// that only one data set has. journal/dated-forcing.md has the measured shares.
 double get_max_missing_share(const OceanFieldType& type) {
-  if (!type.can_vary_in_time) return 0.5;
-  return type.has_depth ? 0.03 : 0.4;
+  if (!type.can_vary_in_time) return 0.15;
+  return type.has_depth ? 0.03 : 0.05;
 }
 
 class RecordChecker {
  public:
   RecordChecker(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,
-                std::span<const double> values)
+                std::span<const double> values, bool is_dated)
       : field_(field),
         grid_(grid),
         mask_(mask),
         columns_(list_columns(field.type, grid)),
-        has_any_value_(mask.size()) {
+        has_any_value_(mask.size()),
+        is_dated_(is_dated) {
     for (size_t offset = 0; offset < values.size(); offset += mask.size()) {
       for (size_t point = 0; point < mask.size(); ++point) {
         if (!std::isnan(values[offset + point])) has_any_value_[point] = true;
@@ -47,7 +48,9 @@ class RecordChecker {
   // Returns why a missing value in the water cannot be land in its file, or null.
   const char* find_contradiction(std::span<const double> record, size_t point) const {
     const size_t point_below = point + columns_.size();
-    if (field_.type.has_depth && has_any_value_[point]) return "another record has one";
+    // A climatology of surface observations lacks some months in remote cells.
+    const bool has_fixed_mask = field_.type.has_depth || (is_dated_ && mask_[point].is_interior);
+    if (has_fixed_mask && has_any_value_[point]) return "another record has one";
     if (point_below < record.size() && mask_[point_below].wet_fraction > 0 &&
         !std::isnan(record[point_below])) {
       return "the level below has one";
@@ -98,6 +101,7 @@ class RecordChecker {
   const WaterMask& mask_;
   std::vector<size_t> columns_;
   std::vector<bool> has_any_value_;  // For each point, over all records.
+  bool is_dated_;
 };
 
 }  // namespace
@@ -112,7 +116,7 @@ Result<void> check_missing_values(const OceanField& field, const TargetGrid& gri
                       "every value in the region is missing; check the keys `variable`, "
                       "time_index and model.region");
   }
-  const RecordChecker checker(field, grid, mask, values);
+  const RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
   for (size_t index = 0; index < records.size(); ++index) {
     const std::span record = values.subspan(index * mask.size(), mask.size());
     if (!field.type.has_depth && std::ranges::all_of(record, is_missing)) {

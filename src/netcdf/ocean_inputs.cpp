@@ -34,15 +34,10 @@ Result<std::vector<OceanField>> open_ocean_fields(const std::vector<InputOptions
   return fields;
 }
 
-void append_warnings(const InputOptions& options, const Warnings& warnings, Warnings& target) {
-  for (const std::string& warning : warnings) target.push_back(add_input_context(options, warning));
-}
-
 // Adds the grid's arrays to `inputs`.
 Result<TargetGrid> define_grid(const OceanField& reference, const Region& region,
                                ModelInputs& inputs) {
-  Warnings warnings;
-  Result<TargetGrid> grid = make_target_grid(reference, region, warnings);
+  Result<TargetGrid> grid = make_target_grid(reference, region);
   RETURN_IF_ERROR(grid);
   const auto add_array = [&](const char* name, const std::vector<double>& values) {
     if (!values.empty()) inputs.arrays[name] = {{std::ssize(values)}, values};
@@ -52,11 +47,10 @@ Result<TargetGrid> define_grid(const OceanField& reference, const Region& region
   }
   if (reference.type.has_depth && region.levels_m.empty()) {
     const Result<std::vector<double>> bounds =
-        select_depth_bounds(reference, (*grid)[kDepth].size(), warnings);
+        select_depth_bounds(reference, (*grid)[kDepth].size());
     RETURN_IF_ERROR(bounds);
     add_array("depth_bounds", *bounds);
   }
-  append_warnings(reference.options, warnings, inputs.warnings);
   return grid;
 }
 
@@ -107,10 +101,8 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
   std::ranges::stable_partition(*fields, is_bathymetry);
   BasinInputs basin = get_existing_basin(existing_arrays);
   for (const OceanField& field : *fields) {
-    Warnings warnings;
-    Result<OceanRecords> records = read_ocean_field(field, *grid, basin, warnings);
+    Result<OceanRecords> records = read_ocean_field(field, *grid, basin);
     if (!records) return add_input_context(field.options, records.error());
-    append_warnings(field.options, warnings, inputs.warnings);
     if (is_bathymetry(field)) basin.bathymetry = records->field;
     if (field.type.has_time_axis(records->times.size())) {
       inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
@@ -125,7 +117,7 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
   return inputs;
 }
 
-Result<InputArray> read_plain_input(const InputOptions& options, Warnings& warnings) {
+Result<InputArray> read_plain_input(const InputOptions& options) {
   if (!options.units.empty() || !options.positive.empty() || options.time_indexes ||
       options.time_stamp || options.period_s || options.repeat || options.max_gap_days > 0 ||
       options.allows_missing) {
@@ -151,16 +143,14 @@ Result<InputArray> read_plain_input(const InputOptions& options, Warnings& warni
   RETURN_IF_ERROR(check_input_size(shape));
   Result<std::vector<double>> values = variable->read_all_values();
   RETURN_IF_ERROR(values);
-  ValueMask mask(*variable, options, /*is_realistic=*/[](double) { return false; });
-  mask.mask_values(*values);
-  append_warnings(options, mask.get_warnings(), warnings);
+  RETURN_IF_ERROR(ValueMask(*variable, options, kUnboundedInterval).mask_values(*values));
   return InputArray{shape, *std::move(values)};
 }
 
 Result<ModelInputs> read_plain_inputs(const std::vector<InputOptions>& inputs) {
   ModelInputs result;
   for (const InputOptions& options : inputs) {
-    Result<InputArray> array = read_plain_input(options, result.warnings);
+    Result<InputArray> array = read_plain_input(options);
     if (!array) return add_input_context(options, array.error());
     result.arrays[options.name] = *std::move(array);
   }

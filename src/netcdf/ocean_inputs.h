@@ -22,7 +22,6 @@ using InputArrays = std::map<std::string, InputArray>;
 
 struct ModelInputs {
   InputArrays arrays;
-  std::vector<std::string> warnings;
   // Of the record of initial_temperature, as a model.start_date; empty if it has none. An error
   // applies only to a job that uses the date.
   Result<std::string> initial_date = std::string();

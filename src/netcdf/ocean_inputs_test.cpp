@@ -16,7 +16,7 @@ using testing::Pointwise;
 
 TEST_F(InputsTest, ReturnsCanonicalArraysAndRemovesTheClientKeys) {
   add_input("initial_temperature", make_temperature_file());
-  model["region"] = {{"longitude", {10.5, 20}}, {"max_depth_m", 10}};
+  model["region"] = {{"longitude", {10.5, 12.5}}, {"max_depth_m", 10}};
   const InputArrays arrays = read_model_inputs(model, directory)->arrays;
   EXPECT_EQ(model, nlohmann::json({{"name", "ocean-heat"}}));
   EXPECT_THAT(arrays.at("longitude").values, ElementsAre(11, 12));

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <set>
 
 namespace parareal::netcdf {
 namespace {
@@ -109,10 +110,10 @@ class StampSeries {
       return refuse_record(record,
                            "may be an instant, as its attributes say, or a mean of instants");
     }
-    if (const Date& first = times_.first_date; is_monthly() && first.month == 2 && first.day == 1) {
+    if (may_end_interval(record)) {
       return refuse_record(record,
-                           "belongs to a monthly series from 1 February, whose stamps may be the "
-                           "ends of the months");
+                           fmt::format("may be the mean of the {} before or after its stamp",
+                                       is_monthly() ? "month" : "interval"));
     }
     return *centre;
   }
@@ -123,6 +124,24 @@ class StampSeries {
   }
 
  private:
+  // Data centres and xarray stamp a mean at its start, and models such as CESM at its end.
+  bool may_end_interval(const RecordTime& record) const {
+    const Date date = times_.calendar.get_date(record.stamp);
+    const bool is_daily = is_close(spacing_days_, 1);
+    const bool is_at_limit = is_daily || (spacing_months_ > 0 && date.day == 1);
+    if (!is_at_limit || record.stamp_convention == StampConvention::kStart) return false;
+    const Date& first = times_.first_date;
+    if (record.stamp_convention == StampConvention::kLostBounds ||
+        (is_monthly() && first.month == 2))
+      return true;
+    if (record.method != TimeMethod::kMean) return false;
+    const Calendar::Kind kind = times_.calendar.get_kind();
+    const bool is_model_output =
+        !times_.is_declared_climatology &&
+        (kind == Calendar::kNoLeap || kind == Calendar::kAllLeap || kind == Calendar::k360Day);
+    return is_model_output || (is_daily ? first.day == 2 : first.month != 1);
+  }
+
   // Returns nothing for a mean that producers stamp in different ways.
   std::optional<double> apply_convention(const RecordTime& record) const {
     const Calendar& calendar = times_.calendar;
@@ -244,7 +263,7 @@ void extend_bounded_records(const RecordTimes& times, const StampSeries& series,
   }
   for (const TimeStamp position : {TimeStamp::kCentre, TimeStamp::kStart, TimeStamp::kEnd}) {
     PartialCentres candidates = centres;
-    Times day_numbers;
+    std::set<double> day_numbers;
     for (size_t index = 0; index < centres.size(); ++index) {
       const RecordTime& record = times.records[index];
       const auto duplicate = centres_by_stamp.find(round_to_second(record.stamp));
@@ -255,14 +274,19 @@ void extend_bounded_records(const RecordTimes& times, const StampSeries& series,
         candidates[index] = {is_instant ? record.stamp
                                         : *series.shift_to_centre(record.stamp, position)};
       }
-      day_numbers.push_back(round_to_second(candidates[index]->day_number));
+      day_numbers.insert(round_to_second(candidates[index]->day_number));
     }
     // With two records the spacing is no evidence, but the width of the bounds is.
     const double spacing_days = centres.size() > 2 ? series.get_spacing_days()
                                                    : centres_by_stamp.begin()->second.width_days;
-    const auto is_regular = [&](double gap) { return std::abs(gap / spacing_days - 1) < 0.2; };
-    const Times gaps = compute_gaps(day_numbers);
-    if (gaps.size() + 1 >= series.count_stamps() && std::ranges::all_of(gaps, is_regular)) {
+    const auto is_irregular = [&](double earlier, double later) {
+      const Date middle = times.calendar.get_date((earlier + later) / 2);
+      const bool lacks_leap_day =
+          middle.month == 2 && middle.day == 29 && is_close(later - earlier - 1, spacing_days);
+      return !lacks_leap_day && std::abs((later - earlier) / spacing_days - 1) >= 0.2;
+    };
+    if (day_numbers.size() >= series.count_stamps() &&
+        std::ranges::adjacent_find(day_numbers, is_irregular) == day_numbers.end()) {
       centres = std::move(candidates);
       return;
     }

@@ -17,6 +17,16 @@ TimeEncoding get_time_encoding(const Variable& time) {
           .cycle_length = cycle_length.empty() ? 0 : cycle_length.front()};
 }
 
+// A float count of days since 1900 misses a whole or half hour by up to 169 s.
+double remove_float_error(const Variable& time, double day_number) {
+  constexpr double kMaxErrorDays = 170.0 / kSecondsPerDay;
+  const double rounded_number = std::round(day_number * 48) / 48;
+  const bool is_imprecise =
+      time.is_single_precision() && time.get_normalized_attribute("units").starts_with("day");
+  return is_imprecise && std::abs(rounded_number - day_number) < kMaxErrorDays ? rounded_number
+                                                                               : day_number;
+}
+
 // A record whose bounds are missing values gets none.
 Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t first_index,
                         std::span<RecordTime> records) {
@@ -40,7 +50,8 @@ Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t fir
   for (size_t index = 0; index < bounded_records.size(); ++index) {
     const auto [start, end] =
         std::minmax(limits->day_numbers[2 * index], limits->day_numbers[2 * index + 1]);
-    bounded_records[index]->bounds = {start, end};
+    bounded_records[index]->bounds = {remove_float_error(time, start),
+                                      remove_float_error(time, end)};
   }
   return {};
 }
@@ -64,7 +75,8 @@ Result<RecordTimes> read_record_times(const Variable& variable, const Variable& 
   const Result<DecodedTimes> stamps =
       decode_times(std::span(*values).subspan(first_index, record_count), encoding);
   RETURN_IF_ERROR(stamps);
-  const Result<DecodedTimes> first_stamp = decode_times(std::span(*values).first(1), encoding);
+  const Result<DecodedTimes> first_stamp =
+      decode_times(std::array{std::fmin(values->front(), values->back())}, encoding);
   const Calendar& calendar = stamps->calendar;
   // COARDS reserves the year 0 for climatologies.
   const bool is_in_year_zero = calendar.get_date(stamps->day_numbers[0]).year == 0;
@@ -77,7 +89,10 @@ Result<RecordTimes> read_record_times(const Variable& variable, const Variable& 
           stamps->are_times_of_year || is_in_year_zero || is_declared_climatology(variable, time)};
   const TimeMethod method =
       stamps->are_centres ? TimeMethod::kInstant : identify_time_method(variable, time, options);
-  for (const double stamp : stamps->day_numbers) times.records.push_back({stamp, {}, method});
+  const StampConvention convention = identify_stamp_convention(variable, time);
+  for (const double stamp : stamps->day_numbers) {
+    times.records.push_back({remove_float_error(time, stamp), {}, method, convention});
+  }
 
   std::optional<Variable> bounds = time.find_bounds_variable("climatology");
   if (!bounds) bounds = time.find_bounds_variable("bounds");

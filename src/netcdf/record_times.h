@@ -16,6 +16,7 @@ struct RecordTime {
   double stamp;
   std::optional<Interval> bounds;
   TimeMethod method;
+  StampConvention stamp_convention;
 };
 
 struct RecordTimes {

@@ -10,6 +10,9 @@ namespace {
 // Points closer than this fraction of the source's spacing coincide.
 constexpr double kMatchFraction = 1e-3;
 
+// A file whose first layer starts below this depth does not cover the surface.
+constexpr double kMaxSurfaceDepthM = 30;
+
 // Cell i spans edges i and i + 1. Edges lie midway between the points.
 std::vector<double> compute_edges(std::span<const double> points) {
   const size_t count = points.size();
@@ -54,7 +57,7 @@ Result<void> check_coverage(AxisKind kind, std::span<const double> edges,
                             std::span<const double> target) {
   // A single point has no cell, and may have been rounded to float.
   const double margin = edges[1] > edges[0] ? kMatchFraction * (edges[1] - edges[0]) : 1e-4;
-  const double start = kind == kDepth ? 0 : edges.front();
+  const double start = kind == kDepth && edges.front() <= kMaxSurfaceDepthM ? 0 : edges.front();
   if (target.front() >= start - margin && target.back() <= edges.back() + margin) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the file covers {} {:g} to {:g}, but the model's grid has points from {:g} to "

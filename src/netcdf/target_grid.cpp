@@ -1,5 +1,7 @@
 #include "netcdf/target_grid.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -25,18 +27,18 @@ double compute_limit_tolerance(AxisKind kind, const Axis& axis, Interval limits)
 }
 
 // The file is too small if the region has room for another point at the file's spacing.
-void check_region_coverage(AxisKind kind, std::span<const double> points, Interval limits,
-                           Warnings& warnings) {
+Result<void> check_region_coverage(AxisKind kind, std::span<const double> points, Interval limits) {
   constexpr double kSpacingFactor = 1.05;
   const double last_spacing = points.back() - points[points.size() - 2];
   if (points[0] - limits.first <= kSpacingFactor * (points[1] - points[0]) &&
       limits.last - points.back() <= kSpacingFactor * last_spacing) {
-    return;
+    return {};
   }
-  warnings.push_back(fmt::format(
-      "model.region.{} is {:g} to {:g}, but the file has points only from {:g} to {:g} in it, so "
-      "the grid ends there; use a larger file or a smaller region",
-      kAxisNames[kind], limits.first, limits.last, points.front(), points.back()));
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "model.region.{0} is {1:g} to {2:g}, but the file has points only from {3:g} to {4:g} in it; "
+      "use a larger file, or set model.region.{0} = [{3}, {4}]",
+      kAxisNames[kind], limits.first, limits.last, points.front(), points.back());
 }
 
 Result<std::vector<double>> select_file_coordinates(const OceanField& reference, AxisKind kind,
@@ -63,8 +65,7 @@ Result<std::vector<double>> select_file_coordinates(const OceanField& reference,
 }
 
 Result<std::vector<double>> select_horizontal_coordinates(const OceanField& reference,
-                                                          AxisKind kind, const Region& region,
-                                                          Warnings& warnings) {
+                                                          AxisKind kind, const Region& region) {
   const std::optional<Interval>& limits = kind == kLongitude ? region.longitude : region.latitude;
   Result<std::vector<double>> coordinates =
       region.resolution_degrees ? make_regular_coordinates(*limits, *region.resolution_degrees)
@@ -75,7 +76,10 @@ Result<std::vector<double>> select_horizontal_coordinates(const OceanField& refe
                       "model.region.{} contains 1 grid point; expected at least 2",
                       kAxisNames[kind]);
   }
-  if (limits) check_region_coverage(kind, *coordinates, *limits, warnings);
+  if (limits) {
+    const Result<void> coverage = check_region_coverage(kind, *coordinates, *limits);
+    if (!coverage) return add_input_context(reference.options, coverage.error());
+  }
   if (kind == kLongitude && coordinates->front() >= 180) {
     for (double& coordinate : *coordinates) coordinate = round_coordinate(coordinate - 360);
   }
@@ -97,21 +101,19 @@ Result<std::vector<double>> select_levels(const OceanField& reference, const Reg
 
 }  // namespace
 
-Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region,
-                                    Warnings& warnings) {
+Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
   TargetGrid grid;
   for (const AxisKind kind : {kLongitude, kLatitude, kDepth}) {
     Result<std::vector<double>> coordinates =
         kind == kDepth ? select_levels(reference, region)
-                       : select_horizontal_coordinates(reference, kind, region, warnings);
+                       : select_horizontal_coordinates(reference, kind, region);
     RETURN_IF_ERROR(coordinates);
     grid[kind] = *std::move(coordinates);
   }
   return grid;
 }
 
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
-                                                Warnings& warnings) {
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count) {
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
   if (axis->bounds.empty()) return std::vector<double>();
@@ -123,11 +125,15 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
         level == 0 || std::abs(top_m - faces_m.back()) < 0.01 * (bottom_m - top_m);
     if (!(is_adjacent && faces_m.back() < bottom_m && std::max(top_m, faces_m.back()) <= depth_m &&
           depth_m <= bottom_m)) {
-      warnings.push_back(fmt::format(
-          "the level at {:g} m has the bounds {:g} to {:g} m; expected bounds that enclose it and "
-          "adjoin those of the level above, so the model's layers end midway between the levels",
-          depth_m, top_m, bottom_m));
-      return std::vector<double>();
+      return add_input_context(
+          reference.options,
+          make_error(
+              ErrorCode::kInvalidArgument,
+              "the level at {:g} m has the bounds {:g} to {:g} m; expected bounds that enclose it "
+              "and "
+              "adjoin those of the level above. For layers that end midway between the levels, set "
+              "model.region.levels_m = {}",
+              depth_m, top_m, bottom_m, std::span(axis->coordinates).first(level_count)));
     }
     faces_m.push_back(bottom_m);
   }

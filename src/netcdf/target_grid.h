@@ -9,12 +9,10 @@
 
 namespace parareal::netcdf {
 
-Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region,
-                                    Warnings& warnings);
+Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region);
 
 // Returns the faces of the first `level_count` levels of `reference`, starting at the surface, or
 // nothing if the file does not give them.
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
-                                                Warnings& warnings);
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count);
 
 }  // namespace parareal::netcdf

@@ -47,7 +47,6 @@ class InputsTest : public TemporaryDirectoryTest {
     nlohmann::json table = model;
     const Result<ModelInputs> inputs = read_model_inputs(table, directory);
     RETURN_IF_ERROR(inputs);
-    warnings = inputs->warnings;
     return inputs->arrays;
   }
 
@@ -71,7 +70,6 @@ class InputsTest : public TemporaryDirectoryTest {
   }
 
   nlohmann::json model = {{"name", "ocean-heat"}};
-  std::vector<std::string> warnings;  // Of the last read.
 };
 
 }  // namespace parareal::netcdf

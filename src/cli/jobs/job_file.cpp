@@ -61,7 +61,6 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
     const Result<netcdf::ModelInputs> inputs =
         caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
-    warnings = inputs->warnings;
     RETURN_IF_ERROR(apply_initial_date(*inputs, document));
     if (continuation) RETURN_IF_ERROR(apply_continuation(*std::move(continuation), document, job));
   }
