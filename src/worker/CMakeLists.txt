@@ -24,7 +24,8 @@ if(PARAREAL_BUILD_TESTS)
   endfunction()
   add_test_model(faulty ${test_model_directory})
   add_test_model(tiled ${tiled_model_directory})
-  add_dependencies(worker_test faulty_model tiled_model parareald)
+  add_test_model(uneven ${tiled_model_directory})
+  add_dependencies(worker_test faulty_model tiled_model uneven_model parareald)
   target_compile_definitions(worker_test PRIVATE TEST_MODEL_DIRECTORY="${test_model_directory}"
                              TILED_MODEL_DIRECTORY="${tiled_model_directory}"
                              WORKER_EXECUTABLE="$<TARGET_FILE:parareald>")
