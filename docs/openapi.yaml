@@ -402,6 +402,12 @@ components:
           description: >
             Queues the run until its predecessor is complete, whose final state then becomes the
             input `initial_state`. `first_step` must be the step at which the predecessor ends.
+        inherited_error_bound:
+          type: number
+          minimum: 0
+          description: Of the initial state. The cluster raises it to the predecessor's final bound.
+        inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
+        inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
         slices: { type: integer, minimum: 1, maximum: 4096 }
         tolerance: { type: number, minimum: 0, default: 0.001 }
         schedule: { enum: [throughput, latency], default: throughput }
@@ -435,8 +441,8 @@ components:
           type: object
           additionalProperties: { $ref: "#/components/schemas/Parameter" }
         output:
-          type: object
-          description: Time means and snapshots; see output.md.
+          type: [object, boolean]
+          description: Time means and snapshots, or false for none; see output.md.
           additionalProperties: false
           properties:
             means: { type: [string, integer] }
@@ -488,7 +494,9 @@ components:
           description: Runs with equal digests have bitwise-equal results.
         record_holders: { $ref: "#/components/schemas/Strings" }
         accepted_count: { type: integer, description: The slices saved with all to their left. }
-        error_bound: { type: number, description: The largest bound of those slices. }
+        error_bound:
+          { type: number, description: The largest bound of those slices with any inherited error. }
+        own_error_bound: { type: number, description: Without it. Present if the run inherits one. }
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
@@ -515,6 +523,7 @@ components:
         state_shape:
           { type: array, items: { type: integer }, description: The last index varies fastest. }
         state_units: { type: string }
+        explicit_sampling: { type: boolean, description: The submitted job had `output.sampling`. }
         state_variables:
           description: In the state's order. Empty for one variable without an entry in `tolerances`.
           type: array
@@ -597,7 +606,8 @@ components:
           $ref: "#/components/schemas/Sha256"
           description: Of the previous slice's end state, or of the initial state.
         jump: { type: number, description: The max-norm distance between those two states. }
-        error_bound: { type: number }
+        error_bound: { type: number, description: With any inherited error. }
+        own_error_bound: { type: number, description: Without it. Present if the run inherits one. }
         work: { type: number, description: In fine steps. }
         fine_solve_count: { type: integer }
         saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }

@@ -67,7 +67,7 @@ def test_plugin_key_that_keeps_the_axes_takes_effect(run_ids, continue_run):
     _, unchanged = continue_run(run_ids["plugin"], {})
     _, changed = continue_run(run_ids["plugin"], {"diffusivity_m2_s": 1e-6})
     assert (changed["time"] == unchanged["time"]).all()
-    assert changed["slice_sha256"][-1] != unchanged["slice_sha256"][-1]
+    assert (changed["state"] != unchanged["state"]).any()
 
 
 @pytest.mark.parametrize(

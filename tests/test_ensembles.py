@@ -2,12 +2,22 @@
 
 import hashlib
 import json
+import os
+import resource
+import sys
 
 import netCDF4
 import numpy
 import parareal
 import pytest
-from harness import BINARY_DIRECTORY, SMALL_JOB, compute_digests, compute_distance
+from harness import (
+    BINARY_DIRECTORY,
+    REPOSITORY,
+    SMALL_JOB,
+    Client,
+    compute_digests,
+    compute_distance,
+)
 
 SHORT_JOB = {"name": "basin", "steps": 40, "slices": 2}
 PERTURBATION = {"count": 2, "amplitude": 0.25, "seed": 7}
@@ -183,3 +193,45 @@ def test_python_submits_ensembles_from_mappings_and_files(cluster, make_job, tmp
     assert final_values == pytest.approx([20, 80], abs=0.1)
     repeated_runs = client.submit_ensemble(make_job(**job), request_id="python-ensemble")
     assert [run.run_id for run in repeated_runs] == [run.run_id for run in runs]
+
+
+def test_each_variable_has_its_own_amplitude(make_job, tmp_path):
+    environment = {"PARAREAL_MODEL_DIRECTORY": REPOSITORY / "models/estuary"}
+    client = Client(environment=environment | {"PARAREAL_PYTHON": sys.executable})
+
+    def run_member(amplitude, exit_code=0):
+        ensemble = {"perturbation": PERTURBATION | {"amplitude": amplitude}}
+        job_path = make_job(**SHORT_JOB, model={"name": "estuary"}, ensemble=ensemble)
+        options = ["--member", 0, "--step", 0, "--output", tmp_path / "state.nc"]
+        return client.run("serial", job_path, *options, exit_code=exit_code).stderr
+
+    def read_variables(amplitude):
+        run_member(amplitude)
+        with netCDF4.Dataset(tmp_path / "state.nc") as dataset:
+            return numpy.array([dataset[name][0] for name in ("temperature", "salinity")])
+
+    assert "amplitude = { temperature = 0.1 }" in run_member(0.1, exit_code=2)
+    assert "ensemble.perturbation.amplitude.salt" in run_member({"salt": 0.1}, exit_code=2)
+    control = read_variables({"temperature": 1e-100})
+    both = read_variables({"temperature": 0.1, "salinity": 0.001})
+    assert all(0.9 < ratio <= 1 for ratio in abs(both - control).max(axis=1) / [0.1, 0.001])
+    assert (read_variables({"salinity": 0.001}) == [control[0], both[1]]).all()
+
+
+def test_client_needs_no_memory_per_member(client, make_job, tmp_path):
+    if b"san_init" in (BINARY_DIRECTORY / "parareal").read_bytes():
+        pytest.skip("a sanitizer's shadow memory exceeds RLIMIT_DATA")
+
+    def limit_resources():
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+        resource.setrlimit(resource.RLIMIT_DATA, (100_000_000, 100_000_000))
+
+    def submit_members(grid):
+        ensemble = {"perturbation": PERTURBATION | {"count": 256}}
+        job_path = make_job(steps=1, slices=1, model={"grid": grid}, ensemble=ensemble)
+        options = ["--config", tmp_path / "absent.toml"]
+        return client.run("submit", job_path, *options, exit_code=2, preexec_fn=limit_resources)
+
+    # The states have 134 MB. The configuration is read once every member is loaded and validated.
+    assert "absent.toml" in submit_members([64, 64, 16]).stderr
+    assert "memory" in submit_members([400, 400, 100]).stderr

@@ -2,6 +2,7 @@
 
 import resource
 
+import parareal
 import pytest
 from harness import BINARY_DIRECTORY, SLOW_JOB, parametrize_splitting, wait_until
 
@@ -46,3 +47,22 @@ def test_stalled_run_has_a_cause_and_no_expected_finish(start_cluster, make_job)
             drain.communicate()
     assert status["stall_cause"]
     assert "expected_finish_at_ms" not in status
+
+
+@pytest.mark.parametrize("client_name", ["command", "python"])
+def test_client_waits_for_a_recomputation_past_its_retry_timeout(
+    start_cluster, make_job, client_name
+):
+    cluster = start_cluster(2, "--heartbeat-interval-ms", 200)
+    cost = {"mode": "sleep", "step_cost_us": 400_000}
+    run_id = cluster.complete_run(make_job(steps=10, slices=1, cost=cost))
+    (event,) = cluster.get_accepted_events(run_id)
+    paths = list(cluster.directory.glob(f"*/data/blobs/{event['sha256']}*"))
+    assert len(paths) == 2
+    for path in paths:
+        path.unlink()
+    if client_name == "command":
+        assert "recomputed" in cluster.run("verify", run_id, "--retry-timeout", 1).stderr
+    else:
+        run = parareal.Client(cluster.config_path, retry_timeout_s=1).get_run(run_id)
+        assert len(list(run.iterate_states())) == 1

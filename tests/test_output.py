@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import SLOW_JOB, TEST_MODEL_ENVIRONMENT, Client, write_job
+from netcdf_files import make_dataset, make_input, solve_job
 
 # 70 days of 144 steps, in slices that end inside days and months.
 JOB = {
@@ -159,3 +160,43 @@ def test_partial_result_has_only_finished_periods(cluster, tmp_path):
     cluster.run("cancel", run_id)
     means = write_dataset(cluster, tmp_path / "means.nc", "fetch", run_id, "--partial")
     assert means.sample_count.values.tolist() == [23] * (10 * means.attrs["accepted_count"] // 23)
+
+
+def make_forcing(spacing_hours):
+    hours = np.arange(0, 97, spacing_hours)
+    dataset = make_dataset(15 + 5 * np.sin(2 * np.pi * hours / 24).reshape(-1, 1, 1, 1))
+    dataset.thetao.attrs["cell_methods"] = "time: point"
+    return dataset.assign_coords(time=("time", hours, {"units": "hours since 2019-01-01"}))
+
+
+@pytest.mark.parametrize(
+    ("model", "spacing_hours", "expected_sampling"),
+    [
+        ({"inputs": {"surface_temperature": make_input()}}, 1, 1),
+        ({"inputs": {"boundary_temperature": make_input()}}, 6, 1),
+        ({"inputs": {"surface_temperature": make_input()}}, 24, "day"),
+        ({"grid": [8, 8, 4], "weather": True}, None, 1),
+        ({"grid": [8, 8, 4]}, None, "day"),
+        ({"name": "soil-heat"}, None, 1),
+    ],
+)
+def test_default_sampling_resolves_the_forcing(tmp_path, model, spacing_hours, expected_sampling):
+    if spacing_hours:
+        make_forcing(spacing_hours).to_netcdf(tmp_path / "input.nc")
+        model = model | {"start_date": "2019-01-01", "region": {"levels_m": [5]}}
+    actual, expected = (
+        solve_job(tmp_path, model, steps=288, output={"means": "month"} | keys)[0]
+        for keys in ({}, {"sampling": expected_sampling})
+    )
+    xarray.testing.assert_identical(actual, expected)
+
+
+def test_region_may_cross_the_date_line(tmp_path):
+    make_dataset(10, lon=(160.0, 170.0, 180.0, 190.0, 200.0)).to_netcdf(tmp_path / "input.nc")
+    model = {"inputs": {"initial_temperature": make_input()}}
+    output = {"snapshots": 1, "region": {"longitude": [170, -170]}}
+    for result, _ in (
+        solve_job(tmp_path, model, output=output),
+        solve_job(tmp_path, model, "--region", "longitude=170:-170"),
+    ):
+        assert result.longitude.values.tolist() == [170, 180, 190]

@@ -1,5 +1,7 @@
 """A continuation of an active run is queued, and the cluster starts or fails it."""
 
+import sys
+
 import parareal
 import pytest
 from harness import BINARY_DIRECTORY, SLOW_JOB, wait_until
@@ -9,6 +11,29 @@ pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
 # Lasts at least 5 s, during which the continuations are submitted.
 FIRST_JOB = SLOW_JOB | {"steps": 250, "slices": 25}
 LATER_JOB = {"steps": 400, "slices": 4, "model": {}}
+COUNTER_MODEL = """
+import os
+
+import numpy as np
+
+
+class Model:
+    version = "1"
+
+    def __init__(self, config):
+        config.add_variable("count", {"x": 1})
+        state = config.get_input("initial_state")
+        if os.environ["NODE_FAULT"] == "crash":
+            os.kill(os.getpid(), 9)
+        if os.environ["NODE_FAULT"] == "refusal" or (state is not None and state[0] == 13):
+            raise ValueError("the counter cannot start")
+
+    def get_initial_state(self):
+        return {"count": np.zeros(1)}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        return {"count": state["count"] + step_count}
+"""
 
 
 def submit_queued_job(cluster, job_path, *options):
@@ -102,3 +127,27 @@ def test_operation_that_needs_the_final_state_is_refused(cluster, make_job, tmp_
         result = cluster.run(command, job_path, *options, exit_code=2)
         assert "needs its final state" in result.stderr
     cluster.run("cancel", first_id)
+
+
+def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_path):
+    (tmp_path / "counter.model.py").write_text(COUNTER_MODEL)
+    environment = {"PARAREAL_MODEL_DIRECTORY": tmp_path, "PARAREAL_PYTHON": sys.executable}
+    cluster = start_cluster(3, environment=environment | {"NODE_FAULT": ""})
+    client = parareal.Client(cluster.make_client(0).config_path)
+    job = {"steps": 1, "slices": 1, "model": {"name": "counter"}}
+    first_runs = {count: client.submit_job(job | {"steps": count}) for count in (12, 13)}
+    for run in first_runs.values():
+        run.wait_until_complete(timeout_s=120)
+    for node_index, fault in ((1, "crash"), (2, "refusal")):
+        cluster.kill_node(node_index)
+        cluster.environment["NODE_FAULT"] = fault
+        cluster.start_nodes()
+
+    def queue_run(step_index):
+        keys = {"predecessor_run_id": first_runs[step_index].run_id, "first_step": step_index}
+        return client.submit_job(job | keys | {"awaits_predecessor": True})
+
+    for run in [queue_run(12) for _ in range(6)]:
+        run.wait_until_complete(timeout_s=120)
+    with pytest.raises(parareal.RunFailedError, match="invalid_continuation"):
+        queue_run(13).wait_until_complete(timeout_s=120)

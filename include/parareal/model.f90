@@ -51,6 +51,7 @@ module parareal_model
     type(parareal_tiling) :: tiling = parareal_tiling()
     integer(c_int32_t) :: accuracy_level_count = 0
     integer(c_int32_t) :: slots_per_solve = 0
+    integer(c_int32_t) :: permits_daily_sampling = 0
   end type
 
   ! Indexes count from 0, so a tile is state(:, begin(2) + 1:end(2), begin(1) + 1:end(1), :).

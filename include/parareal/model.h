@@ -121,6 +121,9 @@ typedef struct PararealModelInfo {
    * one node. 0 means the job's number, or 1. A run keeps its number, which may affect the bits.
    * Solves of several slots are never split into tiles. */
   int32_t slots_per_solve;
+  /* Nonzero if no forcing varies within a day. The means of a job without output.sampling then
+   * take one sample a day instead of one per step. */
+  int32_t permits_daily_sampling;
 } PararealModelInfo;
 
 /* Several fields with the role STATE divide the state into consecutive variables, in the order of

@@ -11,6 +11,7 @@
 #include "ocean_heat/problem/output_fields.h"
 #include "ocean_heat/problem/problem.h"
 #include "ocean_heat/problem/record_coverage.h"
+#include "ocean_heat/problem/subdaily_forcing.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -82,6 +83,7 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   info.minimum_value = bounds->start_range.minimum;
   info.maximum_value = bounds->start_range.maximum;
   info.step_duration_s = parameters.dt_s;
+  info.permits_daily_sampling = has_subdaily_forcing(parameters, *inputs) ? 0 : 1;
   info.accuracy_level_count = instance->coarse.accuracy_level_count;
   info.coarse_solver_count =
       static_cast<int32_t>(instance->coarse.solvers.size()) - info.accuracy_level_count;

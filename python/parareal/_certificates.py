@@ -36,7 +36,8 @@ class CertificateChecker:
 
     def check_next(self, certificate: Mapping[str, Any]) -> None:
         predecessor_sha256 = certificate["predecessor_sha256"]
-        jump, error_bound = certificate["jump"], certificate["error_bound"]
+        jump = certificate["jump"]
+        error_bound = certificate.get("own_error_bound", certificate["error_bound"])
         has_constants = "problem" in self._details
         expected_bound = self._compute_error_bound(jump) if has_constants else error_bound
         consistency_by_field = {

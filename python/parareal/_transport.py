@@ -19,6 +19,8 @@ _RESPONSE_TIMEOUT_S = 20.0
 # Even past the retry timeout, so that one paused node cannot use it all up.
 _MIN_ATTEMPT_COUNT = 3
 _RETRY_PAUSE_S = 0.5
+_PENDING_BLOB_DESCRIPTION = "is being fetched or recomputed"
+_RECOMPUTATION_TIMEOUT_S = 86_400.0
 
 _Value = TypeVar("_Value")
 
@@ -61,6 +63,7 @@ class Transport:
         urls = list(dict.fromkeys([*preferred_urls, *self._urls]))
         failure_count = 0
         deadline = None
+        recomputation_deadline = time.monotonic() + _RECOMPUTATION_TIMEOUT_S
         while True:
             # The node that failed longest ago, if there is none that has not failed.
             url = min(urls, key=lambda url: self._failure_times.get(url, float("-inf")))
@@ -70,7 +73,9 @@ class Transport:
                 now = self._failure_times[url] = time.monotonic()
                 deadline = deadline or now + self._retry_timeout_s
                 failure_count += 1
-                if now >= deadline and failure_count >= min(len(urls), _MIN_ATTEMPT_COUNT):
+                if str(error).endswith(_PENDING_BLOB_DESCRIPTION) and now < recomputation_deadline:
+                    deadline = None
+                elif now >= deadline and failure_count >= min(len(urls), _MIN_ATTEMPT_COUNT):
                     raise ClusterUnavailableError(
                         f"no node answered within retry_timeout_s={self._retry_timeout_s}; "
                         f"the last was {url}: {error}"

@@ -25,7 +25,7 @@ class RunStatus:
     accepted_count: int
     """The slices that are saved together with all to their left."""
     error_bound: float
-    """The largest certified bound of those slices, in the max norm."""
+    """The largest certified bound of those slices in the max norm, with any inherited error."""
     work_ratio: float
     submitted_at: datetime | None
     expected_finish_at: datetime | None

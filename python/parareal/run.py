@@ -130,6 +130,8 @@ class Run:
         series: Series | None = None,
         region: Region | None = None,
         variables: str | Sequence[str] = (),
+        chain: bool = False,
+        chain_from: str | None = None,
     ) -> Path:
         """Writes the result as CF NetCDF: the job's [output], or else each slice's end state.
 
@@ -141,6 +143,8 @@ class Run:
             series: Only this series. By default, snapshots beside means go to NAME.snapshots.nc.
             region: Inclusive ranges, such as {"latitude": (30, 45), "depth_index": 0}.
             variables: Only these state variables and integrals.
+            chain: Joins the run with all runs that it continues, with one mean per period.
+            chain_from: As `chain`, from the run with this ID on.
         """
         output_path = Path(path).absolute()
         options = {
@@ -148,6 +152,8 @@ class Run:
             "step": step,
             "every": every,
             "partial": partial,
+            "chain": chain,
+            "chain-from": chain_from,
             "series": series,
             "region": _format_region(region) if region else None,
             "variables": (variables if isinstance(variables, str) else ",".join(variables)) or None,
@@ -165,6 +171,8 @@ class Run:
         series: Series | None = None,
         region: Region | None = None,
         variables: str | Sequence[str] = (),
+        chain: bool = False,
+        chain_from: str | None = None,
     ) -> xarray.Dataset:
         """Calls `fetch_netcdf`, and opens the file with xarray, which reads it lazily."""
         import xarray  # Optional, and checked before the download.
@@ -178,6 +186,8 @@ class Run:
                 series=series,
                 region=region,
                 variables=variables,
+                chain=chain,
+                chain_from=chain_from,
             )
         )
 

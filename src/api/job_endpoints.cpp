@@ -4,6 +4,7 @@
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/plan.h"
+#include "api/predecessor.h"
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
@@ -87,8 +88,13 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
                             respond](const std::vector<pb::Job>& jobs) {
     submit_complete_job(service, request_id, model, jobs.front(), respond);
   };
-  service.validator.complete_jobs({*job},
-                                  forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
+  const auto handle_bound = [&service, job = *job, respond, handle_jobs](double inherited_bound) {
+    pb::Job bounded_job = job;
+    if (!job.predecessor_run_id().empty()) bounded_job.set_inherited_error_bound(inherited_bound);
+    service.validator.complete_jobs({bounded_job},
+                                    forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
+  };
+  read_inherited_error_bound(service.backend, *job, forward_errors<double>(respond, handle_bound));
   return {};
 }
 

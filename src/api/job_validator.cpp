@@ -25,15 +25,24 @@ Result<pb::Problem> check_slots_per_solve(pb::Problem problem, const pb::Cluster
 }
 
 // An error that another node may not have is kUnavailable, so that the client fails over.
-Error attribute_validation_error(const Error& error, const pb::ClusterStatus& cluster) {
+Error attribute_validation_error(const Error& error, const std::string& model_name,
+                                 const pb::ClusterStatus& cluster) {
   const auto self =
       std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
   if (self == cluster.members().end()) return error;
   const bool is_exhausted = error.code == ErrorCode::kResourceExhausted;
+  // The kernel enforces a cgroup's memory limit with SIGKILL.
+  const bool may_need_memory =
+      is_exhausted || error.message.find("died of signal 9 ") != std::string::npos;
+  const auto has_model = [&](const pb::MemberStatus& member) {
+    return std::ranges::any_of(member.models(), [&](const std::string& model_id) {
+      return model_id.starts_with(model_name + '@');
+    });
+  };
   const auto is_better = [&](const pb::MemberStatus& member) {
     return member.is_alive() && member.model_faults().empty() &&
-           (!self->model_faults().empty() ||
-            (is_exhausted && member.memory_bytes() > 1.1 * self->memory_bytes()));
+           (!self->model_faults().empty() || (has_model(member) && !has_model(*self)) ||
+            (may_need_memory && member.memory_bytes() > 1.1 * self->memory_bytes()));
   };
   if (std::ranges::any_of(cluster.members(), is_better)) {
     return make_error(ErrorCode::kUnavailable, "node {} cannot validate the job: {}", self->name(),
@@ -48,11 +57,14 @@ Error attribute_validation_error(const Error& error, const pb::ClusterStatus& cl
 
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
                                 const Callback<pb::Problem>& callback) {
-  backend.complete_problem(submitted_problem, [&backend, callback](Result<pb::Problem> problem) {
+  const std::string model_name = submitted_problem.model().name();
+  backend.complete_problem(submitted_problem, [&backend, model_name,
+                                               callback](Result<pb::Problem> problem) {
     if (problem && problem->slots_per_solve() <= 1) return callback(std::move(problem));
-    get_cluster_status(backend, [problem, callback](const Result<pb::ClusterStatus>& cluster) {
+    get_cluster_status(backend, [problem, model_name,
+                                 callback](const Result<pb::ClusterStatus>& cluster) {
       if (!problem)
-        return callback(cluster ? attribute_validation_error(problem.error(), *cluster)
+        return callback(cluster ? attribute_validation_error(problem.error(), model_name, *cluster)
                                 : problem.error());
       callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
     });

@@ -5,6 +5,7 @@
 
 #include "api/endpoints.h"
 #include "api/limits.h"
+#include "api/predecessor.h"
 #include "api/status_json.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
@@ -59,6 +60,17 @@ json format_run_list(const pb::ClientResponse& list, const WorkloadForecast& for
     }
   }
   return {{"runs", std::move(documents)}};
+}
+
+// Derives the inherited error of a continuation that was stored without it.
+void describe_job(Backend& backend, const pb::Job& job, const Callback<json>& callback) {
+  if (job.has_inherited_error_bound()) return callback(format_job_details(job));
+  read_inherited_error_bound(backend, job,
+                             [job = job, callback](const Result<double>& bound) mutable {
+                               if (!bound) return callback(bound.error());
+                               if (*bound > 0) job.set_inherited_error_bound(*bound);
+                               callback(format_job_details(job));
+                             });
 }
 
 struct SlicePoll {
@@ -173,14 +185,17 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
   node_request.mutable_get_run()->set_include_activity(includes_activity);
   const auto handle_answer = [&service, includes_job, includes_activity,
                               respond](const pb::ClientResponse& answer) {
-    json extra_fields = includes_job ? format_job_details(answer.run().job()) : json::object();
-    if (!includes_activity)
-      return respond_with_run(service, answer.run(), std::move(extra_fields), respond);
-    extra_fields["activity"] = format_activity(answer.run());
-    service.workload.sample_untimed_run(answer.run(),
-                                        [&service, run = answer.run(), extra_fields, respond] {
-                                          respond_with_run(service, run, extra_fields, respond);
-                                        });
+    const auto send_response = [&service, run = answer.run(), includes_activity,
+                                respond](json extra_fields) {
+      if (!includes_activity)
+        return respond_with_run(service, run, std::move(extra_fields), respond);
+      extra_fields["activity"] = format_activity(run);
+      service.workload.sample_untimed_run(run, [&service, run, extra_fields, respond] {
+        respond_with_run(service, run, extra_fields, respond);
+      });
+    };
+    if (!includes_job) return send_response(json::object());
+    describe_job(service.backend, answer.run().job(), forward_errors<json>(respond, send_response));
   };
   send_node_request(service.backend, node_request,
                     forward_errors<pb::ClientResponse>(respond, handle_answer));

@@ -100,6 +100,7 @@ json format_run(const pb::RunStatus& run) {
                    {"error_bound", run.error_bound()},
                    {"work_ratio", run.work_ratio()},
                    {"degraded_slice_count", run.degraded_slice_count()}});
+  if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
@@ -116,6 +117,7 @@ json format_job_details(const pb::Job& job) {
                          {"scale", get_variable_scale(job.problem(), variable.name())}});
   }
   return {{"job", format_job(job)},
+          {"explicit_sampling", job.is_sampling_explicit()},
           {"model_version", job.problem().model().version()},
           {"problem", format_hex(serialize_canonical_problem(job.problem()))},
           {"lipschitz_bounds", job.problem().error_bounds().lipschitz_bounds()},
@@ -168,6 +170,11 @@ json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluste
   json& slices = document["slices"] = json::array();
   for (const pb::SavedSlice& saved_slice : run.slices()) {
     json& slice = slices.emplace_back(format_certificate(saved_slice.certificate()));
+    if (const int index = static_cast<int>(slices.size()) - 1;
+        index < run.total_error_bounds_size()) {
+      slice["own_error_bound"] = saved_slice.certificate().error_bound();
+      slice["error_bound"] = run.total_error_bounds(index);
+    }
     slice["saved_at_ms"] = saved_slice.saved_at_ms();
     add_holders(slice, "", saved_slice.output_copies(), live_urls);
     add_holders(slice, "start_", saved_slice.start_state_copies(), live_urls);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/predecessor.h"
 #include "job/job_json.h"
 #include "protocol/core/failure.h"
 #include "scheme/model/model_instance.h"
@@ -10,8 +11,8 @@ namespace parareal {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{250};
-// One refusal may be that of a worker that was killed.
-constexpr int kMaxRefusalCount = 3;
+// A transfer may outlast one attempt, but a node with a faulty disk never finishes it.
+constexpr int kMaxFetchAttemptCount = 3;
 
 // Steps increase along a chain, so this also refuses a cycle.
 Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor) {
@@ -35,13 +36,6 @@ Result<pb::Job> resolve_initial_state(const pb::Job& job, const pb::RunStatus& p
       {"shape", nlohmann::json::array({state.size_bytes() / int64_t{sizeof(double)}})},
       {"sha256", format_hex(state.digest())}};
   return parse_job(document);
-}
-
-pb::ClientRequest make_job_request(const std::string& run_id) {
-  pb::ClientRequest request;
-  request.mutable_get_run()->set_run_id(run_id);
-  request.mutable_get_run()->set_include_job(true);
-  return request;
 }
 
 }  // namespace
@@ -71,17 +65,18 @@ void ContinuationStarter::poll_start_requests() {
 }
 
 void ContinuationStarter::read_run(const std::string& run_id) {
-  backend_.send_request(make_job_request(run_id),
-                        [this, run_id](const pb::ClientResponse& response) {
-                          if (!response.run().is_queued()) return end_attempt(run_id);
-                          read_predecessor(response.run());
-                        });
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(run_id);
+  request.mutable_get_run()->set_include_job(true);
+  backend_.send_request(request, [this, run_id](const pb::ClientResponse& response) {
+    if (response.run().is_queued()) return read_predecessor(response.run());
+    fetch_attempt_counts_.erase(run_id);
+    end_attempt(run_id);
+  });
 }
 
 void ContinuationStarter::read_predecessor(const pb::RunStatus& run) {
-  pb::ClientRequest request = make_job_request(run.predecessor_run_id());
-  request.mutable_get_run()->set_include_slices(true);
-  backend_.send_request(request,
+  backend_.send_request(api::make_predecessor_request(run.predecessor_run_id()),
                         std::bind_front(&ContinuationStarter::handle_predecessor, this, run));
 }
 
@@ -111,7 +106,13 @@ void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
   if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
   const Result<pb::Job> job = resolve_initial_state(run.job(), predecessor);
   if (!job) return fail_run(run.run_id(), "invalid_continuation", job.error().message);
-  fetch_inputs(run.run_id(), *job, /*input_index=*/0);
+  const auto handle_bound = [this, run_id = run.run_id(), job = *job](const Result<double>& bound) {
+    if (!bound) return end_attempt(run_id);
+    pb::Job bounded_job = job;
+    bounded_job.set_inherited_error_bound(*bound);
+    fetch_inputs(run_id, bounded_job, /*input_index=*/0);
+  };
+  api::read_inherited_error_bound(backend_, *job, handle_bound);
 }
 
 void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
@@ -129,24 +130,31 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
   fetch.set_is_retained(true);
   backend_.send_request(request,
                         [this, run_id, job, input_index](const pb::ClientResponse& response) {
-                          if (response.error_code() != 0) return end_attempt(run_id);
-                          fetch_inputs(run_id, job, input_index + 1);
+                          if (response.error_code() == 0)
+                            return fetch_inputs(run_id, job, input_index + 1);
+                          if (++fetch_attempt_counts_[run_id] < kMaxFetchAttemptCount)
+                            return end_attempt(run_id);
+                          decline_run(run_id, {ErrorCode::kUnavailable, response.error_message()});
                         });
 }
 
 void ContinuationStarter::handle_validation(const std::string& run_id,
                                             const Result<std::vector<pb::Job>>& jobs) {
-  if (jobs) {
-    pb::ClientRequest request;
-    *request.mutable_dequeue_run()->mutable_problem() = jobs->front().problem();
-    return dequeue_run(run_id, std::move(request));
+  if (!jobs) return decline_run(run_id, jobs.error());
+  pb::ClientRequest request;
+  *request.mutable_dequeue_run()->mutable_problem() = jobs->front().problem();
+  request.mutable_dequeue_run()->set_inherited_error_bound(jobs->front().inherited_error_bound());
+  dequeue_run(run_id, std::move(request));
+}
+
+void ContinuationStarter::decline_run(const std::string& run_id, const Error& error) {
+  pb::ClientRequest request;
+  if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted) {
+    request.mutable_dequeue_run()->set_refusal(error.message);
+  } else {
+    request.mutable_dequeue_run()->set_node_fault(error.message);
   }
-  if (jobs.error().code == ErrorCode::kUnavailable ||
-      ++refusal_counts_[run_id] < kMaxRefusalCount) {
-    return end_attempt(run_id);
-  }
-  fail_run(run_id, "invalid_continuation",
-           "the job is refused with its predecessor's final state: " + jobs.error().message);
+  dequeue_run(run_id, std::move(request));
 }
 
 void ContinuationStarter::fail_run(const std::string& run_id, const std::string& code,
@@ -157,7 +165,7 @@ void ContinuationStarter::fail_run(const std::string& run_id, const std::string&
 }
 
 void ContinuationStarter::dequeue_run(const std::string& run_id, pb::ClientRequest request) {
-  refusal_counts_.erase(run_id);
+  fetch_attempt_counts_.erase(run_id);
   request.mutable_dequeue_run()->set_run_id(run_id);
   backend_.send_request(request,
                         [this, run_id](const pb::ClientResponse&) { end_attempt(run_id); });

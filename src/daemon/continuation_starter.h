@@ -13,7 +13,7 @@
 namespace parareal {
 
 // An attempt that meets a transient error just ends: the holders repeat their request for as long
-// as the run is queued.
+// as the run is queued. After an error that may be this node's own, they ask another node.
 class ContinuationStarter {
  public:
   ContinuationStarter(boost::asio::io_context& event_loop, api::Backend& backend);
@@ -29,6 +29,7 @@ class ContinuationStarter {
   void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
   void handle_validation(const std::string& run_id, const Result<std::vector<pb::Job>>& jobs);
 
+  void decline_run(const std::string& run_id, const Error& error);
   void fail_run(const std::string& run_id, const std::string& code, const std::string& message);
   void dequeue_run(const std::string& run_id, pb::ClientRequest request);
   void end_attempt(const std::string& run_id);
@@ -37,7 +38,7 @@ class ContinuationStarter {
   api::Backend& backend_;
   api::JobValidator validator_{backend_};
   std::set<std::string> attempted_run_ids_;
-  std::map<std::string, int> refusal_counts_;  // By run ID.
+  std::map<std::string, int> fetch_attempt_counts_;  // By run ID.
 };
 
 }  // namespace parareal

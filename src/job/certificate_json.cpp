@@ -39,7 +39,8 @@ Result<pb::Certificate> parse_certificate(const nlohmann::json& document) {
   certificate.mutable_start_state()->set_size_bytes(size_bytes);
   certificate.set_predecessor_output_digest(reader.get_digest("predecessor_sha256"));
   certificate.set_jump(reader.get_number("jump", 0, kMaxNumber));
-  certificate.set_error_bound(reader.get_number("error_bound", 0, kMaxNumber));
+  certificate.set_error_bound(reader.get_number("own_error_bound", 0, kMaxNumber,
+                                                reader.get_number("error_bound", 0, kMaxNumber)));
   certificate.set_work(reader.get_number("work", 0, kMaxNumber));
   certificate.set_fine_solve_count(
       static_cast<int>(reader.get_integer("fine_solve_count", 0, std::numeric_limits<int>::max())));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 
 #include "common/digest.h"
 #include "common/input_parts.h"
@@ -158,7 +159,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
   read_model(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
-  if (job.get_value("output") != nullptr) {
+  if (const json* output = job.get_value("output"); output != nullptr && *output != json(false)) {
     *problem.mutable_output_request() = read_output_request(job.get_object("output"));
   }
 }
@@ -166,6 +167,12 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
 void read_predecessor(JsonReader& reader, pb::Job& job) {
   job.set_predecessor_run_id(reader.get_text("predecessor_run_id", kMaxNameSizeBytes, ""));
   job.set_awaits_predecessor(reader.get_boolean("awaits_predecessor", false));
+  if (reader.get_value("inherited_error_bound") != nullptr) {
+    job.set_inherited_error_bound(
+        reader.get_number("inherited_error_bound", 0, std::numeric_limits<double>::max()));
+  }
+  job.set_inherits_output(reader.get_boolean("inherits_output", false));
+  job.set_inherits_edges(reader.get_boolean("inherits_edges", false));
   if (job.awaits_predecessor() && job.predecessor_run_id().empty()) {
     reader.refuse_value("predecessor_run_id", "a run ID, since awaits_predecessor is true");
   }
@@ -226,6 +233,7 @@ Result<pb::Job> parse_job(const json& document) {
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
   job.set_max_gang_size(static_cast<int>(reader.get_integer("max_gang_size", 1, kMaxSlotCount, 0)));
+  job.set_is_sampling_explicit(document.contains(json::json_pointer("/output/sampling")));
   read_predecessor(reader, job);
   read_cost(reader.get_object("cost"), job);
   reader.refuse_unread_keys();
@@ -250,6 +258,10 @@ json format_job(const pb::Job& job) {
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
   if (!job.predecessor_run_id().empty()) document["predecessor_run_id"] = job.predecessor_run_id();
   if (job.awaits_predecessor()) document["awaits_predecessor"] = true;
+  if (job.has_inherited_error_bound())
+    document["inherited_error_bound"] = job.inherited_error_bound();
+  if (job.inherits_output()) document["inherits_output"] = true;
+  if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();

@@ -32,13 +32,12 @@ std::optional<pb::OutputInterval> read_interval(JsonReader& table, const std::st
 
 void read_intervals(JsonReader& table, pb::OutputRequest& request) {
   const auto means = read_interval(table, "means");
-  auto sampling = read_interval(table, "sampling");
+  const auto sampling = read_interval(table, "sampling");
   const auto snapshots = read_interval(table, "snapshots");
-  if (!sampling && means && means->unit() >= pb::OutputInterval::UNIT_MONTH) {
-    sampling = parse_interval("day");
-  }
   if (!means && (sampling || !snapshots)) table.refuse_value("means", kIntervalExpectation);
-  if (means && !sampling) table.refuse_value("sampling", kIntervalExpectation);
+  if (means && !sampling && means->unit() < pb::OutputInterval::UNIT_MONTH) {
+    table.refuse_value("sampling", kIntervalExpectation);
+  }
   if (means) *request.mutable_means() = *means;
   if (sampling) *request.mutable_sampling() = *sampling;
   if (snapshots) *request.mutable_snapshots() = *snapshots;
@@ -52,8 +51,8 @@ void read_range(JsonReader& region, const std::string& key, pb::OutputRange& ran
   const json& value = *region.get_value(key);
   const json limits = value.is_number() ? json::array({value, value}) : value;
   if (!limits.is_array() || limits.size() != 2 || !is_finite_number(limits[0]) ||
-      !is_finite_number(limits[1]) || limits[0] > limits[1]) {
-    return region.refuse_value(key, "one number, or [minimum, maximum] with minimum <= maximum");
+      !is_finite_number(limits[1])) {
+    return region.refuse_value(key, "one number, or [minimum, maximum]");
   }
   range.set_key(key);
   range.set_minimum(limits[0].get<double>() + 0.0);  // Turns -0.0 into +0.0.

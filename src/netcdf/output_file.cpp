@@ -5,6 +5,7 @@
 #include <netcdf.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 
@@ -71,7 +72,7 @@ int OutputFile::define_dimension(const std::string& name, size_t length) {
 
 int OutputFile::define_variable(const std::string& name, ValueType type,
                                 const std::vector<int>& dimensions, TextAttributes attributes) {
-  constexpr nc_type kTypes[] = {NC_DOUBLE, NC_INT64, NC_BYTE, NC_CHAR, NC_FLOAT};
+  constexpr nc_type kTypes[] = {NC_DOUBLE, NC_INT64, NC_BYTE, NC_FLOAT};
   int variable = -1;
   call_library(fmt::format("variable \"{}\"", name), [&] {
     return nc_def_var(file_id_, name.c_str(), kTypes[static_cast<int>(type)],
@@ -121,20 +122,39 @@ void OutputFile::set_text_attributes(int variable, TextAttributes attributes) {
 }
 
 void OutputFile::set_float_attribute(int variable, const char* name, double value) {
-  call_library(name,
-               [&] { return nc_put_att_double(file_id_, variable, name, NC_DOUBLE, 1, &value); });
+  set_array_attribute(variable, name, std::span(&value, 1));
 }
 
 void OutputFile::set_integer_attribute(int variable, const char* name, int64_t value) {
-  call_library(name, [&] { return nc_put_att(file_id_, variable, name, NC_INT64, 1, &value); });
+  set_array_attribute(variable, name, std::span(&value, 1));
+}
+
+void OutputFile::set_array_attribute(int variable, const char* name,
+                                     std::span<const double> values) {
+  call_library(name, [&] {
+    return nc_put_att(file_id_, variable, name, NC_DOUBLE, values.size(), values.data());
+  });
+}
+
+void OutputFile::set_array_attribute(int variable, const char* name,
+                                     std::span<const int64_t> values) {
+  call_library(name, [&] {
+    return nc_put_att(file_id_, variable, name, NC_INT64, values.size(), values.data());
+  });
+}
+
+void OutputFile::set_array_attribute(int variable, const char* name,
+                                     std::span<const std::string> values) {
+  std::vector<const char*> texts(values.size());
+  std::ranges::transform(values, texts.begin(),
+                         [](const std::string& text) { return text.c_str(); });
+  call_library(name, [&] {
+    return nc_put_att_string(file_id_, variable, name, texts.size(), texts.data());
+  });
 }
 
 void OutputFile::write_values(int variable, std::span<const double> values) {
   call_library("a variable", [&] { return nc_put_var_double(file_id_, variable, values.data()); });
-}
-
-void OutputFile::write_text(int variable, const std::string& text) {
-  call_library("a variable", [&] { return nc_put_var_text(file_id_, variable, text.data()); });
 }
 
 void OutputFile::write_record(int variable, size_t record_index,

@@ -18,7 +18,7 @@ namespace parareal::netcdf {
 inline constexpr int kGlobalAttributes = -1;  // In place of a variable ID.
 inline constexpr size_t kUnlimitedLength = 0;
 
-enum class ValueType { kFloat64, kInt64, kInt8, kCharacter, kFloat32 };
+enum class ValueType { kFloat64, kInt64, kInt8, kFloat32 };
 
 // Empty values are not written.
 using TextAttributes = std::initializer_list<std::pair<const char*, std::string>>;
@@ -47,10 +47,12 @@ class OutputFile {
   void set_text_attributes(int variable, TextAttributes attributes);
   void set_float_attribute(int variable, const char* name, double value);
   void set_integer_attribute(int variable, const char* name, int64_t value);
+  void set_array_attribute(int variable, const char* name, std::span<const double> values);
+  void set_array_attribute(int variable, const char* name, std::span<const int64_t> values);
+  void set_array_attribute(int variable, const char* name, std::span<const std::string> values);
 
   // Converts `values` to the variable's type.
   void write_values(int variable, std::span<const double> values);
-  void write_text(int variable, const std::string& text);
   void write_record(int variable, size_t record_index, std::span<const int64_t> record_shape,
                     std::span<const double> values);
 

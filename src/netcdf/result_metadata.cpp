@@ -1,5 +1,7 @@
 #include "netcdf/result_metadata.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "common/digest.h"
@@ -8,38 +10,36 @@
 namespace parareal::netcdf {
 namespace {
 
-constexpr int64_t kFormatVersion = 1;
+constexpr int64_t kFormatVersion = 2;
 
-// Writes one variable per column, each with one row per certificate.
-struct CertificateTable {
-  template <typename Getter>
-  void write_numbers(const char* name, ValueType type, TextAttributes attributes,
-                     Getter get_number) const {
-    std::vector<double> values(certificates.size());
-    std::ranges::transform(certificates, values.begin(), get_number);
-    const int rows = file.define_dimension("slice", certificates.size());
-    file.write_values(file.define_variable(name, type, {rows}, attributes), values);
+// Writes one value per slice. It is an attribute, because cdo and xarray cannot merge files along
+// time if another dimension differs between them.
+template <typename Value, typename Getter>
+void write_column(OutputFile& file, const char* name, std::span<const CertifiedSlice> slices,
+                  Getter get_value) {
+  std::vector<Value> values(slices.size());
+  std::ranges::transform(slices, values.begin(), get_value);
+  file.set_array_attribute(kGlobalAttributes, name, values);
+}
+
+std::string describe_certificate(const ResultDescription& description) {
+  const pb::Problem& problem = description.problem;
+  std::string reference;
+  if (description.inherited_error_bound) {
+    reference = " of this run and all that it continues";
+  } else if (problem.first_step_index() > 0) {
+    const auto& runs = description.earlier_runs;
+    reference = fmt::format(" from the given state at step {}",
+                            (runs.empty() ? problem : runs.front().problem).first_step_index());
   }
-
-  template <typename Getter>
-  void write_digests(const char* name, const char* long_name, Getter get_digest) const {
-    constexpr size_t kTextLength = 2 * kDigestSizeBytes;
-    std::string text;
-    for (const pb::Certificate& certificate : certificates) {
-      std::string digest_text = format_hex(get_digest(certificate));
-      digest_text.resize(kTextLength);
-      text += digest_text;
-    }
-    const int rows = file.define_dimension("slice", certificates.size());
-    const int columns = file.define_dimension("sha256_length", kTextLength);
-    file.write_text(file.define_variable(name, ValueType::kCharacter, {rows, columns},
-                                         {{"long_name", long_name}, {"_Encoding", "ascii"}}),
-                    text);
-  }
-
-  OutputFile& file;
-  std::span<const pb::Certificate> certificates;
-};
+  return fmt::format(
+      "At every step of a slice, the state differs from the serial fine solve{} by at most "
+      "slice_error_bound in the max norm{}. A nonzero bound relies on the Lipschitz and rounding "
+      "bounds declared by model {} version {}.",
+      reference,
+      problem.state_variables().empty() ? "" : ", with each variable divided by its error_scale",
+      problem.model().name(), problem.model().version());
+}
 
 }  // namespace
 
@@ -50,6 +50,14 @@ std::string get_norm_units(const ResultDescription& description) {
 void write_provenance(OutputFile& file, const ResultDescription& description) {
   const pb::Problem& problem = description.problem;
   const std::string title = description.title.empty() ? problem.model().name() : description.title;
+  int64_t step_count = problem.step_count();
+  int64_t slice_count = problem.slice_count();
+  std::vector<std::string> earlier_run_ids;
+  for (const EarlierRun& run : description.earlier_runs) {
+    step_count += run.problem.step_count();
+    slice_count += run.problem.slice_count();
+    earlier_run_ids.push_back(run.run_id);
+  }
   file.set_text_attributes(
       kGlobalAttributes,
       {{"Conventions", "CF-1.9"},
@@ -59,68 +67,43 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"result_status", description.is_partial ? "partial" : "complete"},
        {"method", description.run_id.empty() ? "serial" : "parareal"},
        {"run_id", description.run_id},
+       {"earlier_run_ids", fmt::to_string(fmt::join(earlier_run_ids, " "))},
+       {"predecessor_run_id", description.predecessor_run_id},
        {"model_name", problem.model().name()},
        {"model_version", problem.model().version()},
        {"problem_sha256", format_hex(compute_problem_digest(problem))},
        {"job", description.job_json}});
   file.set_integer_attribute(kGlobalAttributes, "parareal_format_version", kFormatVersion);
-  file.set_integer_attribute(kGlobalAttributes, "step_count", problem.step_count());
-  file.set_integer_attribute(kGlobalAttributes, "slice_count", problem.slice_count());
+  file.set_integer_attribute(kGlobalAttributes, "step_count", step_count);
+  file.set_integer_attribute(kGlobalAttributes, "slice_count", slice_count);
   file.set_float_attribute(kGlobalAttributes, "tolerance", problem.tolerance());
+  if (const auto& bound = description.inherited_error_bound) {
+    file.set_float_attribute(kGlobalAttributes, "inherited_error_bound", *bound);
+  }
 }
 
 void write_certificates(OutputFile& file, const ResultDescription& description,
-                        std::span<const pb::Certificate> certificates) {
+                        std::span<const CertifiedSlice> slices) {
   if (description.run_id.empty()) return;
-  file.set_integer_attribute(kGlobalAttributes, "accepted_count", std::ssize(certificates));
-  if (certificates.empty()) return;
-  const pb::Problem& problem = description.problem;
-  file.set_float_attribute(
-      kGlobalAttributes, "error_bound",
-      std::ranges::max(certificates, {}, &pb::Certificate::error_bound).error_bound());
-  file.set_text_attributes(
-      kGlobalAttributes,
-      {{"certificate",
-        fmt::format("At every step of a slice, the state differs from the serial fine solve by at "
-                    "most slice_error_bound in the max norm{}. A nonzero bound relies on the "
-                    "Lipschitz and rounding bounds declared by model {} version {}.",
-                    problem.state_variables().empty()
-                        ? ""
-                        : ", with each variable divided by its error_scale",
-                    problem.model().name(), problem.model().version())}});
+  file.set_integer_attribute(kGlobalAttributes, "accepted_count", std::ssize(slices));
+  if (slices.empty()) return;
+  file.set_float_attribute(kGlobalAttributes, "error_bound",
+                           std::ranges::max(slices, {}, &CertifiedSlice::error_bound).error_bound);
+  file.set_text_attributes(kGlobalAttributes, {{"certificate", describe_certificate(description)}});
 
-  using Row = const pb::Certificate&;
-  const std::string units = get_norm_units(description);
-  const CertificateTable table{file, certificates};
-  table.write_numbers("slice", ValueType::kInt64, {{"long_name", "slice index"}},
-                      &pb::Certificate::slice_index);
-  table.write_numbers("slice_end_step", ValueType::kInt64,
-                      {{"long_name", "step index at the end of the slice"}},
-                      [&](Row row) { return get_end_step_index(problem, row.slice_index()); });
-  // cdo warns about a text variable unless it is a label, that is, an auxiliary coordinate.
-  table.write_numbers("slice_error_bound", ValueType::kFloat64,
-                      {{"long_name", "error bound at every step of the slice"},
-                       {"units", units},
-                       {"coordinates", "slice_predecessor_sha256 slice_start_sha256 slice_sha256"}},
-                      &pb::Certificate::error_bound);
-  table.write_numbers(
-      "slice_jump", ValueType::kFloat64,
-      {{"long_name", "max norm of start state minus predecessor's output"}, {"units", units}},
-      &pb::Certificate::jump);
-  table.write_numbers("slice_work", ValueType::kFloat64,
-                      {{"long_name", "solver work in fine steps"}, {"units", "1"}},
-                      &pb::Certificate::work);
-  table.write_digests("slice_predecessor_sha256", "digest of the predecessor's output",
-                      [](Row row) { return row.predecessor_output_digest(); });
-  table.write_digests("slice_start_sha256", "digest of the start state",
-                      [](Row row) { return row.start_state().digest(); });
-  table.write_digests("slice_sha256", "digest of the end state",
-                      [](Row row) { return row.output().digest(); });
-}
-
-int64_t get_end_step_index(const pb::Problem& problem, int slice_index) {
-  const StepRange range = get_step_range(problem, slice_index);
-  return range.first_step_index + range.step_count;
+  using Row = const CertifiedSlice&;
+  write_column<int64_t>(file, "slice_end_step", slices, &CertifiedSlice::end_step_index);
+  write_column<double>(file, "slice_error_bound", slices, &CertifiedSlice::error_bound);
+  write_column<double>(file, "slice_jump", slices, [](Row row) { return row.certificate.jump(); });
+  write_column<double>(file, "slice_work", slices, [](Row row) { return row.certificate.work(); });
+  write_column<std::string>(file, "slice_predecessor_sha256", slices, [](Row row) {
+    return format_hex(row.certificate.predecessor_output_digest());
+  });
+  write_column<std::string>(file, "slice_start_sha256", slices, [](Row row) {
+    return format_hex(row.certificate.start_state().digest());
+  });
+  write_column<std::string>(file, "slice_sha256", slices,
+                            [](Row row) { return format_hex(row.certificate.output().digest()); });
 }
 
 }  // namespace parareal::netcdf

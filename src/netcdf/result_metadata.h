@@ -14,8 +14,6 @@ std::string get_norm_units(const ResultDescription& description);
 void write_provenance(OutputFile& file, const ResultDescription& description);
 
 void write_certificates(OutputFile& file, const ResultDescription& description,
-                        std::span<const pb::Certificate> certificates);
-
-int64_t get_end_step_index(const pb::Problem& problem, int slice_index);
+                        std::span<const CertifiedSlice> slices);
 
 }  // namespace parareal::netcdf

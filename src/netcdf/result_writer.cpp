@@ -226,8 +226,12 @@ struct ResultWriter::State {
 
   double get_time(int64_t step_index) const {
     const auto step = static_cast<double>(step_index);
-    return description.step_duration_s > 0 ? start_time_s + step * description.step_duration_s
-                                           : step;
+    if (!(description.step_duration_s > 0)) return step;
+    for (const EarlierRun& run : description.earlier_runs) {
+      if (step_index <= run.problem.first_step_index() + run.problem.step_count())
+        return run.start_time_s + step * run.step_duration_s;
+    }
+    return start_time_s + step * description.step_duration_s;
   }
 
   void write_period(size_t record_index, const PlannedRecord& period) {
@@ -241,28 +245,24 @@ struct ResultWriter::State {
 
   // A step at the boundary of two slices is the output of the earlier one.
   Result<double> find_trajectory_bound(const PlannedRecord& period,
-                                       std::span<const pb::Certificate> certificates) const {
-    if (description.run_id.empty() && certificates.empty()) return 0.0;
-    const auto find_certificate = [&](int64_t step_index) {
-      return std::ranges::partition_point(certificates, [&](const pb::Certificate& certificate) {
-        return get_end_step_index(description.problem, certificate.slice_index()) < step_index;
-      });
+                                       std::span<const CertifiedSlice> slices) const {
+    if (description.run_id.empty() && slices.empty()) return 0.0;
+    const auto find_slice = [&](int64_t step_index) {
+      return std::ranges::lower_bound(slices, step_index, {}, &CertifiedSlice::end_step_index);
     };
-    const auto first =
-        find_certificate(std::min(period.begin_step_index + 1, period.end_step_index));
-    const auto last = find_certificate(period.end_step_index);
-    if (last == certificates.end()) {
+    const auto first = find_slice(std::min(period.begin_step_index + 1, period.end_step_index));
+    const auto last = find_slice(period.end_step_index);
+    if (last == slices.end()) {
       return make_error(ErrorCode::kInvalidArgument, "step_index={} has no certificate",
                         period.end_step_index);
     }
-    return std::ranges::max_element(first, last + 1, {}, &pb::Certificate::error_bound)
-        ->error_bound();
+    return std::ranges::max_element(first, last + 1, {}, &CertifiedSlice::error_bound)->error_bound;
   }
 
-  Result<void> write_error_bounds(std::span<const pb::Certificate> certificates) {
+  Result<void> write_error_bounds(std::span<const CertifiedSlice> slices) {
     for (size_t record_index = 0; record_index < summaries.size(); ++record_index) {
       const RecordSummary& summary = summaries[record_index];
-      const Result<double> trajectory_bound = find_trajectory_bound(summary.period, certificates);
+      const Result<double> trajectory_bound = find_trajectory_bound(summary.period, slices);
       RETURN_IF_ERROR(trajectory_bound);
       const auto compute_float64_bound = [&](double scale) {
         return add_bounds(scale_bound(*trajectory_bound, scale), summary.summation_bound);
@@ -373,9 +373,9 @@ Result<void> ResultWriter::append_record(const Record& record) {
   return state_->file.get_status();
 }
 
-Result<void> ResultWriter::finish(std::span<const pb::Certificate> certificates) {
-  RETURN_IF_ERROR(state_->write_error_bounds(certificates));
-  write_certificates(state_->file, state_->description, certificates);
+Result<void> ResultWriter::finish(std::span<const CertifiedSlice> slices) {
+  RETURN_IF_ERROR(state_->write_error_bounds(slices));
+  write_certificates(state_->file, state_->description, slices);
   if (state_->is_output_series()) {
     state_->file.set_float_attribute(kGlobalAttributes, "error_bound", state_->max_error_bound);
   }

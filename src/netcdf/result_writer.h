@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +19,20 @@ namespace parareal::netcdf {
 // Means and snapshots are those of the job's [output] table, which also sets their encoding.
 enum class Series { kStates, kMeans, kSnapshots };
 
+// A complete run that precedes the described one in the same file.
+struct EarlierRun {
+  std::string run_id;
+  pb::Problem problem;
+  double start_time_s;  // Of step index 0.
+  double step_duration_s;
+};
+
+struct CertifiedSlice {
+  pb::Certificate certificate;
+  int64_t end_step_index;
+  double error_bound;  // With any inherited error, in the norm of the described problem.
+};
+
 struct ResultDescription {
   pb::Problem problem;             // Complete, as after complete_problem.
   std::vector<ModelField> fields;  // From ModelInstance::describe_fields or select_region.
@@ -28,6 +43,9 @@ struct ResultDescription {
   bool is_partial = false;         // The run is not complete.
   Series series = Series::kStates;
   std::vector<std::string> variable_names{};  // Of state variables and integrals; empty for all.
+  std::vector<EarlierRun> earlier_runs{};     // In time order.
+  std::string predecessor_run_id{};           // Empty unless the run is a continuation.
+  std::optional<double> inherited_error_bound{};
 };
 
 // What the error bounds of a record need besides the certificates.
@@ -58,9 +76,9 @@ class ResultWriter {
   // Any steps may be written, in ascending order.
   Result<void> append_record(const Record& record);
 
-  // Writes the certificates, fsyncs the file and renames it to `path`. `certificates` are in slice
-  // order and include the slice of every appended step; a serial solve has none.
-  Result<void> finish(std::span<const pb::Certificate> certificates);
+  // Writes the certificates, fsyncs the file and renames it to `path`. `slices` are in time
+  // order and include the slice of every appended step; an exact solve needs none.
+  Result<void> finish(std::span<const CertifiedSlice> slices);
 
   int64_t get_record_count() const;
   // Of all records, with their rounding. Valid after `finish`.

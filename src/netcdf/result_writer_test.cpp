@@ -29,8 +29,7 @@ class ResultWriterTest : public TemporaryDirectoryTest {
     description.title = "title";
     description.run_id = "run";
     for (int slice_index = 0; slice_index < 2; ++slice_index) {
-      certificates.emplace_back().set_slice_index(slice_index);
-      certificates.back().set_error_bound(slice_index + 0.5);
+      slices.push_back({{}, int64_t{10} * (slice_index + 1), slice_index + 0.5});
     }
   }
 
@@ -42,11 +41,20 @@ class ResultWriterTest : public TemporaryDirectoryTest {
       RETURN_IF_ERROR((*writer)->append_record(
           (*writer)->prepare_record(make_snapshot(step_index, {1.0 * step_index, 0.0, 1.0}))));
     }
-    return (*writer)->finish(certificates);
+    return (*writer)->finish(slices);
   }
 
   std::vector<double> read_variable(const std::string& name) {
     return *(*Dataset::open(path))->get_variable(name)->read_all_values();
+  }
+
+  std::vector<double> read_slice_attribute(const char* name) {
+    int file_id = 0;
+    std::vector<double> values(slices.size());
+    EXPECT_EQ(nc_open(path.c_str(), NC_NOWRITE, &file_id), NC_NOERR);
+    EXPECT_EQ(nc_get_att_double(file_id, NC_GLOBAL, name, values.data()), NC_NOERR);
+    nc_close(file_id);
+    return values;
   }
 
   std::string read_global_text(const char* name) {
@@ -60,7 +68,7 @@ class ResultWriterTest : public TemporaryDirectoryTest {
 
   const std::filesystem::path path = directory / "result.nc";
   ResultDescription description;
-  std::vector<pb::Certificate> certificates;
+  std::vector<CertifiedSlice> slices;
 };
 
 TEST_F(ResultWriterTest, WritesStatesAtArbitraryStepsWithTheBoundOfTheirSlice) {
@@ -72,14 +80,14 @@ TEST_F(ResultWriterTest, WritesStatesAtArbitraryStepsWithTheBoundOfTheirSlice) {
   EXPECT_THAT(read_variable("mask"), ElementsAre(1, 0, 1));
   EXPECT_THAT(read_variable("total"), ElementsAre(9, 23, 25));
   EXPECT_THAT(read_variable("error_bound"), ElementsAre(0.5, 0.5, 1.5));
-  EXPECT_THAT(read_variable("slice_error_bound"), ElementsAre(0.5, 1.5));
-  EXPECT_THAT(read_variable("slice_end_step"), ElementsAre(10, 20));
+  EXPECT_THAT(read_slice_attribute("slice_error_bound"), ElementsAre(0.5, 1.5));
+  EXPECT_THAT(read_slice_attribute("slice_end_step"), ElementsAre(10, 20));
   EXPECT_EQ(read_global_text("result_status"), "complete");
 }
 
 TEST_F(ResultWriterTest, LabelsAPartialResult) {
   description.is_partial = true;
-  certificates.pop_back();
+  slices.pop_back();
   ASSERT_TRUE(write_steps({10}));
   EXPECT_EQ(read_global_text("result_status"), "partial");
   EXPECT_EQ(read_global_text("title"), "PARTIAL RESULT: title");
@@ -89,7 +97,7 @@ TEST_F(ResultWriterTest, SerialSolveOfAModelWithoutMetadataHasStepIndexesAsTime)
   description.fields.resize(1);
   description.step_duration_s = 0;
   description.run_id.clear();
-  certificates.clear();
+  slices.clear();
   ASSERT_TRUE(write_steps({20}));
   EXPECT_THAT(read_variable("time"), ElementsAre(20));
   EXPECT_THAT(read_variable("heat"), ElementsAre(20, 0, 1));
@@ -100,7 +108,7 @@ TEST_F(ResultWriterTest, SerialSolveOfAModelWithoutMetadataHasStepIndexesAsTime)
 TEST_F(ResultWriterTest, FailureKeepsThePreviousFileAndLeavesNoOther) {
   ASSERT_TRUE(write_steps({10}));
   EXPECT_THAT(write_steps({5, 5}).error().message, HasSubstr("expected more than 5"));
-  certificates.pop_back();
+  slices.pop_back();
   EXPECT_THAT(write_steps({11}).error().message, HasSubstr("step_index=11 has no certificate"));
   description.fields[1].name = "time";
   EXPECT_THAT(write_steps({5}).error().message, HasSubstr("variable \"time\""));

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "common/limits.h"
+#include "ocean_heat/ocean_heat.h"
 #include "worker/model_loader.h"
 #include "worker/worker_channel.h"
 
@@ -18,14 +19,19 @@ constexpr std::chrono::seconds kCompletionTimeout{120};
 constexpr std::chrono::seconds kSampleTimeout{30};
 // Each worker holds a whole model. The second keeps a model that hangs from blocking other jobs.
 constexpr int kMaxConcurrentCompletionCount = 2;
+constexpr int kMaxWorkerDeathCount = 3;
+
+enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
+using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
 
 // Sends `requests` to a new worker, and passes its last response to `handle_response` later.
 void query_worker(const asio::any_io_executor& executor, const WorkerCommand& command,
                   const std::vector<pb::WorkerRequest>& requests, std::chrono::seconds timeout,
-                  const WorkerProcess::ResponseHandler& handle_response) {
+                  const QueryHandler& handle_response) {
   const auto started_worker = WorkerProcess::start(executor, command);
   if (!started_worker) {
-    return asio::post(executor, std::bind_front(handle_response, started_worker.error()));
+    return asio::post(
+        executor, std::bind_front(handle_response, started_worker.error(), QueryEnd::kWorkerDeath));
   }
   const std::shared_ptr<WorkerProcess>& worker = *started_worker;
   const auto timer = std::make_shared<asio::steady_timer>(executor, timeout);
@@ -38,9 +44,10 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
   // The worker calls its handlers, so it outlives them.
   worker->send_request(requests.back(), [worker = worker.get(), timer,
                                          handle_response](Result<pb::WorkerResponse> response) {
-    timer->cancel();
+    const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
+    const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
     worker->terminate();
-    handle_response(std::move(response));
+    handle_response(std::move(response), end);
   });
 }
 
@@ -77,7 +84,7 @@ std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& 
     pb::WorkerRequest request;
     request.set_identified_model_name(name);
     query_worker(io_context.get_executor(), command, {request}, kIdentificationTimeout,
-                 [&model_ids, name](const Result<pb::WorkerResponse>& response) {
+                 [&model_ids, name](const Result<pb::WorkerResponse>& response, QueryEnd) {
                    model_ids.emplace(name, response ? Result<std::string>(response->model_id())
                                                     : response.error());
                  });
@@ -97,7 +104,7 @@ void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
   // The handler's copy of `inputs` keeps their files.
   query_worker(executor, command, {make_creation_request(store, job.problem(), *inputs), request},
                kSampleTimeout,
-               [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response) {
+               [inputs, charge_s, callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
                  if (!response) return callback(response.error());
                  callback(SolverSample{std::max(response->fine_step_s(), charge_s),
                                        std::max(response->coarse_work_s(), charge_s)});
@@ -123,19 +130,51 @@ void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback cal
 void ProblemCompleter::start_submissions() {
   for (; running_count_ < kMaxConcurrentCompletionCount && !queued_submissions_.empty();
        queued_submissions_.pop_front()) {
-    const Submission& submission = queued_submissions_.front();
-    pb::WorkerRequest completion_request;
-    completion_request.mutable_complete_problem();
     ++running_count_;
-    query_worker(
-        executor_, command_,
-        {make_creation_request(store_, submission.problem, submission.inputs), completion_request},
-        kCompletionTimeout, [this, submission](const Result<pb::WorkerResponse>& response) {
-          --running_count_;
-          start_submissions();
-          submission.callback(extract_problem(response));
-        });
+    start_attempt(queued_submissions_.front());
   }
+}
+
+void ProblemCompleter::start_attempt(const Submission& submission) {
+  pb::WorkerRequest completion_request;
+  completion_request.mutable_complete_problem();
+  const auto handle_response = [this, submission](const Result<pb::WorkerResponse>& response,
+                                                  QueryEnd end) {
+    if (end == QueryEnd::kWorkerDeath) return handle_worker_death(submission, response.error());
+    finish_submission(submission, end == QueryEnd::kTimeout
+                                      ? Error{ErrorCode::kUnavailable, response.error().message}
+                                      : extract_problem(response));
+  };
+  query_worker(
+      executor_, command_,
+      {make_creation_request(store_, submission.problem, submission.inputs), completion_request},
+      kCompletionTimeout, handle_response);
+}
+
+// A worker that only loads the built-in model shows whether the job or the node is the cause.
+void ProblemCompleter::handle_worker_death(Submission submission, const Error& error) {
+  ++submission.worker_death_count;
+  pb::WorkerRequest request;
+  request.set_identified_model_name(ocean_heat::get_model().name);
+  const auto handle_response = [this, submission, error](const Result<pb::WorkerResponse>&,
+                                                         QueryEnd end) {
+    if (end != QueryEnd::kAnswer) {
+      return finish_submission(
+          submission,
+          make_error(ErrorCode::kUnavailable,
+                     "the workers of this node fail also without the job: {}", error.message));
+    }
+    if (submission.worker_death_count < kMaxWorkerDeathCount) return start_attempt(submission);
+    finish_submission(submission, extract_problem(error));
+  };
+  query_worker(executor_, command_, {request}, kIdentificationTimeout, handle_response);
+}
+
+void ProblemCompleter::finish_submission(const Submission& submission,
+                                         Result<pb::Problem> problem) {
+  --running_count_;
+  start_submissions();
+  submission.callback(std::move(problem));
 }
 
 }  // namespace parareal

@@ -33,7 +33,8 @@ class ProblemCompleter {
                    WorkerCommand command);
 
   // Fails with kInvalidArgument if an input is not in the store, or if the model is unknown,
-  // refuses the job, crashes or hangs. `callback` may run before the function returns.
+  // refuses the job or crashes repeatedly. Fails with kUnavailable if the worker hangs, or if one
+  // without the job dies too. `callback` may run before the function returns.
   void complete_problem(const pb::Problem& problem, Callback callback);
   const WorkerCommand& get_command() const { return command_; }
 
@@ -42,9 +43,13 @@ class ProblemCompleter {
     pb::Problem problem;
     std::vector<BlobHandle> inputs;
     Callback callback;
+    int worker_death_count = 0;
   };
 
   void start_submissions();
+  void start_attempt(const Submission& submission);
+  void handle_worker_death(Submission submission, const Error& error);
+  void finish_submission(const Submission& submission, Result<pb::Problem> problem);
 
   const boost::asio::any_io_executor executor_;
   const BlobStore& store_;

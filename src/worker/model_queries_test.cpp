@@ -41,8 +41,7 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
 
   std::vector<Result<pb::Problem>> complete_copies(int copy_count) {
     boost::asio::io_context loop;
-    ProblemCompleter completer(loop.get_executor(), *store,
-                               {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE});
+    ProblemCompleter completer(loop.get_executor(), *store, {TEST_MODEL_DIRECTORY, executable_});
     std::vector<Result<pb::Problem>> results;
     for (int index = 0; index < copy_count; ++index) {
       completer.complete_problem(problem_, [&](const auto& result) { results.push_back(result); });
@@ -57,7 +56,19 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
     EXPECT_THAT(error.message, HasSubstr(message));
   }
 
+  // The next `count` workers die of SIGKILL at their start.
+  void kill_next_workers(int count) {
+    executable_ = script_directory_.get_path() / "worker";
+    std::ofstream(executable_) << fmt::format(
+        "#!/bin/sh\necho >> \"$0.starts\"\n[ $(wc -l < \"$0.starts\") -gt {} ] || kill -9 $$\n"
+        "exec '{}' \"$@\"\n",
+        count, WORKER_EXECUTABLE);
+    std::filesystem::permissions(executable_, std::filesystem::perms::owner_all);
+  }
+
   pb::Problem problem_;
+  TemporaryDirectory script_directory_;
+  std::filesystem::path executable_ = WORKER_EXECUTABLE;
 };
 
 TEST_F(ProblemCompleterTest, EveryQueuedProblemIsCompleted) {
@@ -77,6 +88,16 @@ TEST_F(ProblemCompleterTest, ModelNameIsNeverAPath) {
 TEST_F(ProblemCompleterTest, CrashRefusesTheJob) {
   *problem_.mutable_model()->add_parameters() = make_text_parameter("fault", "crash-on-create");
   expect_refusal("signal 9");
+}
+
+TEST_F(ProblemCompleterTest, KilledWorkerIsReplaced) {
+  kill_next_workers(1);
+  EXPECT_TRUE(complete_copies(1).at(0));
+}
+
+TEST_F(ProblemCompleterTest, NodeWhoseWorkersAllDieIsUnavailable) {
+  kill_next_workers(100);
+  EXPECT_EQ(complete_copies(1).at(0).error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(ProblemCompleterTest, MissingInputRefusesTheJob) {

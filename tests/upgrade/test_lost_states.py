@@ -25,7 +25,7 @@ def test_lost_output_is_recomputed_but_lost_slice_is_not_replayed(tmp_path):
     assert compute_digests(tmp_path / "raw") == run["slice_sha256s"]
 
     with netCDF4.Dataset(tmp_path / "run.nc") as dataset:
-        delete_blob(dataset["slice_start_sha256"][0])
+        delete_blob(dataset.slice_start_sha256[0])
     with start_stored_cluster(tmp_path) as cluster:
         cluster.run("status", run_id)
         options = ["--step", run["step"], "--retry-timeout", 0]

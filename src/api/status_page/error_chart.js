@@ -24,5 +24,5 @@ export function renderErrorChart(run, slices) {
   const plot = new Plot(getElement("error-chart"), [0, run.slice_count], yRange);
   plot.drawAxes(computeTicks(yRange, 5), formatErrorBound);
   drawSeries(plot, "budget", run.error_budgets);
-  drawSeries(plot, "bound", slices.map((slice) => slice.error_bound));
+  drawSeries(plot, "bound", slices.map((slice) => slice.own_error_bound ?? slice.error_bound));
 }

@@ -55,6 +55,10 @@ function describeErrorBound(run) {
   const format = (value) => `${formatErrorBound(value)} ${getErrorUnits(run)}`.trim();
   if (run.accepted_count === 0) return `${MISSING_VALUE} (tolerance ${format(run.tolerance)})`;
   if (run.tolerance === 0 && run.error_bound === 0) return "0, bitwise equal to serial";
+  if (run.own_error_bound !== undefined) {
+    const ownBound = `${format(run.own_error_bound)} of tolerance ${format(run.tolerance)}`;
+    return `${format(run.error_bound)} with the inherited error; this run adds ${ownBound}`;
+  }
   const relation = run.error_bound <= run.tolerance ? "within" : "above";
   return `${format(run.error_bound)}, ${relation} tolerance ${format(run.tolerance)}`;
 }

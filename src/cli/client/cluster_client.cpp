@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <random>
 
+#include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "protocol/client/pending_blob.h"
 
 namespace parareal::cli {
 namespace {
@@ -14,6 +16,7 @@ constexpr double kFailureMemoryS = 30;
 constexpr double kFirstConnectionTimeoutS = 1;
 constexpr int kAttemptCountBeforeBackoff = 3;
 constexpr auto kBackoff = 200ms;
+constexpr double kRecomputationTimeoutS = 86'400;
 
 ErrorCode get_error_code(long status_code) {
   switch (status_code) {
@@ -66,6 +69,7 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
                                            const std::vector<std::string>& preferred_urls) {
   std::optional<Stopwatch> time_since_first_failure;
   std::optional<Error> error;
+  std::optional<Stopwatch> recomputation_time;
   int connected_attempt_count = 0;
   while (true) {
     bool has_connected = false;
@@ -78,9 +82,17 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
       // A node's answer says more than a refused connection.
       const bool is_connected = result.error().code != ErrorCode::kIo;
       if (is_connected || connected_attempt_count == 0) error = result.error();
-      if (!time_since_first_failure) time_since_first_failure.emplace();
-      const double elapsed_s = time_since_first_failure->get_elapsed_s();
-      if (elapsed_s > retry_timeout_s_) return describe_exhaustion(*error, elapsed_s);
+      const bool is_recomputing = result.error().message.ends_with(kPendingBlobDescription);
+      if (is_recomputing && !recomputation_time) {
+        recomputation_time.emplace();
+        print_note("waiting: " + error->message);
+      }
+      if (is_recomputing || !time_since_first_failure) time_since_first_failure.emplace();
+      const double elapsed_s =
+          (is_recomputing ? recomputation_time : time_since_first_failure)->get_elapsed_s();
+      if (elapsed_s > (is_recomputing ? kRecomputationTimeoutS : retry_timeout_s_)) {
+        return describe_exhaustion(*error, elapsed_s);
+      }
       if (is_connected && ++connected_attempt_count >= kAttemptCountBeforeBackoff) {
         RETURN_IF_ERROR(sleep_interruptibly(kBackoff));
       }

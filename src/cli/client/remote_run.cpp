@@ -12,6 +12,12 @@ constexpr size_t kRunIdLength = 16;
 
 }  // namespace
 
+std::vector<pb::Certificate> list_certificates(const std::vector<SavedSlice>& slices) {
+  std::vector<pb::Certificate> certificates(slices.size());
+  std::ranges::transform(slices, certificates.begin(), &SavedSlice::certificate);
+  return certificates;
+}
+
 bool is_final_state(std::string_view state) {
   return state == "complete" || state == "failed" || state == "cancelled";
 }
@@ -42,7 +48,8 @@ Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) c
     RETURN_IF_ERROR(certificate);
     list.slices.push_back({*std::move(certificate), slice.at("holders"), slice.at("holder_urls"),
                            slice.at("start_holder_urls"),
-                           slice.value("diagnostics_holder_urls", std::vector<std::string>())});
+                           slice.value("diagnostics_holder_urls", std::vector<std::string>()),
+                           slice.at("error_bound")});
   }
   return list;
 }

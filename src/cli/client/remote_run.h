@@ -15,6 +15,7 @@ struct SavedSlice {
   std::vector<std::string> holder_urls;
   std::vector<std::string> start_holder_urls;
   std::vector<std::string> diagnostics_holder_urls;
+  double total_error_bound;  // With the error that the run inherits.
 };
 
 struct SliceList {
@@ -22,6 +23,8 @@ struct SliceList {
   nlohmann::json error;  // Null unless the run failed.
   std::vector<SavedSlice> slices;
 };
+
+std::vector<pb::Certificate> list_certificates(const std::vector<SavedSlice>& slices);
 
 bool is_final_state(std::string_view state);
 
@@ -32,6 +35,7 @@ class RemoteRun {
   static Result<RemoteRun> create(ClusterClient& client, std::string run_id);
 
   const std::string& get_id() const { return run_id_; }
+  ClusterClient& get_client() const { return *client_; }
 
   // `query` is empty or begins with '?'.
   Result<nlohmann::json> get_status(const std::string& query = "") const;

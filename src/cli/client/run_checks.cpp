@@ -58,6 +58,7 @@ const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certif
 Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   Result<pb::Job> job = parse_job(status.at("job"));
   RETURN_IF_ERROR(job);
+  job->set_is_sampling_explicit(status.value("explicit_sampling", false));
   pb::Problem& problem = *job->mutable_problem();
   problem.mutable_model()->set_version(status.at("model_version"));
   if (!status.contains("problem")) return job;

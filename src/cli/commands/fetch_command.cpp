@@ -11,10 +11,12 @@ struct FetchCommand {
   std::string run_id;
   ReadOptions read_options;
   OutputOptions output_options;
+  ChainOptions chain_options;
 
   void add_options(Command& command) {
     command.add_required("RUN", run_id, "Run ID");
     output_options.add_options(command);
+    chain_options.add_options(command);
     read_options.add_options(command);
     connection.add_options(command);
   }
@@ -23,7 +25,8 @@ struct FetchCommand {
     RETURN_IF_ERROR(output_options.require_destination());
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
-    const Result<nlohmann::json> summary = fetch_result(*run, read_options, output_options);
+    const Result<nlohmann::json> summary =
+        fetch_result(*run, read_options, output_options, chain_options);
     RETURN_IF_ERROR(summary);
     print_result(*summary, format_output_summary(*summary));
     return ExitCode::kSuccess;

@@ -13,8 +13,12 @@ std::string format_report(const nlohmann::json& report) {
   if (report.contains("true_error")) {
     text += fmt::format("true error {:.3g} <= ", report["true_error"].get<double>());
   }
-  return text + fmt::format("error bound {:.3g} <= tolerance {}",
-                            report.at("error_bound").get<double>(), report.at("tolerance").dump());
+  const double error_bound = report.at("error_bound");
+  text += fmt::format("error bound {:.3g} <= tolerance {}",
+                      report.value("own_error_bound", error_bound), report.at("tolerance").dump());
+  if (!report.contains("own_error_bound")) return text;
+  return text +
+         fmt::format(" from its initial state; {:.3g} with the inherited error", error_bound);
 }
 
 struct VerifyCommand {

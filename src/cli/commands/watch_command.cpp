@@ -13,7 +13,7 @@ nlohmann::json format_accepted_event(const SavedSlice& slice) {
   return {{"event", "accepted"},
           {"slice_index", slice.certificate.slice_index()},
           {"sha256", format_hex(slice.certificate.output().digest())},
-          {"error_bound", slice.certificate.error_bound()},
+          {"error_bound", slice.total_error_bound},
           {"holders", slice.holder_names}};
 }
 

@@ -6,7 +6,11 @@
 #include "cli/jobs/model_inheritance.h"
 #include "common/file.h"
 #include "common/limits.h"
+#include "job/job_json.h"
 #include "job/json_reader.h"
+#include "job/output_json.h"
+#include "scheme/certificate/inherited_error.h"
+#include "scheme/output/output_plan.h"
 
 namespace parareal::cli {
 namespace {
@@ -59,12 +63,34 @@ Result<Continuation> download_final_state(const RemoteRun& run) {
   Result<std::vector<double>> state =
       run.download_blob(slices->back().certificate.output(), slices->back().holder_urls);
   RETURN_IF_ERROR(state);
-  return Continuation{step_index, *std::move(state), *std::move(earlier_job), run.get_id()};
+  const double error_bound =
+      compute_total_error_bounds(problem, earlier_job->job.inherited_error_bound(),
+                                 list_certificates(*slices))
+          .back();
+  return Continuation{step_index, *std::move(state), *std::move(earlier_job), run.get_id(),
+                      error_bound};
+}
+
+// A table with `means` or `snapshots` is complete. Any other overrides single keys.
+void inherit_output(const pb::Job& earlier_job, json& document) {
+  const json given_table = document.value("output", json::object());
+  if (!earlier_job.problem().has_output_request() || !given_table.is_object() ||
+      given_table.contains("means") || given_table.contains("snapshots")) {
+    return;
+  }
+  const pb::OutputRequest& request = earlier_job.problem().output_request();
+  json table = format_output_request(request);
+  // The default depends on the forcing, which this job may change.
+  if (!earlier_job.is_sampling_explicit() && may_have_default_sampling(request))
+    table.erase("sampling");
+  table.update(given_table);
+  document["output"] = std::move(table);
+  document["inherits_output"] = true;
 }
 
 }  // namespace
 
-Result<std::optional<Continuation>> read_continuation(const json& document,
+Result<std::optional<Continuation>> read_continuation(json& document,
                                                       const std::filesystem::path& job_directory,
                                                       Connection& connection) {
   const json source = document.value("continue_from", json());
@@ -84,6 +110,7 @@ Result<std::optional<Continuation>> read_continuation(const json& document,
     return download_final_state(*run);
   }();
   RETURN_IF_ERROR(continuation);
+  if (continuation->earlier_job) inherit_open_edges(*continuation->earlier_job, document);
   return std::optional(*std::move(continuation));
 }
 
@@ -100,7 +127,15 @@ Result<void> apply_continuation(Continuation continuation, json& document, Loade
   }
   if (!continuation.earlier_job) return {};
   document["predecessor_run_id"] = continuation.run_id;
-  return inherit_model(*std::move(continuation.earlier_job), document, job);
+  inherit_output(continuation.earlier_job->job, document);
+  RETURN_IF_ERROR(inherit_model(*continuation.earlier_job, document, job));
+  const Result<pb::Job> later_job = parse_job(document);
+  RETURN_IF_ERROR(later_job);
+  document["inherited_error_bound"] =
+      std::max(later_job->inherited_error_bound(),
+               convert_error_bound(continuation.error_bound,
+                                   continuation.earlier_job->get_problem(), later_job->problem()));
+  return {};
 }
 
 Result<void> require_initial_state(const LoadedJob& job, std::string_view operation) {

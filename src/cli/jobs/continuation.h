@@ -14,16 +14,19 @@ struct Continuation {
   std::vector<double> state;             // Empty if the earlier run is still active.
   std::optional<LoadedJob> earlier_job;  // Absent for a state file.
   std::string run_id;                    // Empty for a state file.
+  double error_bound = 0;                // Of `state`, in the earlier job's norm.
 };
 
-// Empty if `document` has no `continue_from`. A path is relative to `job_directory`.
-Result<std::optional<Continuation>> read_continuation(const nlohmann::json& document,
+// Empty if `document` has no `continue_from`. A path is relative to `job_directory`. Adds the
+// inherited options of the input files to `document`.
+Result<std::optional<Continuation>> read_continuation(nlohmann::json& document,
                                                       const std::filesystem::path& job_directory,
                                                       Connection& connection);
 
-// Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model] keys
-// and inputs of the earlier job that `document` lacks. The values of the inputs go to `job`.
-// Without a state, the job inherits the earlier job's initial state until the cluster replaces it.
+// Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model]
+// keys, inputs and [output] of the earlier job that `document` lacks. The values of the inputs go
+// to `job`. Without a state, the job inherits the earlier job's initial state until the cluster
+// replaces it.
 Result<void> apply_continuation(Continuation continuation, nlohmann::json& document,
                                 LoadedJob& job);
 

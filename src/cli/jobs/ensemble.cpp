@@ -103,11 +103,22 @@ Result<std::vector<json>> make_variants(json document, const std::vector<ValueLi
 
 std::vector<Perturbation> read_perturbations(JsonReader& reader) {
   std::vector<Perturbation> perturbations(reader.get_integer("count", 1, kMaxMemberCount));
-  const double amplitude = reader.get_number("amplitude", kMinAmplitude, kMaxAmplitude);
-  const auto seed = static_cast<uint32_t>(reader.get_integer("seed", 0, UINT32_MAX, 0));
+  Perturbation perturbation;
+  if (const json* table = reader.get_value("amplitude");
+      table && table->is_object() && !table->empty()) {
+    JsonReader amplitudes = reader.get_object("amplitude");
+    for (const std::string& name : amplitudes.get_unread_keys()) {
+      perturbation.variable_amplitudes[name] =
+          amplitudes.get_number(name, kMinAmplitude, kMaxAmplitude);
+    }
+  } else {
+    perturbation.amplitude = reader.get_number("amplitude", kMinAmplitude, kMaxAmplitude);
+  }
+  perturbation.seed = static_cast<uint32_t>(reader.get_integer("seed", 0, UINT32_MAX, 0));
   reader.refuse_unread_keys();
-  for (uint32_t index = 0; index < perturbations.size(); ++index) {
-    perturbations[index] = {amplitude, seed, index};
+  for (Perturbation& realization : perturbations) {
+    realization = perturbation;
+    ++perturbation.realization_index;
   }
   return perturbations;
 }

@@ -110,9 +110,10 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
   for (const LoadedJob& member : members) {
     RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
   }
+  StatePerturber perturber;
   const auto perturb_member = [&](int offset) {
-    return perturb_initial_state(ensemble.perturbations[(first_index + offset) / variant_count],
-                                 members[offset]);
+    return perturber.perturb_initial_state(
+        ensemble.perturbations[(first_index + offset) / variant_count], members[offset]);
   };
   RETURN_IF_ERROR(
       run_in_parallel(end_index - first_index, choose_thread_count(members), perturb_member));
@@ -184,6 +185,7 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
   Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
   RETURN_IF_ERROR(jobs);
   RETURN_IF_ERROR(require_initial_state(jobs->front(), "a local solve"));
+  jobs->front().load_all_inputs();
   return std::move(jobs->front());
 }
 

@@ -12,6 +12,19 @@
 
 namespace parareal::cli {
 
+std::shared_ptr<const std::vector<double>> LoadedJob::load_input(
+    const pb::ModelInput& input) const {
+  const auto entry = arrays.find(input.blob().digest());
+  if (entry != arrays.end()) return entry->second;
+  return std::make_shared<const std::vector<double>>(compute_initial_state());
+}
+
+void LoadedJob::load_all_inputs() {
+  for (const pb::ModelInput& input : get_problem().model().inputs()) {
+    arrays.emplace(input.blob().digest(), load_input(input));
+  }
+}
+
 std::vector<std::span<const double>> LoadedJob::get_inputs() const {
   std::vector<std::span<const double>> inputs;
   for (const pb::ModelInput& input : get_problem().model().inputs()) {
@@ -75,6 +88,7 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   const Result<const PararealModel*> model =
       load_model(job.get_problem().model().name(), get_default_model_directory());
   if (!model) return job.attribute_error(model.error());
+  job.load_all_inputs();
   Result<std::unique_ptr<ModelInstance>> instance =
       ModelInstance::create(**model, job.get_problem(), job.get_inputs());
   if (!instance) return job.attribute_error(instance.error());

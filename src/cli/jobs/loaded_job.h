@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -21,9 +22,15 @@ struct LoadedJob {
   // By digest. The jobs of a batch share equal arrays.
   std::map<Digest, std::shared_ptr<const std::vector<double>>> arrays;
   std::vector<std::filesystem::path> input_paths;
+  // If set, `arrays` may lack the input initial_state, so that an ensemble needs no memory per
+  // member.
+  std::function<std::vector<double>()> compute_initial_state{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
-  // In the order of the problem's inputs.
+  std::shared_ptr<const std::vector<double>> load_input(const pb::ModelInput& input) const;
+  // Adds any missing input to `arrays`.
+  void load_all_inputs();
+  // In the order of the problem's inputs. Requires all of them in `arrays`.
   std::vector<std::span<const double>> get_inputs() const;
   // Stores an array, and returns the entry of model.inputs that refers to it.
   nlohmann::json add_array(const std::vector<int64_t>& shape, std::vector<double> values);

@@ -2,11 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "cli/support/console.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
+#include "netcdf/input_options.h"
 #include "ocean_heat/ocean_heat.h"
 
 namespace parareal::cli {
@@ -124,7 +127,42 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, LoadedJob& earlier_jo
   return refuse_keys(changed_keys, earlier_job, "clock or grid");
 }
 
+// Empty if `job` has no such input.
+std::span<const double> find_input(const LoadedJob& job, std::string_view name) {
+  const auto& inputs = job.get_problem().model().inputs();
+  const auto input = std::ranges::find(inputs, name, &pb::ModelInput::name);
+  if (input == inputs.end()) return {};
+  return *job.arrays.at(input->blob().digest());
+}
+
+// An open column has a surface value in every record, so the array's first row shows all of them.
+std::vector<std::string_view> list_open_edges(const LoadedJob& job) {
+  std::span<const double> values = find_input(job, "boundary_temperature");
+  if (values.empty()) return {};
+  std::vector<std::string_view> names;
+  for (const std::string_view name : netcdf::kEdgeNames) {
+    const bool is_zonal = name == "south" || name == "north";
+    const size_t point_count = find_input(job, is_zonal ? "longitude" : "latitude").size();
+    const auto is_present = [](double value) { return !std::isnan(value); };
+    if (std::ranges::any_of(values.first(point_count), is_present)) names.push_back(name);
+    values = values.subspan(point_count);
+  }
+  return names;
+}
+
 }  // namespace
+
+void inherit_open_edges(const LoadedJob& earlier_job, json& document) {
+  const json::json_pointer input("/model/inputs/boundary_temperature");
+  if (!is_ocean_heat(earlier_job) || !document.contains(input / "path") ||
+      document.contains(input / "edges")) {
+    return;
+  }
+  const std::vector<std::string_view> edges = list_open_edges(earlier_job);
+  if (edges.empty()) return;
+  document[input / "edges"] = edges;
+  if (edges.size() < netcdf::kEdgeNames.size()) document["inherits_edges"] = true;
+}
 
 netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job, const json& model_table) {
   if (!is_ocean_heat(earlier_job) || model_table.contains("region") ||

@@ -11,6 +11,9 @@ namespace parareal::cli {
 netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job,
                                        const nlohmann::json& model_table);
 
+// Gives a boundary_temperature of `document` without `edges` the open edges of `earlier_job`.
+void inherit_open_edges(const LoadedJob& earlier_job, nlohmann::json& document);
+
 // Adds the keys and inputs of `earlier_job` that `document` lacks, and their arrays to `job`. Fails
 // on a key or input that changes the state's grid, its mask or its model time.
 Result<void> inherit_model(LoadedJob earlier_job, nlohmann::json& document, LoadedJob& job);

@@ -1,17 +1,89 @@
 #include "cli/jobs/perturbation.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <random>
 
 #include "job/job_json.h"
 #include "scheme/output/region.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::cli {
 namespace {
 
+// A number has one unit, so it cannot be the amplitude of variables in other or unknown units.
+Result<void> check_variables(const Perturbation& perturbation,
+                             std::span<const ModelField> variables) {
+  std::vector<std::string> descriptions;
+  bool has_one_unit = true;
+  for (const ModelField& variable : variables) {
+    descriptions.push_back(fmt::format("{} (units={:?})", variable.name, variable.units));
+    has_one_unit &= variable.units == variables.front().units && !variable.units.empty();
+  }
+  if (perturbation.amplitude > 0 && variables.size() > 1 && !has_one_unit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ensemble.perturbation.amplitude={0} would apply to the variables {1}, which "
+                      "have no common units; expected a table of the variables to perturb, such as "
+                      "amplitude = {{ {2} = {0} }}",
+                      perturbation.amplitude, fmt::join(descriptions, ", "),
+                      variables.front().name);
+  }
+  for (const auto& [name, amplitude] : perturbation.variable_amplitudes) {
+    if (std::ranges::count(variables, name, &ModelField::name) > 0) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "unknown key ensemble.perturbation.amplitude.{}; expected one of the variables {}", name,
+        fmt::join(descriptions, ", "));
+  }
+  return {};
+}
+
+// One for each value of the state: 0 where it is masked, or its variable is not perturbed.
+Result<std::vector<double>> list_amplitudes(const Perturbation& perturbation,
+                                            std::span<const ModelField> fields) {
+  const std::span variables =
+      fields.first(std::ranges::count(fields, PARAREAL_FIELD_STATE, &ModelField::role));
+  RETURN_IF_ERROR(check_variables(perturbation, variables));
+  std::vector<double> amplitudes;
+  for (const ModelField& variable : variables) {
+    const auto entry = perturbation.variable_amplitudes.find(variable.name);
+    const double amplitude =
+        entry == perturbation.variable_amplitudes.end() ? perturbation.amplitude : entry->second;
+    const auto mask = std::ranges::find_if(fields, [&](const ModelField& field) {
+      return field.role == PARAREAL_FIELD_MASK && find_state_field(fields, field) == &variable;
+    });
+    const int64_t value_count = variable.count_values();
+    for (int64_t index = 0; index < value_count; ++index) {
+      amplitudes.push_back(mask == fields.end() || mask->values[index] != 0 ? amplitude : 0);
+    }
+  }
+  return amplitudes;
+}
+
+std::vector<double> add_noise(const Perturbation& perturbation, std::span<const double> amplitudes,
+                              std::vector<double> state) {
+  // The C++ standard specifies the output of seed_seq and mt19937_64, but not of its distributions.
+  std::seed_seq seeds{perturbation.seed, perturbation.realization_index};
+  std::mt19937_64 generator(seeds);
+  for (size_t index = 0; index < state.size(); ++index) {
+    const double noise = static_cast<double>(generator() >> 11) * 0x1p-52 - 1;
+    if (amplitudes[index] != 0) state[index] += amplitudes[index] * noise;
+  }
+  return state;
+}
+
+struct UnperturbedState {
+  std::vector<double> values;
+  std::vector<double> amplitudes;
+  pb::Problem problem;  // Complete.
+};
+
 // Takes a copy of the job, because create_model completes it.
-Result<std::vector<double>> compute_perturbed_state(const Perturbation& perturbation,
-                                                    LoadedJob job) {
+Result<UnperturbedState> compute_unperturbed_state(const Perturbation& perturbation,
+                                                   LoadedJob job) {
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   std::vector<double> state((*model)->get_info().value_count);
@@ -19,29 +91,25 @@ Result<std::vector<double>> compute_perturbed_state(const Perturbation& perturba
   if (!written) return job.attribute_error(written.error());
   const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
   if (!fields) return job.attribute_error(fields.error());
+  Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, *fields);
+  if (!amplitudes) return job.attribute_error(amplitudes.error());
+  return UnperturbedState{std::move(state), *std::move(amplitudes), job.get_problem()};
+}
 
-  // The C++ standard specifies the output of seed_seq and mt19937_64, but not of its distributions.
-  std::seed_seq seeds{perturbation.seed, perturbation.realization_index};
-  std::mt19937_64 generator(seeds);
-  int64_t offset = 0;
-  for (const ModelField& variable : *fields) {
-    if (variable.role != PARAREAL_FIELD_STATE) continue;
-    const auto mask = std::ranges::find_if(*fields, [&](const ModelField& field) {
-      return field.role == PARAREAL_FIELD_MASK && find_state_field(*fields, field) == &variable;
-    });
-    const int64_t value_count = variable.count_values();
-    for (int64_t index = 0; index < value_count; ++index) {
-      const double noise = static_cast<double>(generator() >> 11) * 0x1p-52 - 1;
-      const bool is_defined = mask == fields->end() || mask->values[index] != 0;
-      if (is_defined) state[offset + index] += perturbation.amplitude * noise;
-    }
-    offset += value_count;
-  }
-  return state;
+// The serial solve gets the same noise, but its sums may round the other way.
+void widen_inherited_bound(const pb::Problem& problem, std::span<const double> state,
+                           pb::Job& job) {
+  const double bound = job.inherited_error_bound();
+  if (bound == 0) return;
+  using Limits = std::numeric_limits<double>;
+  const double norm = compute_weighted_distance(problem, state, std::vector<double>(state.size()));
+  job.set_inherited_error_bound(
+      std::min(Limits::max(), bound + 4 * Limits::epsilon() * (norm + bound)));
 }
 
 // A model may derive its range from the initial state, so `job` is the perturbed one.
-Result<void> check_value_range(ValueRange state_range, double amplitude, LoadedJob job) {
+Result<void> check_value_range(ValueRange state_range, const Perturbation& perturbation,
+                               LoadedJob job) {
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   const double minimum = (*model)->get_value_range().minimum + job.get_problem().tolerance();
@@ -51,12 +119,15 @@ Result<void> check_value_range(ValueRange state_range, double amplitude, LoadedJ
       make_error(ErrorCode::kInvalidArgument,
                  "ensemble.perturbation.amplitude={} gives initial values from {:g} to {:g}; "
                  "expected values in the model's range from {:g} to {:g}",
-                 amplitude, state_range.minimum, state_range.maximum, minimum, maximum));
+                 perturbation.amplitude > 0 ? fmt::format("{}", perturbation.amplitude)
+                                            : fmt::format("{}", perturbation.variable_amplitudes),
+                 state_range.minimum, state_range.maximum, minimum, maximum));
 }
 
 }  // namespace
 
-Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job) {
+Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbation,
+                                                   LoadedJob& job) {
   if (!is_model_installed(job)) {
     return job.attribute_error(make_error(
         ErrorCode::kInvalidArgument,
@@ -64,16 +135,30 @@ Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& 
         "compute the initial state",
         job.get_problem().model().name()));
   }
-  Result<std::vector<double>> state = compute_perturbed_state(perturbation, job);
-  RETURN_IF_ERROR(state);
-  const auto [minimum, maximum] = std::ranges::minmax(*state);
-  const std::vector<int64_t> shape{std::ssize(*state)};
+  Result<UnperturbedState> unperturbed = compute_unperturbed_state(perturbation, job);
+  RETURN_IF_ERROR(unperturbed);
+  job.compute_initial_state = [perturbation, values = share_array(std::move(unperturbed->values)),
+                               amplitudes = share_array(std::move(unperturbed->amplitudes))] {
+    return add_noise(perturbation, *amplitudes, *values);
+  };
+  std::vector<double> state = job.compute_initial_state();
+  widen_inherited_bound(unperturbed->problem, state, job.job);
+  const auto [minimum, maximum] = std::ranges::minmax(state);
+  const std::vector<int64_t> shape{std::ssize(state)};
   nlohmann::json document = format_job(job.job);
-  document["model"]["inputs"][kInitialStateInputName] = job.add_array(shape, *std::move(state));
+  document["model"]["inputs"][kInitialStateInputName] =
+      LoadedJob().add_array(shape, std::move(state));
   Result<pb::Job> parsed_job = parse_job(document);
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
-  return check_value_range({minimum, maximum}, perturbation.amplitude, job);
+  return check_value_range({minimum, maximum}, perturbation, job);
+}
+
+std::shared_ptr<const std::vector<double>> StatePerturber::share_array(std::vector<double> values) {
+  const Digest digest = compute_digest(values);
+  const auto array = std::make_shared<const std::vector<double>>(std::move(values));
+  const std::lock_guard lock(mutex_);
+  return arrays_.try_emplace(digest, array).first->second;
 }
 
 }  // namespace parareal::cli

@@ -2,21 +2,34 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <mutex>
 
 #include "cli/jobs/loaded_job.h"
 
 namespace parareal::cli {
 
 struct Perturbation {
-  double amplitude = 0;  // In the units of the state.
+  double amplitude = 0;  // Of every variable; 0 if the job gives a table.
+  std::map<std::string, double> variable_amplitudes;  // That table.
   uint32_t seed = 0;
   uint32_t realization_index = 0;
 };
 
-// Adds independent noise, uniform in [-amplitude, amplitude), to each defined value of the initial
-// state, and stores the sum as the input `initial_state`. Fails if the sum is outside the range of
-// the model's error bounds. Creates the model, under the conditions of create_model.
-// A resubmission with a stored request ID needs the same noise in every release.
-Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job);
+// Thread-safe. The members of an ensemble share its unperturbed states.
+class StatePerturber {
+ public:
+  // Adds independent noise, uniform in [-amplitude, amplitude), to each defined value of the
+  // initial state, and makes the sum the input `initial_state`. Fails if the sum is outside the
+  // range of the model's error bounds. Creates the model, under the conditions of create_model. A
+  // resubmission with a stored request ID needs the same noise in every release.
+  Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job);
+
+ private:
+  std::shared_ptr<const std::vector<double>> share_array(std::vector<double> values);
+
+  std::mutex mutex_;
+  decltype(LoadedJob::arrays) arrays_;
+};
 
 }  // namespace parareal::cli

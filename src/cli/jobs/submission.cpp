@@ -85,9 +85,10 @@ Result<void> upload_inputs(const ClusterClient& client, const std::string& node_
     for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
       const Digest& digest = input.blob().digest();
       if (!uploaded_digests.insert(digest).second) continue;
+      const auto values = job.load_input(input);
       const HttpRequest request{.method = "PUT",
                                 .target = "/v1/blobs/" + format_hex(digest),
-                                .body = std::as_bytes(std::span(*job.arrays.at(digest))),
+                                .body = std::as_bytes(std::span(*values)),
                                 .content_type = "application/octet-stream"};
       RETURN_IF_ERROR(client.send_to_node(node_url, request));
     }

@@ -34,7 +34,7 @@ Result<void> produce_states(const SavedResult& result, int slice_index,
 }
 
 Result<void> write_states(const SavedResult& result, const StepSelection& selection,
-                          int thread_count, ResultOutput& output) {
+                          int slice_offset, int thread_count, ResultOutput& output) {
   const pb::Problem& problem = result.get_job().get_problem();
   std::vector<int> slice_indexes;
   for (int index = 0; index < std::ssize(result.get_slices()); ++index) {
@@ -42,6 +42,7 @@ Result<void> write_states(const SavedResult& result, const StepSelection& select
   }
   const auto produce = [&](int index, const Pipeline::Sink& emit) {
     const auto prepare_and_emit = [&](StateRecord record) -> Result<void> {
+      record.slice_index += slice_offset;
       Result<PreparedState> state = output.prepare(std::move(record));
       RETURN_IF_ERROR(state);
       return emit(*std::move(state));
@@ -67,33 +68,46 @@ Result<void> write_diagnostics(const SavedResult& result, int thread_count, Resu
                                   });
 }
 
+// `slice_offset` counts the slices of the earlier runs in `output`.
+Result<void> write_run(SavedResult& result, const StepSelection& selection, int slice_offset,
+                       ResultOutput& output) {
+  const int thread_count = selection.is_default() ? result.get_thread_count(/*is_solving=*/false)
+                                                  : result.get_solvers().get_process_count();
+  if (output.needs_states()) {
+    RETURN_IF_ERROR(write_states(result, selection, slice_offset, thread_count, output));
+  }
+  result.stop_solvers();
+  return output.needs_diagnostics() ? write_diagnostics(result, thread_count, output)
+                                    : Result<void>();
+}
+
 }  // namespace
 
 Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& read_options,
-                                    const OutputOptions& output_options) {
-  Result<SavedResult> result = SavedResult::open(run, read_options);
-  RETURN_IF_ERROR(result);
-  const StepSelection& selection = output_options.steps;
-  const bool is_solving = !selection.is_default();
-  const int thread_count = selection.step_index ? 1 : result->get_thread_count(is_solving);
-  if (is_solving || !output_options.netcdf_path.empty()) {
-    RETURN_IF_ERROR(result->load_model(is_solving ? thread_count : 0));
-  }
-
-  std::vector<pb::Certificate> certificates;
-  for (const SavedSlice& slice : result->get_slices()) certificates.push_back(slice.certificate);
+                                    const OutputOptions& output_options,
+                                    const ChainOptions& chain_options) {
+  Result<RunChain> chain = open_run_chain(run, chain_options, read_options, output_options);
+  RETURN_IF_ERROR(chain);
+  SavedResult& last = chain->results.back();
+  if (output_options.needs_model()) RETURN_IF_ERROR(last.load_model());
   const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
-      output_options, {result->get_job(), result->get_model(), run.get_id(),
-                       static_cast<int>(certificates.size()), result->is_partial()});
+      output_options,
+      {last.get_job(), last.get_model(), last.get_run().get_id(),
+       static_cast<int>(last.get_slices().size()), last.is_partial(), chain->earlier_runs});
   RETURN_IF_ERROR(output);
-  if ((*output)->needs_states()) {
-    RETURN_IF_ERROR(write_states(*result, selection, thread_count, **output));
+  last.unload_model();
+
+  std::vector<netcdf::CertifiedSlice> slices;
+  for (SavedResult& result : chain->results) {
+    RETURN_IF_ERROR(
+        write_run(result, output_options.steps, static_cast<int>(slices.size()), **output));
+    std::ranges::move(certify_slices(result.get_job().job, list_certificates(result.get_slices()),
+                                     last.get_job().get_problem()),
+                      std::back_inserter(slices));
   }
-  if ((*output)->needs_diagnostics()) {
-    RETURN_IF_ERROR(write_diagnostics(*result, thread_count, **output));
-  }
-  Result<nlohmann::json> summary = (*output)->finish(certificates);
-  if (summary) summary->update({{"run_id", run.get_id()}, {"slice_count", certificates.size()}});
+  Result<nlohmann::json> summary = (*output)->finish(slices);
+  if (summary)
+    summary->update({{"run_id", last.get_run().get_id()}, {"slice_count", slices.size()}});
   return summary;
 }
 

@@ -102,6 +102,7 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
     status["error_bound"] =
         std::max(status["error_bound"].get<double>(), certificate.error_bound());
   }
+  if (job.job.inherited_error_bound() > 0) status["own_error_bound"] = status["error_bound"];
   if (run.failure) {
     status["error"] = {{"code", run.failure->code()}, {"message", run.failure->message()}};
   }
@@ -118,7 +119,12 @@ Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& op
       ResultOutput::create(options, {job, model->get(), "", problem.slice_count()});
   RETURN_IF_ERROR(output);
   RETURN_IF_ERROR(write_serial_states(**model, problem, options.steps, **output));
-  return (*output)->finish({});
+  // A serial solve has no jump, so its only error is the inherited one.
+  std::vector<pb::Certificate> certificates(
+      job.job.inherited_error_bound() > 0 ? problem.slice_count() : 0);
+  for (int index = 0; index < std::ssize(certificates); ++index)
+    certificates[index].set_slice_index(index);
+  return (*output)->finish(certify_slices(job.job, certificates, problem));
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
@@ -151,7 +157,8 @@ Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& 
   RETURN_IF_ERROR(writer.flush());
   nlohmann::json status = format_in_process_run(job, *run);
   if (run->failure) return status;
-  const Result<nlohmann::json> summary = (*output)->finish(run->certificates);
+  const Result<nlohmann::json> summary =
+      (*output)->finish(certify_slices(job.job, run->certificates, problem));
   RETURN_IF_ERROR(summary);
   status.update(*summary);
   return status;

@@ -67,12 +67,10 @@ Result<RegionRanges> NetcdfSelection::parse_region() const {
     const std::vector<std::string> sides = split_text(text, '=');
     const std::vector<std::string> limits = split_text(sides.size() == 2 ? sides[1] : "", ':');
     if (limits.empty() || limits.size() > 2 || text.ends_with(':') ||
-        !(parse_limit(limits.front()) <= parse_limit(limits.back()))) {
+        std::isunordered(parse_limit(limits.front()), parse_limit(limits.back()))) {
       return make_error(
           ErrorCode::kInvalidArgument,
-          "--region has the range {:?}; expected NAME=NUMBER, or NAME=MINIMUM:MAXIMUM "
-          "with MINIMUM <= MAXIMUM",
-          text);
+          "--region has the range {:?}; expected NAME=NUMBER, or NAME=MINIMUM:MAXIMUM", text);
     }
     pb::OutputRange& range = *ranges.Add();
     range.set_key(sides[0]);

@@ -8,6 +8,7 @@
 #include "cli/support/interrupt.h"
 #include "common/limits.h"
 #include "job/job_json.h"
+#include "scheme/certificate/inherited_error.h"
 
 namespace parareal::cli {
 namespace {
@@ -48,7 +49,34 @@ std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_
   return text;
 }
 
+// The selected steps of each available slice.
+std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selection,
+                                                      const ResultSource& source) {
+  std::vector<std::vector<int64_t>> steps;
+  const auto add_run = [&](const pb::Problem& problem, int slice_count) {
+    for (int index = 0; index < slice_count; ++index)
+      steps.push_back(selection.list_steps(problem, index));
+  };
+  for (const netcdf::EarlierRun& run : source.earlier_runs)
+    add_run(run.problem, run.problem.slice_count());
+  add_run(source.job.get_problem(), source.slice_count);
+  return steps;
+}
+
 }  // namespace
+
+std::vector<netcdf::CertifiedSlice> certify_slices(const pb::Job& job,
+                                                   std::span<const pb::Certificate> certificates,
+                                                   const pb::Problem& target_problem) {
+  const std::vector<double> bounds =
+      compute_total_error_bounds(job.problem(), job.inherited_error_bound(), certificates);
+  std::vector<netcdf::CertifiedSlice> slices(certificates.size());
+  for (int index = 0; index < std::ssize(slices); ++index) {
+    slices[index] = {certificates[index], get_end_step_index(job.problem(), index),
+                     convert_error_bound(bounds[index], job.problem(), target_problem)};
+  }
+  return slices;
+}
 
 void OutputOptions::add_options(Command& command) {
   command.add_option("--output", netcdf_path, "Write this CF NetCDF file")
@@ -82,6 +110,12 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   RETURN_IF_ERROR(options.steps.validate(problem));
   std::unique_ptr<ResultOutput> output(new ResultOutput(options));
   output->state_count_ = options.steps.count_steps(problem, source.slice_count);
+  output->slice_count_ = source.slice_count;
+  for (const netcdf::EarlierRun& run : source.earlier_runs) {
+    RETURN_IF_ERROR(options.steps.validate(run.problem));
+    output->state_count_ += options.steps.count_steps(run.problem, run.problem.slice_count());
+    output->slice_count_ += run.problem.slice_count();
+  }
   if (options.steps.step_index && output->state_count_ == 0) {
     return make_error(ErrorCode::kConflict, "--step={} lies after the {} slices that are saved",
                       *options.steps.step_index, source.slice_count);
@@ -93,7 +127,6 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   if (!options.raw_directory.empty()) RETURN_IF_ERROR(output->open_raw_directory(source));
   if (!options.netcdf_path.empty()) RETURN_IF_ERROR(output->open_netcdf_files(source));
   if (!output->needs_states()) output->state_count_ = 0;
-  output->slice_count_ = source.slice_count;
   return output;
 }
 
@@ -139,31 +172,30 @@ Result<void> ResultOutput::append_diagnostics(std::span<const double> diagnostic
   return {};
 }
 
-Result<nlohmann::json> ResultOutput::finish(std::span<const pb::Certificate> certificates) {
+Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSlice> slices) {
   CHECK(appended_count_ == state_count_, "appended_count={} but state_count={}", appended_count_,
         state_count_);
   progress_.reset();
-  RETURN_IF_ERROR(finish_netcdf_files(certificates));
+  RETURN_IF_ERROR(finish_netcdf_files(slices));
   if (raw_directory_) {
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
   }
   summary_["state_count"] = state_count_;
   summary_["partial"] = !partial_label_.empty();
-  if (!certificates.empty()) {
-    if (needs_states()) certificates = certificates.first(last_slice_index_ + 1);
+  if (!slices.empty()) {
+    if (needs_states()) slices = slices.first(last_slice_index_ + 1);
     summary_["error_bound"] =
-        std::ranges::max(certificates, {}, &pb::Certificate::error_bound).error_bound();
+        std::ranges::max(slices, {}, &netcdf::CertifiedSlice::error_bound).error_bound;
   }
   return summary_;
 }
 
 Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   std::set<std::string> file_names;
-  for (int index = 0; index < source.slice_count; ++index) {
-    for (const int64_t step : options_.steps.list_steps(source.job.get_problem(), index)) {
-      file_names.insert(get_file_name(index, step));
-    }
+  const auto steps_by_slice = list_steps_by_slice(options_.steps, source);
+  for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
+    for (const int64_t step : steps_by_slice[index]) file_names.insert(get_file_name(index, step));
   }
   Result<std::unique_ptr<RawDirectory>> directory =
       RawDirectory::create(options_.raw_directory, file_names);
@@ -174,6 +206,7 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
 
 Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
   const pb::Problem& problem = source.job.get_problem();
+  const pb::Job& job = source.job.job;
   RETURN_IF_ERROR(options_.protect_inputs(source.job));
   const auto series_list =
       options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
@@ -182,27 +215,35 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
     Result<std::vector<ModelField>> fields = source.model->describe_fields();
     RETURN_IF_ERROR(fields);
     const fs::path path = options_.netcdf_path;
-    Result<SeriesFile> file =
-        SeriesFile::create(netcdf_files_.empty() ? path : get_second_path(path),
-                           {.problem = problem,
-                            .fields = *std::move(fields),
-                            .step_duration_s = source.model->get_info().step_duration_s,
-                            .title = source.job.job.name(),
-                            .job_json = format_job(source.job.job).dump(),
-                            .run_id = source.run_id,
-                            .is_partial = source.is_partial,
-                            .series = series},
-                           options_.netcdf_selection);
+    Result<SeriesFile> file = SeriesFile::create(
+        netcdf_files_.empty() ? path : get_second_path(path),
+        {.problem = problem,
+         .fields = *std::move(fields),
+         .step_duration_s = source.model->get_info().step_duration_s,
+         .title = job.name(),
+         .job_json = format_job(job).dump(),
+         .run_id = source.run_id,
+         .is_partial = source.is_partial,
+         .series = series,
+         .earlier_runs = source.earlier_runs,
+         .predecessor_run_id = job.predecessor_run_id(),
+         .inherited_error_bound = job.has_inherited_error_bound()
+                                      ? std::optional(job.inherited_error_bound())
+                                      : std::nullopt},
+        options_.netcdf_selection);
     RETURN_IF_ERROR(file);
     netcdf_files_.emplace(series, *std::move(file));
   }
-  if (!netcdf_files_.contains(netcdf::Series::kStates)) assembler_.emplace(problem);
+  if (netcdf_files_.contains(netcdf::Series::kStates)) return {};
+  std::vector<pb::Problem> problems(source.earlier_runs.size() + 1, problem);
+  std::ranges::transform(source.earlier_runs, problems.begin(), &netcdf::EarlierRun::problem);
+  assembler_.emplace(std::move(problems));
   return {};
 }
 
-Result<void> ResultOutput::finish_netcdf_files(std::span<const pb::Certificate> certificates) {
+Result<void> ResultOutput::finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices) {
   for (const auto& [series, file] : netcdf_files_) {
-    RETURN_IF_ERROR(file.writer->finish(certificates));
+    RETURN_IF_ERROR(file.writer->finish(slices));
     summary_["output"] = options_.netcdf_path;
     if (series == netcdf::Series::kStates) continue;
     summary_[get_series_name(series)] = {{"output", file.path},

@@ -14,6 +14,7 @@
 #include "cli/support/command_line.h"
 #include "cli/support/progress_bars.h"
 #include "netcdf/result_writer.h"
+#include "scheme/output/chain_assembler.h"
 
 namespace parareal::cli {
 
@@ -25,6 +26,7 @@ struct OutputOptions {
 
   // Adds --raw, --output, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);
+  bool needs_model() const { return !netcdf_path.empty() || !steps.is_default(); }
   // Only a single step is useful without a destination.
   Result<void> require_destination() const;
   // Fails if the output would replace an input file of `job`.
@@ -32,7 +34,7 @@ struct OutputOptions {
 };
 
 struct StateRecord {
-  int slice_index;
+  int slice_index;  // Counts the slices of the earlier runs too.
   int64_t step_index;
   std::vector<double> values;
   Digest digest;
@@ -51,7 +53,13 @@ struct ResultSource {
   std::string run_id;    // Empty unless a cluster computed the result.
   int slice_count;       // Of the slices that are available.
   bool is_partial = false;
+  std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
 };
+
+// Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.
+std::vector<netcdf::CertifiedSlice> certify_slices(const pb::Job& job,
+                                                   std::span<const pb::Certificate> certificates,
+                                                   const pb::Problem& target_problem);
 
 // Nothing appears at the destinations before `finish`.
 class ResultOutput {
@@ -70,21 +78,21 @@ class ResultOutput {
   // Call it for every available slice in order, with no values for a slice that has none.
   Result<void> append_diagnostics(std::span<const double> diagnostics);
 
-  // `certificates` are those of the available slices; a serial solve has none. Returns a summary.
-  Result<nlohmann::json> finish(std::span<const pb::Certificate> certificates);
+  // `slices` are the available ones; an exact solve needs none. Returns a summary.
+  Result<nlohmann::json> finish(std::span<const netcdf::CertifiedSlice> slices);
 
  private:
   explicit ResultOutput(OutputOptions options) : options_(std::move(options)) {}
 
   Result<void> open_raw_directory(const ResultSource& source);
   Result<void> open_netcdf_files(const ResultSource& source);
-  Result<void> finish_netcdf_files(std::span<const pb::Certificate> certificates);
+  Result<void> finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices);
   std::string get_file_name(int slice_index, int64_t step_index) const;
 
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
   std::map<netcdf::Series, SeriesFile> netcdf_files_;
-  std::optional<RecordAssembler> assembler_;
+  std::optional<ChainAssembler> assembler_;
   int slice_count_ = 0;
   int assembled_count_ = 0;
   std::string partial_label_;

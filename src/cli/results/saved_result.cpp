@@ -43,9 +43,9 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
                       "run {} has problem_sha256={}; it was submitted with {}", run.get_id(),
                       problem_sha256, options.problem_sha256);
   }
-  Result<LoadedJob> job = download_job(run, result.status_);
+  Result<pb::Job> job = parse_stored_job(result.status_);
   RETURN_IF_ERROR(job);
-  result.job_ = *std::move(job);
+  result.job_.job = *std::move(job);
   Result<std::vector<SavedSlice>> slices =
       list_checked_slices(run, result.job_.get_problem(), !result.is_partial());
   RETURN_IF_ERROR(slices);
@@ -53,14 +53,34 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   return result;
 }
 
-Result<void> SavedResult::load_model(int solver_count) {
+Result<void> SavedResult::download_inputs() {
+  if (!job_.arrays.empty()) return {};
+  Result<LoadedJob> job = download_job(run_, status_);
+  RETURN_IF_ERROR(job);
+  job_.source = job->source;
+  job_.arrays = std::move(job->arrays);
+  return {};
+}
+
+Result<void> SavedResult::start_solvers(int solver_count) {
+  RETURN_IF_ERROR(download_inputs());
   Result<std::unique_ptr<SolverPool>> solvers = SolverPool::start(job_, solver_count);
   RETURN_IF_ERROR(solvers);
   solvers_ = *std::move(solvers);
+  return {};
+}
+
+Result<void> SavedResult::load_model() {
+  RETURN_IF_ERROR(download_inputs());
   Result<std::unique_ptr<ModelInstance>> model = create_model(job_);
   RETURN_IF_ERROR(model);
   model_ = *std::move(model);
   return {};
+}
+
+void SavedResult::unload_model() {
+  model_.reset();
+  job_.arrays.clear();
 }
 
 int SavedResult::get_thread_count(bool is_solving) const {

@@ -27,17 +27,22 @@ class SavedResult {
   // with kModelFailure if it failed or was cancelled. Applies the checks of run_checks.h.
   static Result<SavedResult> open(const RemoteRun& run, const ReadOptions& options);
 
-  // Creates the run's model, and `solver_count` processes for get_solvers. Fails unless this host
-  // has the run's version of the fine solver.
-  Result<void> load_model(int solver_count);
+  // Starts the processes of get_solvers, under the conditions of SolverPool::start.
+  Result<void> start_solvers(int solver_count);
+  void stop_solvers() { solvers_.reset(); }
+  // Fails unless this host has the run's version of the fine solver.
+  Result<void> load_model();
+  // Also frees the job's inputs, which only a model needs.
+  void unload_model();
 
+  const RemoteRun& get_run() const { return run_; }
   const LoadedJob& get_job() const { return job_; }
   const std::vector<SavedSlice>& get_slices() const { return slices_; }
   bool is_partial() const { return status_.at("state") != "complete"; }
   // How many slices to process at once: states of any size then fit in a bounded memory.
   int get_thread_count(bool is_solving) const;
 
-  // Null before load_model.
+  // Null unless the model is loaded.
   ModelInstance* get_model() const { return model_.get(); }
   SolverPool& get_solvers() const { return *solvers_; }
 
@@ -50,6 +55,8 @@ class SavedResult {
  private:
   SavedResult(RemoteRun run, ReadOptions options)
       : run_(std::move(run)), options_(std::move(options)) {}
+
+  Result<void> download_inputs();
 
   RemoteRun run_;
   ReadOptions options_;

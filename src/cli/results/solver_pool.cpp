@@ -21,6 +21,8 @@ struct RequestHeader {
 };
 
 Result<void> serve_requests(LoadedJob job, int socket) {
+  // The pools of a chain's later runs need no memory until their first request.
+  if (char byte = 0; recv(socket, &byte, 1, MSG_PEEK) == 0) return {};
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   if (!model) return {};  // The parent creates the model too, and reports the error once.
   std::vector<double> state((*model)->get_info().value_count);
@@ -76,7 +78,9 @@ Result<std::unique_ptr<SolverPool>> SolverPool::start(const LoadedJob& job, int 
 }
 
 SolverPool::~SolverPool() {
-  idle_sockets_.clear();  // At end of file, each child destroys its model and exits.
+  // At end of file, each child destroys its model and exits. Closing a socket would not do, because
+  // the children of a later pool have copies of it.
+  for (const FileDescriptor& socket : idle_sockets_) shutdown(socket.get(), SHUT_RDWR);
   for (const pid_t pid : pids_) waitpid(pid, nullptr, 0);
 }
 

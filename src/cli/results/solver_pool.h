@@ -16,10 +16,12 @@ namespace parareal::cli {
 
 class SolverPool {
  public:
-  // Call it while this process has one thread and no model instance.
+  // Call it while this process has one thread, and before it creates any model.
   static Result<std::unique_ptr<SolverPool>> start(const LoadedJob& job, int process_count);
   SolverPool(const SolverPool&) = delete;
   ~SolverPool();
+
+  int get_process_count() const { return static_cast<int>(pids_.size()); }
 
   // Thread-safe; blocks while all processes are busy.
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);

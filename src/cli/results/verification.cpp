@@ -4,6 +4,7 @@
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
 #include "scheme/certificate/certificate_chain.h"
+#include "scheme/certificate/inherited_error.h"
 #include "scheme/output/packing.h"
 #include "scheme/output/record_assembler.h"
 #include "scheme/output/region.h"
@@ -156,7 +157,8 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
 
 Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOptions& options) {
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
-  RETURN_IF_ERROR(result.load_model(options.recomputes_outputs ? thread_count : 0));
+  if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
+  RETURN_IF_ERROR(result.load_model());
   const pb::Problem& problem = result.get_job().get_problem();
   std::vector<double> serial_state(result.get_model()->get_info().value_count);
   RETURN_IF_ERROR(result.get_model()->write_initial_state(serial_state));
@@ -192,6 +194,13 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
                         {"partial", result.is_partial()},
                         {"tolerance", problem.tolerance()},
                         {"error_bound", error_bound}};
+  if (const double inherited_bound = result.get_job().job.inherited_error_bound();
+      inherited_bound > 0 && slice_count > 0) {
+    report["own_error_bound"] = error_bound;
+    report["error_bound"] =
+        compute_total_error_bounds(problem, inherited_bound, list_certificates(result.get_slices()))
+            .back();
+  }
   if (!true_errors.empty()) {
     report["true_error"] = std::ranges::max(true_errors);
     report["slice_true_errors"] = true_errors;

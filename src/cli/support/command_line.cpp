@@ -33,6 +33,13 @@ Result<ExitCode> run_action(const Action& action) {
     return make_error(ErrorCode::kIo, "{}", error.what());
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kInvalidArgument, "unexpected JSON content: {}", error.what());
+  } catch (const std::bad_alloc&) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the client is out of memory; raise its limit, or use fewer jobs at once, "
+                      "--member or a lower --parallel");
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kResourceExhausted, "the client has reached a system limit: {}",
+                      error.what());
   }
 }
 

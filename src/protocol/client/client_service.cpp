@@ -1,10 +1,14 @@
 #include "protocol/client/client_service.h"
 
+#include <fmt/ranges.h>
+
 #include <memory>
 
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/pending_blob.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/model_versions.h"
 #include "protocol/slices/slice_replicator.h"
 
@@ -60,6 +64,9 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kDeleteRun:
       return delete_run(request, std::move(handler));
     case pb::ClientRequest::kDequeueRun:
+      if (request.dequeue_run().has_node_fault() || request.dequeue_run().has_refusal()) {
+        return decline_start(request.dequeue_run(), std::move(handler));
+      }
       return dequeue_run(request, std::move(handler));
     case pb::ClientRequest::kTakeStartRequests:
       return handler(take_start_requests());
@@ -113,6 +120,43 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
   distribute_inputs(context_, value, handle_inputs);
 }
 
+// The holders ask the owner of slice 0 to start a run, so declining that slice moves the start.
+void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
+                                  ResponseHandler handler) {
+  const auto handle_run = [this, request,
+                           handler = std::move(handler)](pb::ClientResponse response) {
+    if (!response.run().is_queued()) return handler(std::move(response));
+    const std::string& run_id = request.run_id();
+    const auto failed_names =
+        confirm_slice_failure(context_.membership, run_id, response.run().job().problem(), 0);
+    if (request.has_refusal() && failed_names) {
+      pb::ClientRequest failure_request;
+      failure_request.mutable_dequeue_run()->set_run_id(run_id);
+      *failure_request.mutable_dequeue_run()->mutable_failure() = make_failure(
+          "invalid_continuation",
+          fmt::format("the nodes {} refuse the job with its predecessor's final state: {}",
+                      fmt::join(*failed_names, ", "), request.refusal()));
+      return dequeue_run(failure_request, handler);
+    }
+    const pb::DeclinedSlice* published =
+        find_declined_slice(context_.membership.get_self(), run_id, 0);
+    pb::DeclinedSlice decline;
+    decline.set_run_id(run_id);
+    decline.set_decline_count(published ? published->decline_count() + 1 : 1);
+    decline.set_has_worker_died(request.has_refusal());
+    decline.set_stall_cause(
+        fmt::format("node {} could not start the run: {:.300}", context_.runtime.get_name(),
+                    request.has_refusal() ? request.refusal() : request.node_fault()));
+    context_.runtime.write_log(LogLevel::kWarning, "run_id={}: {}", run_id, decline.stall_cause());
+    context_.health.decline_slice(std::move(decline));
+    handler(std::move(response));
+  };
+  pb::ClientRequest job_request;
+  job_request.mutable_get_run()->set_run_id(request.run_id());
+  job_request.mutable_get_run()->set_include_job(true);
+  route_request(context_, request.run_id(), job_request, handle_run);
+}
+
 pb::ClientResponse ClientService::take_start_requests() {
   pb::ClientResponse response;
   for (const std::string& run_id : std::exchange(start_request_run_ids_, {})) {
@@ -157,8 +201,8 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   }
   // Answers before the attempt expires, so that the client's retry keeps a recomputation going.
   const auto pending_handler = std::make_shared<ResponseHandler>(handler);
-  Error error = make_error(ErrorCode::kUnavailable, "blob sha256={} is being fetched or recomputed",
-                           format_hex(digest));
+  Error error = make_error(ErrorCode::kUnavailable, "blob sha256={} {}", format_hex(digest),
+                           kPendingBlobDescription);
   if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
     error.message += ", and cannot be replayed if every copy is lost: " + failure->message();
   }

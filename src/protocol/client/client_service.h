@@ -23,6 +23,7 @@ class ClientService {
  private:
   void delete_run(const pb::ClientRequest& request, ResponseHandler handler);
   void dequeue_run(const pb::ClientRequest& request, ResponseHandler handler);
+  void decline_start(const pb::ClientRequest::DequeueRun& request, ResponseHandler handler);
   pb::ClientResponse take_start_requests();
   void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
   void copy_blob(const pb::RunStatus& run, const Digest& digest, const ResponseHandler& handler);

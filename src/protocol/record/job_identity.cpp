@@ -4,6 +4,7 @@
 #include <string>
 
 #include "scheme/model/model_instance.h"
+#include "scheme/output/interval.h"
 
 namespace parareal {
 namespace {
@@ -23,6 +24,10 @@ std::string serialize_submitted_fields(const pb::Job& job,
   pb::Problem& problem = *copy.mutable_problem();
   copy.clear_predecessor_run_id();
   copy.clear_awaits_predecessor();
+  copy.clear_inherited_error_bound();
+  copy.clear_inherits_output();
+  copy.clear_inherits_edges();
+  copy.clear_is_sampling_explicit();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
   problem.set_step_count(original.step_count());
@@ -45,6 +50,27 @@ std::string serialize_submitted_fields(const pb::Job& job,
   return copy.SerializeAsString();
 }
 
+// Release 156272f sampled daily by default, and inherited neither [output] nor the open edges.
+// Where `job` leaves these to a default, the stored run's value stands for it.
+pb::Job apply_stored_defaults(pb::Job job, const pb::Job& stored_job) {
+  const pb::Problem& stored = stored_job.problem();
+  pb::Problem& problem = *job.mutable_problem();
+  if (problem.output_request().has_sampling() && !job.is_sampling_explicit() &&
+      !stored_job.is_sampling_explicit() &&
+      format_interval(stored.output_request().sampling()) == "1 day") {
+    *problem.mutable_output_request()->mutable_sampling() = stored.output_request().sampling();
+  }
+  if (stored_job.has_inherited_error_bound()) return job;
+  if (job.inherits_output() && !stored.has_output_request()) problem.clear_output_request();
+  for (pb::ModelInput& input : *problem.mutable_model()->mutable_inputs()) {
+    if (!job.inherits_edges() || input.name() != "boundary_temperature") continue;
+    for (const pb::ModelInput& stored_input : stored.model().inputs()) {
+      if (stored_input.name() == input.name()) *input.mutable_blob() = stored_input.blob();
+    }
+  }
+  return job;
+}
+
 }  // namespace
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
@@ -61,8 +87,8 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   }
   const std::string stored_fields = serialize_submitted_fields(stored_job, {}, ignored_input_names);
   ignored_input_names.merge(find_added_input_names(stored_job.problem()));
-  return serialize_submitted_fields(submission.job(), added_keys, ignored_input_names) ==
-         stored_fields;
+  return serialize_submitted_fields(apply_stored_defaults(submission.job(), stored_job), added_keys,
+                                    ignored_input_names) == stored_fields;
 }
 
 }  // namespace parareal

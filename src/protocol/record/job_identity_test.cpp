@@ -41,5 +41,40 @@ TEST(JobIdentityTest, DerivedInputIsIgnoredOnlyIfTheStoredJobPredatesIt) {
   EXPECT_FALSE(is_same_job(submission, stored_job));
 }
 
+TEST(JobIdentityTest, DefaultSamplingMatchesAStoredDefault) {
+  pb::Job stored_job;
+  pb::OutputInterval& sampling =
+      *stored_job.mutable_problem()->mutable_output_request()->mutable_sampling();
+  sampling.set_count(1);
+  pb::ClientRequest::Submit submission;
+  *submission.mutable_job() = stored_job;
+  sampling.set_unit(pb::OutputInterval::UNIT_DAY);
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+  stored_job.set_is_sampling_explicit(true);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  stored_job.clear_is_sampling_explicit();
+  submission.mutable_job()->set_is_sampling_explicit(true);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+}
+
+TEST(JobIdentityTest, InheritedOutputAndEdgesAreIgnoredOnlyIfTheStoredJobPredatesThem) {
+  pb::Job stored_job;
+  pb::ModelInput& input = *stored_job.mutable_problem()->mutable_model()->add_inputs();
+  input.set_name("boundary_temperature");
+  pb::ClientRequest::Submit submission;
+  pb::Job& job = *submission.mutable_job() = stored_job;
+  input.mutable_blob()->set_digest("all edges");
+  job.set_inherited_error_bound(1e-4);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  job.set_inherits_edges(true);
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+  job.mutable_problem()->mutable_output_request()->mutable_snapshots()->set_count(5);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  job.set_inherits_output(true);
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+  stored_job.set_inherited_error_bound(0);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+}
+
 }  // namespace
 }  // namespace parareal

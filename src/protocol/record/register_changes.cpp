@@ -26,6 +26,8 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
   }
   *job.mutable_problem() = request.problem();
   job.clear_awaits_predecessor();
+  if (job.has_inherited_error_bound())
+    job.set_inherited_error_bound(request.inherited_error_bound());
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
+#include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
@@ -94,6 +95,20 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
     status.add_record_holder_names(holder.name());
 }
 
+void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
+  const pb::Job& job = state.get_job();
+  if (job.inherited_error_bound() == 0) return;
+  std::vector<pb::Certificate> certificates(status.accepted_count());
+  for (size_t index = 0; index < certificates.size(); ++index) {
+    certificates[index] = state.get_slices()[index].certificate();
+  }
+  const std::vector<double> bounds =
+      compute_total_error_bounds(job.problem(), job.inherited_error_bound(), certificates);
+  status.set_own_error_bound(status.error_bound());
+  status.set_error_bound(bounds.empty() ? job.inherited_error_bound() : bounds.back());
+  status.mutable_total_error_bounds()->Assign(bounds.end() - status.slices_size(), bounds.end());
+}
+
 }  // namespace
 
 pb::RunStatus make_run_status(const Membership& membership, const RecordState& state,
@@ -137,6 +152,7 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
     }
   }
   status.set_node_reference_count(reference_count);
+  add_inherited_error(state, status);
   if (step_count > 0) status.set_work_ratio(work / step_count);
   return status;
 }

@@ -136,6 +136,20 @@ Result<void> check_records_exist(const pb::Problem& problem) {
 
 }  // namespace
 
+void apply_default_sampling(const PararealModelInfo& info, pb::Problem& problem) {
+  if (!problem.output_request().has_means() || problem.output_request().has_sampling()) return;
+  const bool is_daily = info.permits_daily_sampling != 0 && info.step_duration_s <= kSecondsPerDay;
+  pb::OutputInterval& sampling = *problem.mutable_output_request()->mutable_sampling();
+  sampling.set_unit(is_daily ? pb::OutputInterval::UNIT_DAY : pb::OutputInterval::UNIT_STEP);
+  sampling.set_count(1);
+}
+
+bool may_have_default_sampling(const pb::OutputRequest& request) {
+  const std::string sampling = format_interval(request.sampling());
+  return request.means().unit() >= pb::OutputInterval::UNIT_MONTH &&
+         (sampling == "1 day" || sampling == "1 step");
+}
+
 Result<void> complete_output_plan(const std::vector<ModelField>& fields, double step_duration_s,
                                   pb::Problem& problem) {
   problem.clear_output_plan();
@@ -148,7 +162,8 @@ Result<void> complete_output_plan(const std::vector<ModelField>& fields, double 
   *plan.mutable_boxes() = region->boxes;
   *plan.mutable_clock() = *clock;
   RETURN_IF_ERROR(validate_intervals(problem));
-  RETURN_IF_ERROR(check_records_exist(problem));
+  // A short continuation may lie between two records of its chain.
+  if (problem.first_step_index() == 0) RETURN_IF_ERROR(check_records_exist(problem));
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
     const int64_t size_bytes = get_diagnostics_size_bytes(problem, slice_index);
     if (size_bytes > kMaxBlobSizeBytes) {

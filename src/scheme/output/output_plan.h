@@ -18,6 +18,11 @@ struct PlannedRecord {
   int64_t sample_count;  // In this slice; at least 1.
 };
 
+// Gives means without output.sampling one sample per step, or per day if the model permits it.
+void apply_default_sampling(const PararealModelInfo& info, pb::Problem& problem);
+// Whether that could have given the sampling of `request`.
+bool may_have_default_sampling(const pb::OutputRequest& request);
+
 // Sets problem.output_plan if the problem has an output request, which it validates.
 Result<void> complete_output_plan(const std::vector<ModelField>& fields, double step_duration_s,
                                   pb::Problem& problem);

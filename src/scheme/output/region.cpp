@@ -37,8 +37,17 @@ bool contains_value(const pb::OutputRange& range, double value, bool is_longitud
 
 Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::OutputRange& range,
                                     std::string_view key_prefix) {
+  const bool is_longitude = coordinate.standard_name == "longitude";
+  pb::OutputRange limits = range;
+  // An eastern limit below the western one denotes a region across the date line.
+  if (is_longitude && range.maximum() < range.minimum()) limits.set_maximum(range.maximum() + 360);
+  if (limits.maximum() < limits.minimum()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}{}=[{}, {}] is invalid; expected minimum <= maximum", key_prefix,
+                      range.key(), range.minimum(), range.maximum());
+  }
   const auto is_selected = [&](double value) {
-    return contains_value(range, value, coordinate.standard_name == "longitude");
+    return contains_value(limits, value, is_longitude);
   };
   const std::vector<double>& values = coordinate.values;
   const auto begin = std::ranges::find_if(values, is_selected);
@@ -46,11 +55,14 @@ Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::Outp
   if (begin != end && std::none_of(end, values.end(), is_selected)) {
     return IndexRange{begin - values.begin(), end - begin};
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}{}=[{}, {}] selects {}; expected consecutive values of the {} from {} to {}",
-                    key_prefix, range.key(), range.minimum(), range.maximum(),
-                    begin == end ? "no value" : "disjoint ranges", values.size(), values.front(),
-                    values.back());
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{}{}=[{}, {}] selects {}; expected consecutive values of the {} from {} to {}{}", key_prefix,
+      range.key(), range.minimum(), range.maximum(), begin == end ? "no value" : "disjoint ranges",
+      values.size(), values.front(), values.back(),
+      is_longitude && begin != end
+          ? ", or a model.region.longitude whose limits lie outside the range"
+          : "");
 }
 
 // Adds the missing coordinates of the selected dimensions to `fields`.

@@ -104,6 +104,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   const Result<std::vector<ModelField>> fields = model.describe_fields();
   RETURN_IF_ERROR(fields);
   RETURN_IF_ERROR(set_state_layout(*fields, model.get_info().value_count, problem));
+  apply_default_sampling(model.get_info(), problem);
   RETURN_IF_ERROR(complete_output_plan(*fields, model.get_info().step_duration_s, problem));
   set_budgets(problem.scheme().upfront_budget(), problem);
   return {};

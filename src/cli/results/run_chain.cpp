@@ -1,0 +1,171 @@
+#include "cli/results/run_chain.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "job/output_json.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kMaxSolverCount = 256;  // Of all runs together, unless there are more runs.
+
+struct RunDescription {
+  netcdf::EarlierRun run;
+  json layout;  // What all runs of one file must share, by a name for messages.
+};
+
+json describe_series(const pb::Problem& problem, std::span<const netcdf::Series> series_list) {
+  const json request = format_output_request(problem.output_request());
+  json layout = json::object();
+  for (const netcdf::Series series : series_list) {
+    if (series == netcdf::Series::kStates) continue;
+    const std::string name(get_series_name(series));
+    layout["output." + name] = request.value(name, "");
+    for (const pb::OutputBox& box : problem.output_plan().boxes()) {
+      layout["output.region"].push_back(format_hex(box.SerializeAsString()));
+    }
+  }
+  return layout;
+}
+
+Result<RunDescription> describe_run(SavedResult& result,
+                                    std::span<const netcdf::Series> series_list,
+                                    const OutputOptions& options) {
+  const pb::Problem& problem = result.get_job().get_problem();
+  RunDescription description{{result.get_run().get_id(), problem, 0, 0}, json::object()};
+  if (!options.needs_model()) return description;
+  RETURN_IF_ERROR(result.load_model());
+  const Result<std::vector<ModelField>> fields = result.get_model()->describe_fields();
+  description.run.step_duration_s = result.get_model()->get_info().step_duration_s;
+  result.unload_model();
+  RETURN_IF_ERROR(fields);
+  if (options.netcdf_path.empty()) return description;
+
+  description.layout = describe_series(problem, series_list);
+  const std::vector<std::string> names = options.netcdf_selection.list_variable_names();
+  for (const ModelField& field : *fields) {
+    if (field.role == PARAREAL_FIELD_START_TIME) {
+      if (!field.values.empty()) description.run.start_time_s = field.values.front();
+      description.layout["the start date"] = field.units;
+    } else if (field.role != PARAREAL_FIELD_INTEGRAL || names.empty() ||
+               std::ranges::count(names, field.name) > 0) {
+      description.layout["the field " + field.name] = {field.units, field.shape,
+                                                       format_hex(compute_digest(field.values))};
+    }
+  }
+  return description;
+}
+
+Result<void> check_layouts(const RunDescription& earlier, const RunDescription& later) {
+  for (const auto& [name, value] : later.layout.items()) {
+    if (earlier.layout.value(name, json()) == value) continue;
+    return make_error(ErrorCode::kConflict,
+                      "{0} differs between run {1} and its continuation {2}; expected --chain-from "
+                      "{2}, or a --series or --variables that both share",
+                      name, earlier.run.run_id, later.run.run_id);
+  }
+  return {};
+}
+
+// Empty at the first run that `options` selects.
+Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
+                                                    const ChainOptions& options,
+                                                    const ReadOptions& read_options) {
+  const std::string& run_id = result.get_run().get_id();
+  const std::string& predecessor_id = result.get_job().job.predecessor_run_id();
+  if (options.first_run_id.empty() ? !options.includes_all_runs || predecessor_id.empty()
+                                   : boost::iequals(options.first_run_id, run_id)) {
+    return std::optional<SavedResult>();
+  }
+  if (predecessor_id.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--chain-from={} is not in the chain, which starts with run {}",
+                      options.first_run_id, run_id);
+  }
+  const Result<RemoteRun> run = RemoteRun::create(result.get_run().get_client(), predecessor_id);
+  RETURN_IF_ERROR(run);
+  Result<SavedResult> predecessor = SavedResult::open(*run, {true, read_options.parallelism, ""});
+  if (predecessor ? predecessor->is_partial() : predecessor.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kConflict,
+                      "run {0}, which run {1} continues, is {2}; --chain-from {1} starts after it",
+                      predecessor_id, run_id, predecessor ? "not complete" : "deleted or unknown");
+  }
+  RETURN_IF_ERROR(predecessor);
+  const pb::Problem& earlier = predecessor->get_job().get_problem();
+  const int64_t end_step_index = earlier.first_step_index() + earlier.step_count();
+  if (const int64_t step_index = result.get_job().get_problem().first_step_index();
+      step_index != end_step_index) {
+    return make_error(ErrorCode::kConflict,
+                      "run {} has first_step={}; expected {}, the end of run {}", run_id,
+                      step_index, end_step_index, predecessor_id);
+  }
+  return std::optional(*std::move(predecessor));
+}
+
+Result<std::vector<SavedResult>> open_results(const RemoteRun& run, const ChainOptions& options,
+                                              const ReadOptions& read_options,
+                                              std::optional<int64_t> step_index) {
+  Result<SavedResult> last = SavedResult::open(run, read_options);
+  RETURN_IF_ERROR(last);
+  std::vector<SavedResult> results;
+  results.push_back(*std::move(last));
+  while (!step_index || *step_index < results.back().get_job().get_problem().first_step_index()) {
+    auto predecessor = open_predecessor(results.back(), options, read_options);
+    RETURN_IF_ERROR(predecessor);
+    std::optional<SavedResult> result = *std::move(predecessor);
+    if (!result) break;
+    if (step_index) results.clear();
+    results.push_back(*std::move(result));
+  }
+  std::ranges::reverse(results);
+  return results;
+}
+
+Result<std::vector<netcdf::EarlierRun>> describe_earlier_runs(std::span<SavedResult> results,
+                                                              const OutputOptions& options) {
+  if (results.size() == 1) return std::vector<netcdf::EarlierRun>();
+  const auto series_list = options.netcdf_selection.list_series(
+      results.back().get_job().get_problem(), !options.steps.is_default());
+  RETURN_IF_ERROR(series_list);
+  Result<RunDescription> later = describe_run(results.back(), *series_list, options);
+  RETURN_IF_ERROR(later);
+  std::vector<netcdf::EarlierRun> runs(results.size() - 1);
+  for (size_t index = runs.size(); index-- > 0;) {
+    Result<RunDescription> earlier = describe_run(results[index], *series_list, options);
+    RETURN_IF_ERROR(earlier);
+    RETURN_IF_ERROR(check_layouts(*earlier, *later));
+    runs[index] = earlier->run;
+    later = std::move(earlier);
+  }
+  return runs;
+}
+
+}  // namespace
+
+void ChainOptions::add_options(Command& command) {
+  command.add_flag("--chain", includes_all_runs, "Join the run with all runs that it continues")
+      .add_option("--chain-from", first_run_id, "As --chain, from the run with this ID on");
+}
+
+Result<RunChain> open_run_chain(const RemoteRun& run, const ChainOptions& chain_options,
+                                const ReadOptions& read_options,
+                                const OutputOptions& output_options) {
+  const StepSelection& steps = output_options.steps;
+  auto results = open_results(run, chain_options, read_options, steps.step_index);
+  RETURN_IF_ERROR(results);
+  const int max_solver_count =
+      steps.step_index ? 1 : std::max(1, kMaxSolverCount / static_cast<int>(results->size()));
+  for (SavedResult& result : *results) {
+    if (steps.is_default()) break;
+    RETURN_IF_ERROR(result.start_solvers(
+        std::min(max_solver_count, result.get_thread_count(/*is_solving=*/true))));
+  }
+  auto earlier_runs = describe_earlier_runs(*results, output_options);
+  RETURN_IF_ERROR(earlier_runs);
+  return RunChain{*std::move(results), *std::move(earlier_runs)};
+}
+
+}  // namespace parareal::cli

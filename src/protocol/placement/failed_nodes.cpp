@@ -1,0 +1,37 @@
+#include "protocol/placement/failed_nodes.h"
+
+#include "protocol/membership/node_health.h"
+#include "protocol/placement/placement.h"
+
+namespace parareal {
+namespace {
+
+constexpr size_t kMaxFailedNodeCount = 4;
+
+}  // namespace
+
+std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
+                                                              const std::string& run_id,
+                                                              const pb::Problem& problem,
+                                                              int slice_index) {
+  std::vector<std::string> failed_names;
+  bool has_untried_node = false;
+  bool has_live_untried_node = false;
+  for (const pb::Member* member : membership.get_roster()) {
+    const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
+    if (member == &membership.get_self() || (other && other->has_worker_died())) {
+      failed_names.push_back(member->name());
+    } else if (is_equipped(*member, problem)) {
+      has_untried_node = true;
+      has_live_untried_node |= membership.is_eligible(member->name());
+    }
+  }
+  // A faulty node that is cut off from the others must not fail the run alone.
+  if (failed_names.size() < kMaxFailedNodeCount &&
+      (failed_names.size() == 1 ? has_untried_node : has_live_untried_node)) {
+    return std::nullopt;
+  }
+  return failed_names;
+}
+
+}  // namespace parareal
