@@ -1,1 +1,1 @@
-parareal_add_component(gang DEPENDS parareal_transport)
+parareal_add_component(gang DEPENDS parareal_transport LAYERS mesh)

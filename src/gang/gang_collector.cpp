@@ -3,12 +3,13 @@
 #include <deque>
 #include <numeric>
 
-#include "gang/collector_links.h"
+#include "gang/coordinator_links.h"
 #include "gang/gathered_solve.h"
 #include "gang/hint_estimation.h"
 #include "gang/slow_member_detector.h"
 #include "gang/tile_balancer.h"
 #include "gang/tiling_description.h"
+#include "protocol/core/timing.h"
 #include "scheme/output/output_plan.h"
 #include "scheme/problem/task.h"
 #include "scheme/tiling/tile.h"
@@ -49,7 +50,7 @@ class Collector {
         session_socket_(session_socket),
         poller_(options.heartbeat_interval),
         links_(
-            settings, session_socket, options,
+            session_socket, options, poller_,
             {std::bind_front(&Collector::handle_frame, this),
              std::bind_front(&Collector::fail_attempt, this, pb::GangFailureReport::CAUSE_MEMBER)}),
         slow_member_detector_(
@@ -62,9 +63,9 @@ class Collector {
         initial_speeds_(settings.member_speeds().begin(), settings.member_speeds().end()) {}
 
   void run_event_loop() {
+    links_.start_attempt(settings_.attempt_id(), settings_.members());
+    poller_.watch_descriptor(session_socket_, EPOLLIN, [this] { read_session_socket(); });
     while (!has_session_ended_) {
-      if (!has_failed_) links_.watch_links(poller_);
-      poller_.watch_descriptor(session_socket_, POLLIN, [this] { read_session_socket(); });
       if (poller_.dispatch_events() && !has_failed_) handle_tick();
       if (has_failed_ || has_session_ended_) continue;
       if (const Result<void> status = advance_solves(); !status) {
@@ -352,7 +353,7 @@ class Collector {
   const pb::GangCollectorSettings& settings_;
   const int session_socket_;
   SocketPoller poller_;
-  CollectorLinks links_;
+  CoordinatorLinks links_;
   SlowMemberDetector slow_member_detector_;
   bool has_failed_ = false;
   bool has_session_ended_ = false;

@@ -1,7 +1,7 @@
 // A worker's role as the collector of one attempt. It needs no model.
 #pragma once
 
-#include "gang/gang_link.h"
+#include "gang/mesh/link_acceptor.h"
 
 namespace parareal {
 

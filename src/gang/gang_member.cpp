@@ -23,7 +23,7 @@ constexpr int64_t kProbeStepCount = 2;
 // A shorter slice would gain less from a deep halo than the calibration costs.
 constexpr int64_t kMinCalibratedStepCount = 16;
 
-// What a member tells the collector of its next attempt.
+// What a member tells the coordinator of its next attempt.
 struct MemberHistory {
   GangHints hints;
   double work_per_second = 0;
@@ -66,16 +66,12 @@ class AttemptSolver final : private GangChannel {
 
  private:
   Result<void> announce_readiness() {
-    const auto roster = attempt_.wait_for_roster();
-    RETURN_IF_ERROR(roster);
-    member_index_ = roster->receiver_index();
-    member_count_ = roster->members_size();
     pb::GangControl control;
     pb::GangControl::Ready& ready = *control.mutable_ready();
     *ready.mutable_hints() = describe_hints(history_.hints);
     ready.set_work_per_second(history_.work_per_second);
     if (member_index_ == 0 && member_count_ > 1) describe_tiling(model_.get_info().tiling, ready);
-    return attempt_.send_to_collector({attempt_.get_id()}, control);
+    return attempt_.send_to_coordinator({attempt_.get_id()}, control);
   }
 
   Result<void> solve_command(MemberCommand& command) {
@@ -102,7 +98,7 @@ class AttemptSolver final : private GangChannel {
     send_packet(session_socket_, event);
     RETURN_IF_ERROR(status);
     if (!command.description.is_probe()) history_.record_speed(report.measurement());
-    RETURN_IF_ERROR(attempt_.send_to_collector(tag_, control));
+    RETURN_IF_ERROR(attempt_.send_to_coordinator(tag_, control));
     return send_output();
   }
 
@@ -177,32 +173,27 @@ class AttemptSolver final : private GangChannel {
   Result<void> send_output() {
     const std::span bytes = std::as_bytes(std::span(state_));
     const auto start_time = Clock::now();
-    RETURN_IF_ERROR(attempt_.send_frame(kCollectorIndex, {FrameKind::kTile, tag_, bytes}));
+    RETURN_IF_ERROR(attempt_.send_to_coordinator({FrameKind::kTile, tag_, bytes}));
     const std::chrono::duration<double> duration = Clock::now() - start_time;
     byte_time_s_ = duration.count() / static_cast<double>(bytes.size());
     const std::vector<double> diagnostics = std::exchange(diagnostics_, {});
     if (diagnostics.empty()) return {};
-    return attempt_.send_frame(kCollectorIndex,
-                               {FrameKind::kTile, tag_, std::as_bytes(std::span(diagnostics))});
+    return attempt_.send_to_coordinator(
+        {FrameKind::kTile, tag_, std::as_bytes(std::span(diagnostics))});
   }
 
   Result<void> send(int member_index, std::span<const std::byte> data) override {
     meter_.start_communication();
-    Result<void> status = attempt_.send_frame(member_index, {FrameKind::kMessage, tag_, data});
+    Result<void> status = attempt_.send_message(member_index, tag_, data);
     meter_.finish_send(data.size());
     return status;
   }
 
   Result<void> receive(int member_index, std::span<std::byte> data) override {
     meter_.start_communication();
-    Result<GangFrame> frame = attempt_.receive_frame(member_index);
-    // The model may have left messages of an earlier solve unread.
-    while (frame && frame->tag < tag_) frame = attempt_.receive_frame(member_index);
+    const Result<ReceivedFrame> frame = attempt_.receive_message(member_index, tag_);
     meter_.finish_receive();
     RETURN_IF_ERROR(frame);
-    if (frame->kind != FrameKind::kMessage || frame->tag != tag_) {
-      return make_unexpected_frame_error(*frame);
-    }
     if (frame->payload.size() != data.size()) {
       return make_error(ErrorCode::kModelFailure, "member_index={} sent size_bytes={}; expected {}",
                         member_index, frame->payload.size(), data.size());
@@ -224,8 +215,8 @@ class AttemptSolver final : private GangChannel {
   TaskMeter& meter_;
   MemberHistory& history_;
   const int session_socket_;
-  int member_index_ = 0;
-  int member_count_ = 0;
+  const int member_index_ = attempt_.get_member_index();
+  const int member_count_ = attempt_.get_member_count();
   FrameTag tag_;
   std::optional<TileGang> gang_;  // Absent if `state_` is the whole state.
   std::vector<double> state_;
@@ -249,7 +240,6 @@ void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem
   MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
     AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());
-    // It has no effect if the cause was a link, which is reported already, or the attempt's end.
     attempt->report_solve_failure(solver.solve_commands().error());
   }
 }

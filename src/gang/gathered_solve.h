@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "gang/gang_frame.h"
+#include "gang/mesh/gang_frame.h"
 #include "scheme/tiling/tile_layout.h"
 
 namespace parareal {

@@ -1,15 +1,13 @@
-// A member's links and queued commands during one attempt.
+// A member's roster and queued commands during one attempt.
 #pragma once
 
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <map>
 #include <mutex>
 #include <vector>
 
-#include "gang/gang_link.h"
-#include "gang/socket_poller.h"
+#include "gang/mesh/link_table.h"
 
 namespace parareal {
 
@@ -19,64 +17,56 @@ struct MemberCommand {
   std::vector<double> input{};
 };
 
-// Shared by the member's network thread and its solver thread. The solver thread uses the links to
-// other members directly, so that no halo passes between threads.
+// Shared by the member's network thread and its solver thread.
 class MemberAttempt {
  public:
-  // `session_socket` leads to the daemon. `wakeup_event` is an eventfd of the network thread.
-  MemberAttempt(uint64_t attempt_id, int session_socket, int wakeup_event)
-      : attempt_id_(attempt_id), session_socket_(session_socket), wakeup_event_(wakeup_event) {}
+  // `links` outlives it.
+  MemberAttempt(uint64_t attempt_id, pb::GangControl::Roster roster, PeerId member_id,
+                PeerId coordinator_id, LinkTable& links);
 
   uint64_t get_id() const { return attempt_id_; }
-  bool has_ended() const { return has_ended_; }
-  // Tells the collector of the first failure. The links stay open until the collector ends the
-  // attempt, or the neighbours would blame this member.
-  void report_failure(pb::GangFailureReport::Cause cause, int member_index, const Error& error);
+  PeerId get_coordinator_id() const { return coordinator_id_; }
+  // -1 if the roster lacks this member.
+  int get_member_index() const { return member_index_; }
+  int get_member_count() const { return roster_.members_size(); }
+  // Does not block.
+  Result<void> send_to_coordinator(const GangFrame& frame);
+  Result<void> send_to_coordinator(const FrameTag& tag, const pb::GangControl& control);
+  // Has no effect after a link's failure, which is then the cause, or after the attempt's end.
   void report_solve_failure(const Error& error);
-  // Reports a failed `status` as the peer's fault, and returns it.
-  Result<void> check_link_status(int peer_index, Result<void> status);
 
   // For the network thread.
-  void add_link(int peer_index, std::unique_ptr<GangLink> link);
-  void watch_links(SocketPoller& poller);
-  void send_heartbeats(const pb::GangControl::Activity& activity);
+  Result<void> add_coordinator_frame(const GangFrame& frame);
+  void report_link_failure(PeerId peer_id, const Error& error);
   // Makes every function of the solver thread fail.
   void end_attempt();
 
   // For the solver thread.
-  Result<pb::GangControl::Roster> wait_for_roster();
   Result<MemberCommand> wait_for_command();
   Result<void> sleep_for(double duration_s);
-  // `peer_index` may be kCollectorIndex. Does not block.
-  Result<void> send_frame(int peer_index, const GangFrame& frame);
-  Result<void> send_to_collector(const FrameTag& tag, const pb::GangControl& control);
-  // The payload is valid until the next call.
-  Result<GangFrame> receive_frame(int peer_index);
+  // Does not block.
+  Result<void> send_message(int member_index, const FrameTag& tag, std::span<const std::byte> data);
+  Result<ReceivedFrame> receive_message(int member_index, const FrameTag& tag);
+  Result<bool> has_message(int member_index, const FrameTag& tag);
 
  private:
-  struct Peer {
-    std::unique_ptr<GangLink> link;  // Never replaced.
-    ByteQueue early_frames;          // Sent before the link was open.
-  };
-
-  // Requires `mutex_`. Of two members, the one with the lower index opens the link at its first
-  // use.
-  Peer& get_or_connect_peer(int peer_index);
-  std::vector<std::pair<int, GangLink*>> list_links();
-  void read_collector_link(GangLink& link);
-  Result<void> handle_collector_frame(const GangFrame& frame);
+  PeerId get_member_id(int member_index) const { return roster_.members(member_index).member_id(); }
+  int find_member_index(PeerId member_id) const;
+  std::chrono::microseconds choose_spin_timeout() const;
+  // Tells the coordinator of the first failure.
+  void report_failure(pb::GangFailureReport::Cause cause, int member_index, const Error& error);
 
   const uint64_t attempt_id_;
-  const int session_socket_;
-  const int wakeup_event_;
+  const pb::GangControl::Roster roster_;
+  const int member_index_;
+  const PeerId coordinator_id_;
+  const std::chrono::microseconds spin_timeout_;
+  LinkTable& links_;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> has_failed_ = false;
-  std::atomic<int> member_index_ = -1;
 
-  std::mutex mutex_;  // Guards the members below.
+  std::mutex mutex_;  // Guards `commands_`.
   std::condition_variable state_changed_;
-  std::optional<pb::GangControl::Roster> roster_;
-  std::map<int, Peer> peers_;
   std::deque<MemberCommand> commands_;
 };
 

@@ -12,7 +12,7 @@
 namespace parareal {
 
 // Covers the preamble and the frames of src/gang; see docs/formats.md.
-inline constexpr uint32_t kGangFormatVersion = 1;
+inline constexpr uint32_t kGangFormatVersion = 2;
 
 // Connects to the node at `address` and sends the preamble that selects `member_id`.
 asio::awaitable<FileDescriptor> open_gang_connection(LinkContext& context, std::string address,

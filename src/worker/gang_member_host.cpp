@@ -148,7 +148,7 @@ void GangMemberHost::connect_session(const std::shared_ptr<GangSession>& session
     return services_.transport.connect_to_member(peer.node_address(), peer.member_id(),
                                                  send_answer);
   }
-  auto sockets = create_socket_pair(SOCK_STREAM);
+  auto sockets = create_socket_pair(SOCK_SEQPACKET);
   if (!sockets) return send_answer(sockets.error());
   pass_connection(peer.member_id(), std::move((*sockets)[0]), is_local);
   send_answer(std::move((*sockets)[1]));

@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "gang/session_socket.h"
+#include "gang/mesh/session_socket.h"
 #include "worker/worker_pool.h"
 
 namespace parareal {

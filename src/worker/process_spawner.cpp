@@ -10,7 +10,7 @@
 #include <array>
 #include <csignal>
 
-#include "gang/session_socket.h"
+#include "gang/mesh/session_socket.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {

@@ -11,7 +11,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "gang/session_socket.h"
+#include "gang/mesh/session_socket.h"
 #include "protocol/core/environment.h"
 #include "transport/connection.h"
 #include "worker/worker_channel.h"

@@ -23,8 +23,4 @@ bool send_packet(int socket, const SessionPacket& packet, int flags = 0);
 // Returns the next packet if one has arrived. Fails once the peer has closed the socket.
 Result<std::optional<SessionPacket>> receive_packet(int socket);
 
-// Asks the daemon for a Connection to `peer`.
-void request_connection(int socket, uint64_t attempt_id, int sender_index, int peer_index,
-                        const pb::GangPeer& peer);
-
 }  // namespace parareal

@@ -2,22 +2,20 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "common/result.h"
-#include "gang/byte_queue.h"
 #include "gang/gang.pb.h"
 
 namespace parareal {
-
-inline constexpr int kCollectorIndex = -1;
 
 enum class FrameKind : uint32_t {
   kHeartbeat = 1,
   kControl = 2,  // A pb::GangControl.
   kTile = 3,     // The values of a scattered or gathered tile.
   kMessage = 4,  // A halo, a reduction or another message of the model.
+  kPing = 5,     // Asks for a heartbeat.
+  kCancel = 6,   // Ends the attempt of its tag.
 };
 
 // Identifies the state to which a frame belongs.
@@ -34,17 +32,16 @@ struct GangFrame {
   FrameTag tag{};
   std::span<const std::byte> payload{};
 
-  // Requires a frame of take_gang_frame, whose payload is aligned.
+  // Requires a received frame, whose payload is aligned.
   std::span<const double> get_values() const {
     return {reinterpret_cast<const double*>(payload.data()), payload.size() / sizeof(double)};
   }
 };
 
-void append_gang_frame(const GangFrame& frame, ByteQueue& output);
-
-// Consumes the first frame of `input` if it is complete, and otherwise reserves space for it. The
-// payload points into `input`. Fails on a wrong checksum or an excessive size.
-Result<std::optional<GangFrame>> take_gang_frame(ByteQueue& input);
+// `payload` is a serialized pb::GangControl, which must outlive the frame.
+inline GangFrame make_control_frame(const FrameTag& tag, const std::string& payload) {
+  return {FrameKind::kControl, tag, std::as_bytes(std::span(payload))};
+}
 
 Result<pb::GangControl> parse_control_frame(const GangFrame& frame);
 

@@ -1,4 +1,4 @@
-#include "gang/session_socket.h"
+#include "gang/mesh/session_socket.h"
 
 #include <sys/socket.h>
 #include <unistd.h>
@@ -68,17 +68,6 @@ Result<std::optional<SessionPacket>> receive_packet(int socket) {
     return make_error(ErrorCode::kDataLoss, "a packet on the session socket is malformed");
   }
   return {std::move(packet)};
-}
-
-void request_connection(int socket, uint64_t attempt_id, int sender_index, int peer_index,
-                        const pb::GangPeer& peer) {
-  SessionPacket packet;
-  pb::GangSessionMessage::ConnectionRequest& request = *packet.message.mutable_connection_request();
-  request.set_attempt_id(attempt_id);
-  request.set_sender_index(sender_index);
-  request.set_peer_index(peer_index);
-  *request.mutable_peer() = peer;
-  send_packet(socket, packet);
 }
 
 }  // namespace parareal
