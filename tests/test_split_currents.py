@@ -1,10 +1,10 @@
-"""Currents of more than 2^24 values, which are split into parts that workers load on demand."""
+"""Inputs of more than 2^24 values, which are split into parts that workers load on demand."""
 
 import contextlib
 
 import numpy as np
 from harness import compute_digests, format_toml
-from netcdf_files import make_dataset, make_input
+from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, solve_job
 
 # A part holds 64 daily records of 2^15 cells, so part 2 starts on 9 May and part 3 on 12 July.
 RECORD_COUNT = 520
@@ -53,6 +53,9 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
     cluster.wait_for_slices(first_id, 1)
     corrupt_parts(min(cluster.directory.glob("*/data")))
     cluster.run("wait", first_id)
+    # The inherited velocity_rates would be too low for this diffusivity, and be refused.
+    diffusive_model = {"horizontal_diffusivity_m2_s": 20000}
+    cluster.run("plan", write_job(continue_from=first_id, model=diffusive_model))
     # The continuation's currents replace every part of the earlier ones.
     second_id = cluster.complete_run(
         write_job(continue_from=first_id, model={"inputs": unsplit_currents})
@@ -62,3 +65,27 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
     cluster.run("serial", job_path, "--raw", tmp_path / "serial")
     events = cluster.get_accepted_events(first_id) + cluster.get_accepted_events(second_id)
     assert [event["sha256"] for event in events] == compute_digests(tmp_path / "serial")
+
+
+def test_split_temperatures_and_fluxes_give_the_bits_of_unsplit_ones(tmp_path):
+    # A part holds 512 surface records of 2^12 columns, so part 1 starts in May 2020.
+    days = np.datetime64("2019-01-01") + np.arange(4110)
+    values = np.random.default_rng(2).uniform(5, 25, len(days))
+    make_records(days, values).to_netcdf(tmp_path / "input.nc")
+    region = {"longitude": [10, 11], "latitude": [40, 41], "resolution_degrees": 1 / 64}
+    model = STILL_LAYER | {
+        "start_date": "2020-04-20",
+        "restoring_time_days": 30,
+        "region": region | {"levels_m": [5]},
+    }
+
+    def compute_temperatures(**keys):
+        inputs = {
+            "surface_temperature": make_input(**keys),
+            "surface_heat_flux": make_input(units="W/m2", positive="down", **keys),
+        }
+        return solve_job(tmp_path, model | {"inputs": inputs}, steps=100)[0].temperature
+
+    np.testing.assert_array_equal(
+        compute_temperatures(), compute_temperatures(time_index=[400, 700])
+    )

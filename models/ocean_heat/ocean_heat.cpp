@@ -20,21 +20,31 @@ constexpr int32_t kSuccess = 0;
 constexpr int32_t kFailure = 1;
 
 struct Instance {
-  Instance(Problem job_problem, const PararealConfig& config)
+  Instance(std::unique_ptr<Problem> job_problem, CurrentRates rates,
+           std::shared_ptr<InputParts> parts, const PararealConfig& config)
       : problem(std::move(job_problem)),
-        integrator(problem.basin),
+        input_parts(std::move(parts)),
+        integrator(problem->basin, std::move(rates)),
         coarse(make_coarse_solvers(integrator, config.tolerance, config.step_count)) {}
 
-  size_t get_value_count() const { return problem.basin.grid.get_cell_count(); }
+  size_t get_value_count() const { return problem->basin.grid.get_cell_count(); }
   double convert_to_work(int64_t update_count) const {
     return static_cast<double>(update_count) / static_cast<double>(wet_cell_count);
   }
 
-  Problem problem;
+  // The status of a solve that has ended. It has failed if a record that it loaded is invalid.
+  int32_t check_loaded_records() const {
+    const Result<void>& status = input_parts->get_status();
+    if (!status) fmt::print(stderr, "{}\n", status.error().message);
+    return status ? kSuccess : kFailure;
+  }
+
+  std::unique_ptr<Problem> problem;
+  std::shared_ptr<InputParts> input_parts;
   Integrator integrator;
   CoarseSolverSet coarse;
   PararealModelInfo info{};
-  int64_t wet_cell_count = problem.basin.grid.count_wet_cells();
+  int64_t wet_cell_count = problem->basin.grid.count_wet_cells();
   std::vector<double> column_costs;
   int64_t run_step_count = 0;
   double step_rounding_bound = 0;
@@ -49,7 +59,7 @@ TiledSolver* find_tiled_solver(const Instance& instance, int32_t solver_index) {
 }
 
 void describe_tiling(Instance& instance) {
-  const Grid& grid = instance.problem.basin.grid;
+  const Grid& grid = instance.problem->basin.grid;
   instance.column_costs.assign(grid.level_counts.begin(), grid.level_counts.end());
   PararealTiling& tiling = instance.info.tiling;
   tiling = {.shape = {grid.nz, grid.ny, grid.nx, 1},
@@ -68,18 +78,23 @@ Result<std::unique_ptr<Instance>> make_instance(const PararealConfig& config) {
   RETURN_IF_ERROR(inputs);
   RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.first_step_index));
   RETURN_IF_ERROR(check_record_coverage(parameters, *inputs, config.step_count));
-  Result<Problem> problem = make_problem(parameters, *inputs);
-  RETURN_IF_ERROR(problem);
-  auto instance = std::make_unique<Instance>(*std::move(problem), config);
+  Result<Problem> new_problem = make_problem(parameters, *inputs);
+  RETURN_IF_ERROR(new_problem);
+  auto problem = std::make_unique<Problem>(*std::move(new_problem));
+  Result<CurrentRates> rates = resolve_current_rates(*inputs, *problem);
+  RETURN_IF_ERROR(rates);
+  RETURN_IF_ERROR(inputs->parts->get_status());
+  auto instance =
+      std::make_unique<Instance>(std::move(problem), *std::move(rates), inputs->parts, config);
   const Result<ErrorBounds> bounds =
-      derive_error_bounds(instance->problem, instance->integrator.get_exchange_rates(),
+      derive_error_bounds(*instance->problem, instance->integrator.get_exchange_rates(),
                           config.step_count, config.tolerance, inputs->initial_state);
   RETURN_IF_ERROR(bounds);
   instance->run_step_count = config.step_count;
   instance->step_rounding_bound = bounds->step_rounding_bound;
 
   PararealModelInfo& info = instance->info;
-  info.value_count = instance->problem.basin.grid.get_cell_count();
+  info.value_count = instance->problem->basin.grid.get_cell_count();
   info.minimum_value = bounds->start_range.minimum;
   info.maximum_value = bounds->start_range.maximum;
   info.step_duration_s = parameters.dt_s;
@@ -106,7 +121,7 @@ int32_t call_coarse_solver(void* pointer, int32_t solver_index, const Function& 
       is_accuracy_level ? 0 : instance.info.coarse_solvers[solver_index].reduced_value_count;
   function(instance, *instance.coarse.solvers[solver_index],
            reduced_count == 0 ? instance.get_value_count() : reduced_count);
-  return kSuccess;
+  return instance.check_loaded_records();
 }
 
 int32_t create_instance(const PararealConfig* config, PararealModelInfo* info, void** pointer) {
@@ -124,16 +139,16 @@ void destroy_instance(void* pointer) { delete static_cast<Instance*>(pointer); }
 
 int32_t write_initial_state(void* pointer, double* state) {
   const Instance& instance = get_instance(pointer);
-  instance.problem.write_initial_state({state, instance.get_value_count()});
+  instance.problem->write_initial_state({state, instance.get_value_count()});
   return kSuccess;
 }
 
 int32_t advance_fine(void* pointer, double* values, int64_t first_step_index, int64_t step_count) {
   Instance& instance = get_instance(pointer);
-  Gang gang(instance.problem.basin.grid);
+  Gang gang(instance.problem->basin.grid);
   instance.integrator.advance_fine(gang, {values, instance.get_value_count()}, first_step_index,
                                    step_count);
-  return kSuccess;
+  return instance.check_loaded_records();
 }
 
 int32_t advance_coarse(void* pointer, int32_t solver_index, double* state, int64_t first_step_index,
@@ -148,7 +163,7 @@ int32_t advance_coarse(void* pointer, int32_t solver_index, double* state, int64
 int32_t advance_tile(void* pointer, const PararealGang* description, int32_t solver_index,
                      double* values, int64_t first_step_index, int64_t step_count, double* work) {
   Instance& instance = get_instance(pointer);
-  const Grid& grid = instance.problem.basin.grid;
+  const Grid& grid = instance.problem->basin.grid;
   Gang gang(grid, description);
   const std::span tile_state(values, gang.get_tile().get_column_count() * grid.nz);
   if (solver_index == PARAREAL_FINE_SOLVER_INDEX) {
@@ -159,7 +174,7 @@ int32_t advance_tile(void* pointer, const PararealGang* description, int32_t sol
   } else {
     return kFailure;
   }
-  return gang.is_abandoned() ? kFailure : kSuccess;
+  return gang.is_abandoned() ? kFailure : instance.check_loaded_records();
 }
 
 int32_t estimate_coarse(void* pointer, int32_t solver_index, int64_t first_step_index,
@@ -199,7 +214,7 @@ int32_t prolong_state(void* pointer, int32_t solver_index, const double* reduced
 }
 
 int32_t describe_fields(void* pointer, PararealFieldCallback callback, void* host) {
-  describe_output_fields(get_instance(pointer).problem, callback, host);
+  describe_output_fields(*get_instance(pointer).problem, callback, host);
   return kSuccess;
 }
 

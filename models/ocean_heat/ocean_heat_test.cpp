@@ -62,12 +62,12 @@ class OceanHeatTest : public testing::Test {
   std::vector<State> inputs_;
 };
 
-class SplitCurrentsTest : public OceanHeatTest {
+class SplitInputsTest : public OceanHeatTest {
  protected:
   static constexpr int64_t kCellCount = 48;
 
   // Sets five dated records, 526 steps apart, in parts of `part_record_count` records.
-  void set_currents(int64_t part_record_count) {
+  void set_records(int64_t part_record_count) {
     problem_.mutable_model()->clear_inputs();
     problem_.set_step_count(2000);
     inputs_.clear();
@@ -75,7 +75,13 @@ class SplitCurrentsTest : public OceanHeatTest {
     add_input("latitude", {4}, {0, 0.1, 0.2, 0.3});
     add_input("depth", {3}, {10, 100, 500});
     add_input("bathymetry", {4, 4}, State(16, 1000));
-    add_input("eastward_velocity_times", {5}, {1, 1.01, 1.02, 1.03, 1.04});
+    const State times = {1, 1.01, 1.02, 1.03, 1.04};
+    add_input("eastward_velocity_times", {5}, times);
+    for (const std::string name :
+         {"surface_temperature", "surface_heat_flux", "boundary_temperature"}) {
+      add_input(name + "_times", {5}, times);
+      add_input(name + "_range", {2}, {0, 0.36});
+    }
     for (int64_t first_index = 0; first_index < 5; first_index += part_record_count) {
       const int64_t count = std::min(part_record_count, 5 - first_index);
       State values;
@@ -83,9 +89,31 @@ class SplitCurrentsTest : public OceanHeatTest {
         values.push_back(0.01 * static_cast<double>((first_index * kCellCount + index) % 37));
       }
       const int64_t part_index = first_index / part_record_count;
+      State surface_values;
+      for (auto record = values.begin(); record != values.end(); record += kCellCount) {
+        surface_values.insert(surface_values.end(), record, record + 16);
+      }
+      add_input(format_part_name("surface_temperature", part_index), {count, 4, 4}, surface_values);
+      add_input(format_part_name("surface_heat_flux", part_index), {count, 4, 4}, surface_values);
+      add_input(format_part_name("boundary_temperature", part_index), {count, 3, 16}, values);
       add_input(format_part_name("velocity_potential", part_index), {3 * count, 4, 4}, values);
       add_input(format_part_name("eastward_velocity", part_index), {count, 3, 4, 4}, values);
     }
+  }
+
+  void add_velocity_rates() {
+    State rates;
+    const std::vector<std::span<const double>> inputs(inputs_.begin(), inputs_.end());
+    ASSERT_TRUE(visit_model_config(problem_, inputs, [&](const PararealConfig& config) {
+      rates = *compute_velocity_rates_input(config);
+      return Result<void>();
+    }));
+    add_input("velocity_rates", {4, 3}, rates);
+  }
+
+  State& get_input(const std::string& name) {
+    const auto& inputs = problem_.model().inputs();
+    return inputs_.at(std::ranges::find(inputs, name, &pb::ModelInput::name) - inputs.begin());
   }
 
   // The outputs of the fine solver and of every coarse solver.
@@ -108,24 +136,74 @@ class SplitCurrentsTest : public OceanHeatTest {
   }
 };
 
-TEST_F(SplitCurrentsTest, PartsChangeNoSolverOutput) {
-  set_currents(5);
+TEST_F(SplitInputsTest, PartsChangeNoSolverOutput) {
+  set_records(5);
   const std::vector<State> expected_outputs = run_solvers();
   for (const int part_record_count : {1, 2}) {
-    set_currents(part_record_count);
+    set_records(part_record_count);
+    EXPECT_EQ(run_solvers(), expected_outputs);
+    add_velocity_rates();
     EXPECT_EQ(run_solvers(), expected_outputs);
   }
 }
 
-TEST_F(SplitCurrentsTest, BoundsAndValidationCoverTheLastPart) {
-  set_currents(2);
+TEST_F(SplitInputsTest, BoundsAndValidationCoverTheLastPart) {
+  set_records(2);
   std::ranges::fill(inputs_.back(), 20);
   EXPECT_THAT(get_refusal(), HasSubstr("makes the fine step unstable"));
   inputs_.back().back() = 21;
   EXPECT_THAT(get_refusal(), HasSubstr("eastward_velocity.part2 contains 21"));
-  set_currents(2);
+  set_records(2);
   add_input("northward_velocity.part1", {1}, {0});
-  EXPECT_THAT(get_refusal(), HasSubstr("northward_velocity.part1 has 1 values; expected 0"));
+  EXPECT_THAT(get_refusal(), HasSubstr("unknown input model.inputs.northward_velocity.part1"));
+}
+
+TEST_F(SplitInputsTest, CreateReadsNoLaterPartAndASolveOnlyItsOwn) {
+  set_records(1);
+  add_velocity_rates();
+  std::vector<std::string> part_names;
+  const auto instance = *ModelInstance::create(
+      get_model(), problem_, std::vector<std::span<const double>>(inputs_.size()),
+      [&](int index, std::span<double> values) {
+        const std::string& name = problem_.model().inputs(index).name();
+        if (is_later_part(name)) part_names.push_back(name);
+        std::ranges::copy(inputs_[index], values.begin());
+        return Result<void>();
+      });
+  EXPECT_THAT(part_names, testing::IsEmpty());
+  State state(kCellCount);
+  ASSERT_TRUE(instance->advance_fine(state, 1100, 100));
+  ASSERT_TRUE(instance->advance_coarse(find_solver(*instance, "multirate"), state, 1100, 100));
+  EXPECT_THAT(part_names, testing::UnorderedElementsAre(
+                              "eastward_velocity.part2", "velocity_potential.part2",
+                              "surface_temperature.part2", "surface_temperature.part3",
+                              "surface_heat_flux.part2", "surface_heat_flux.part3",
+                              "boundary_temperature.part2", "boundary_temperature.part3"));
+}
+
+TEST_F(SplitInputsTest, RecordBeyondItsSummaryFailsTheSolveThatLoadsIt) {
+  for (const std::string name :
+       {"eastward_velocity", "surface_temperature", "surface_heat_flux", "boundary_temperature"}) {
+    set_records(1);
+    add_velocity_rates();
+    std::ranges::fill(get_input(name + ".part3"), 5);
+    const auto instance = *create_instance();
+    State state(kCellCount);
+    EXPECT_TRUE(instance->advance_fine(state, 0, 100)) << name;
+    EXPECT_FALSE(instance->advance_fine(state, 1500, 100)) << name;
+  }
+}
+
+TEST_F(SplitInputsTest, ValueRangeCoversTheRangeOfEachInput) {
+  for (const std::string name :
+       {"surface_temperature", "surface_heat_flux", "boundary_temperature"}) {
+    set_records(1);
+    const double maximum = (*create_instance())->get_info().maximum_value;
+    get_input(name + "_range") = {0, 90};
+    EXPECT_GT((*create_instance())->get_info().maximum_value,
+              name == "surface_heat_flux" ? maximum : 90)
+        << name;
+  }
 }
 
 // A change of this digest requires a new model version.

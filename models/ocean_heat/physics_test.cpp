@@ -19,7 +19,7 @@ constexpr double kTarget = 20;
 Basin make_box(int nx, int ny, int nz, const Mixing& mixing) {
   const Grid grid = make_planar_grid(nx, ny, kCellSizeM, generate_depth_axis(nz, nz * kThicknessM));
   const Forcing forcing =
-      make_forcing(grid, {make_column_field(grid, [](int, int) { return kTarget; })});
+      make_forcing(grid, SurfaceRecords(make_column_field(grid, [](int, int) { return kTarget; })));
   return {grid, mixing, FaceVelocities(grid), forcing, kStepDurationS};
 }
 

@@ -12,8 +12,8 @@ namespace parareal {
 // A part holds as many whole records as fit in this count, and at least one.
 inline constexpr int64_t kPartValueCount = int64_t{1} << 21;
 inline constexpr int64_t kMaxSplitValueCount = int64_t{1} << 27;
-// Of one job: three split inputs, whose parts are more than half full.
-inline constexpr int64_t kMaxLaterPartCount = 3 * (2 * kMaxSplitValueCount / kPartValueCount);
+// Of one job: six split inputs, whose parts are more than half full.
+inline constexpr int64_t kMaxLaterPartCount = 6 * (2 * kMaxSplitValueCount / kPartValueCount);
 inline constexpr std::string_view kPartSeparator = ".part";
 
 inline std::string format_part_name(std::string name, size_t part_index) {

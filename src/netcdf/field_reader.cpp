@@ -92,7 +92,7 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
   result.times.erase(std::ranges::unique(result.times).begin(), result.times.end());
   result.field.shape = get_field_shape(field.type, grid, result.times.size());
   RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape),
-                                   /*can_split=*/field.type.quantity == Quantity::kSpeed));
+                                   /*can_split=*/field.type.can_vary_in_time));
   RETURN_IF_ERROR(
       check_input_size(std::vector{std::ssize(grid[kLatitude]), std::ssize(grid[kLongitude])}));
   const WaterMask mask = make_water_mask(field.type, grid, basin);

@@ -25,12 +25,4 @@ int64_t Basin::count_steady_steps(int64_t first_step_index, int64_t end_step_ind
   return step_index - first_step_index;
 }
 
-void visit_whole_views(const Basin& basin, void (*visit)(const BasinView&, const void*),
-                       const void* context) {
-  visit({basin, basin.stencil, basin.velocities}, context);
-  for (size_t index = 0; index < basin.later_velocities.size(); ++index) {
-    visit({basin, basin.stencil, *basin.later_velocities.get_record(index)}, context);
-  }
-}
-
 }  // namespace parareal::ocean_heat

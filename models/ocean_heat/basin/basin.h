@@ -63,19 +63,4 @@ struct BasinView {
   int y_origin = 0;
 };
 
-// Calls visit(view, context) with the whole basin under each record of its currents. It is not
-// inline, so that the kernels' object files contain no function of std::shared_ptr.
-void visit_whole_views(const Basin& basin, void (*visit)(const BasinView&, const void*),
-                       const void* context);
-
-// Calls visit(view) likewise. A kernel must inline all of its callees, those of `visit` included.
-template <typename Visitor>
-void visit_whole_views(const Basin& basin, const Visitor& visit) {
-  visit_whole_views(
-      basin,
-      [](const BasinView& view, const void* context)
-          __attribute__((flatten)) { (*static_cast<const Visitor*>(context))(view); },
-      &visit);
-}
-
 }  // namespace parareal::ocean_heat

@@ -41,20 +41,22 @@ RecordPosition Forcing::find_position(std::span<const double> times, size_t reco
 
 ForcingSample Forcing::compute_sample(double time_s) const {
   const RecordPosition targets = find_position(target_times, target_records.size(), time_s);
-  ForcingSample sample{.earlier_targets = target_records[targets.earlier_index].data(),
-                       .later_targets = target_records[targets.later_index].data(),
-                       .later_weight = targets.later_weight,
-                       .target_offset = 0,
-                       .cosine_amplitude = 0,
-                       .sine_amplitude = 0,
-                       .heat_flux_k_m_s = 0,
-                       .current_scale = 1};
+  ForcingSample sample = compute_uniform_terms(time_s);
+  sample.earlier_targets = target_records.get_record(targets.earlier_index)->data();
+  sample.later_targets = target_records.get_record(targets.later_index)->data();
+  sample.later_weight = targets.later_weight;
   if (!flux_records.empty()) {
     const RecordPosition fluxes = find_position(flux_times, flux_records.size(), time_s);
-    sample.earlier_fluxes = flux_records[fluxes.earlier_index].data();
-    sample.later_fluxes = flux_records[fluxes.later_index].data();
+    sample.earlier_fluxes = flux_records.get_record(fluxes.earlier_index)->data();
+    sample.later_fluxes = flux_records.get_record(fluxes.later_index)->data();
     sample.later_flux_weight = fluxes.later_weight;
   }
+  return sample;
+}
+
+ForcingSample Forcing::compute_uniform_terms(double time_s) const {
+  ForcingSample sample{};
+  sample.current_scale = 1;
   time_s += time_offset_s;
   const double time_years = time_s / kYearDurationS;
   const double season = compute_sine(time_years);
@@ -74,13 +76,14 @@ double Forcing::get_max_target_deviation() const {
 
 double Forcing::get_max_heat_flux_k_m_s() const {
   double maximum = has_seasonal_heating && flux_records.empty() ? kSeasonalFluxKMS : 0.0;
-  for (const AlignedVector<double>& record : flux_records) {
-    for (const double flux : record) maximum = std::max(maximum, std::abs(flux));
+  for (const double flux : flux_limits) maximum = std::max(maximum, std::abs(flux));
+  for (const auto& record : flux_records.get_resident_records()) {
+    for (const double flux : *record) maximum = std::max(maximum, std::abs(flux));
   }
   return maximum + (has_weather ? kDiurnalFluxKMS : 0.0);
 }
 
-Forcing make_forcing(const Grid& grid, std::vector<AlignedVector<double>> target_records) {
+Forcing make_forcing(const Grid& grid, SurfaceRecords target_records) {
   const auto make_pattern = [&](double (*compute_wave)(double)) {
     return make_column_field(grid, [&](int x_index, int y_index) {
       return compute_wave((grid.x.centres_m[x_index] + grid.y.centres_m[y_index] / 2) /

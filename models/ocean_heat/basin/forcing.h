@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "ocean_heat/basin/grid.h"
+#include "ocean_heat/basin/record_store.h"
 #include "ocean_heat/basin/record_times.h"
 #include "ocean_heat/support/aligned_vector.h"
 
@@ -29,9 +30,11 @@ struct ForcingSample {
   double later_flux_weight = 0;
 };
 
+using SurfaceRecords = RecordStore<AlignedVector<double>, kRetainedForcingRecordCount>;
+
 // Fields are two-dimensional, in the block layout.
 struct Forcing {
-  std::vector<AlignedVector<double>> target_records;
+  SurfaceRecords target_records;
   // The spatial phase of the weather systems.
   AlignedVector<double> weather_cosines;
   AlignedVector<double> weather_sines;
@@ -40,13 +43,18 @@ struct Forcing {
   bool has_weather = false;
   std::vector<double> target_times = {};  // See record_times.h.
   // Downward heat flux divided by the heat capacity, in K m/s. It replaces the seasonal flux.
-  std::vector<AlignedVector<double>> flux_records = {};
+  SurfaceRecords flux_records = {};
   std::vector<double> flux_times = {};
+  // The minimum and maximum of records that are not resident.
+  std::vector<double> target_limits = {};
+  std::vector<double> flux_limits = {};
   int start_year = 1;
   double time_offset_s = 0;  // From 1 January of start_year to step index 0.
 
-  // `time_s` counts from step index 0.
+  // `time_s` counts from step index 0. The last kRetainedForcingRecordCount / 2 samples are valid.
   ForcingSample compute_sample(double time_s) const;
+  // The same without the records, whose pointers are null.
+  ForcingSample compute_uniform_terms(double time_s) const;
   RecordPosition find_position(std::span<const double> times, size_t record_count,
                                double time_s) const;
   // Upper bounds over all times, up to rounding.
@@ -55,6 +63,6 @@ struct Forcing {
 };
 
 // Forcing with `target_records` and with every optional term disabled.
-Forcing make_forcing(const Grid& grid, std::vector<AlignedVector<double>> target_records);
+Forcing make_forcing(const Grid& grid, SurfaceRecords target_records);
 
 }  // namespace parareal::ocean_heat

@@ -45,12 +45,10 @@ int64_t CoarsenedSolver::advance_state(std::span<double> reduced_state, int64_t 
     const Basin& fine = fine_integrator_.get_basin();
     basin_.emplace(get_grid(), fine.mixing, coarsen_velocities(fine, fine.velocities, get_grid()),
                    coarsen_forcing(), fine.step_duration_s);
-    basin_->later_velocities = VelocityRecords(
-        fine.later_velocities.size(),
-        [this, &fine](size_t index) {
-          return coarsen_velocities(fine, *fine.later_velocities.get_record(index), get_grid());
-        },
-        fine.later_velocities.is_resident());
+    basin_->later_velocities =
+        fine.later_velocities.transform_records([this, &fine](const FaceVelocities& record) {
+          return coarsen_velocities(fine, record, get_grid());
+        });
     basin_->velocity_times = fine.velocity_times;
     basin_->boundary = coarsen_boundary();
     integrator_.emplace(*basin_, fine_integrator_.get_kernels());

@@ -95,17 +95,17 @@ double MergedGridSolver::compute_cell_ratio() const {
 
 Forcing MergedGridSolver::coarsen_forcing() const {
   Forcing forcing = fine_basin_.forcing;
-  const auto coarsen_field = [&](AlignedVector<double>& field) {
-    field = make_column_field(grid_, [&](int merged_x, int merged_y) {
+  const auto coarsen_field = [this](const AlignedVector<double>& field) {
+    return make_column_field(grid_, [&](int merged_x, int merged_y) {
       return average_wet_cells(fine_grid_, merged_x, merged_y, 0, [&](int x_index, int y_index) {
         return field[fine_basin_.stencil.layout.get_column_index(x_index, y_index)];
       });
     });
   };
-  std::ranges::for_each(forcing.target_records, coarsen_field);
-  std::ranges::for_each(forcing.flux_records, coarsen_field);
-  coarsen_field(forcing.weather_cosines);
-  coarsen_field(forcing.weather_sines);
+  forcing.target_records = forcing.target_records.transform_records(coarsen_field);
+  forcing.flux_records = forcing.flux_records.transform_records(coarsen_field);
+  forcing.weather_cosines = coarsen_field(forcing.weather_cosines);
+  forcing.weather_sines = coarsen_field(forcing.weather_sines);
   return forcing;
 }
 
@@ -122,24 +122,29 @@ OpenBoundary MergedGridSolver::coarsen_boundary() const {
   }
   OpenBoundary boundary;
   boundary.rows.resize(grid_.ny);
-  boundary.records.resize(fine.records.size());
   boundary.record_times = fine.record_times;
-  for (const auto& [indexes, columns] : sources) {
+  for (size_t surface_index = 0; const auto& [indexes, columns] : sources) {
     const auto [merged_y, merged_x] = indexes;
-    boundary.rows[merged_y].push_back({merged_x, boundary.records[0].size()});
-    for (size_t record_index = 0; record_index < fine.records.size(); ++record_index) {
-      for (int level = 0; level < grid_.get_level_count(merged_x, merged_y); ++level) {
-        std::vector<double>& record = boundary.records[record_index];
-        WeightedSum sum;
-        for (const auto& [surface_index, level_count] : columns) {
-          if (level >= level_count) continue;
-          sum.value += fine.records[record_index][surface_index + level];
-          ++sum.weight;
-        }
-        record.push_back(sum.weight > 0 ? sum.value / sum.weight : record.back());
-      }
-    }
+    boundary.rows[merged_y].push_back({merged_x, surface_index});
+    surface_index += grid_.get_level_count(merged_x, merged_y);
   }
+  boundary.records =
+      fine.records.transform_records([this, sources](const std::vector<double>& fine_record) {
+        std::vector<double> record;
+        for (const auto& [indexes, columns] : sources) {
+          for (int level = 0; level < grid_.get_level_count(indexes.second, indexes.first);
+               ++level) {
+            WeightedSum sum;
+            for (const auto& [surface_index, level_count] : columns) {
+              if (level >= level_count) continue;
+              sum.value += fine_record[surface_index + level];
+              ++sum.weight;
+            }
+            record.push_back(sum.weight > 0 ? sum.value / sum.weight : record.back());
+          }
+        }
+        return record;
+      });
   return boundary;
 }
 

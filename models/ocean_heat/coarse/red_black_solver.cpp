@@ -219,13 +219,13 @@ int64_t RedBlackSolver::advance_steady_interval(std::span<double> state, int64_t
 void RedBlackSolver::write_open_columns(std::span<double> state, double time_s) const {
   if (boundary_.rows.empty()) return;
   const Grid& grid = get_grid();
-  const RecordPosition position = get_fine_basin().forcing.find_position(
-      boundary_.record_times, boundary_.records.size(), time_s);
+  const OpenBoundary::Sample sample = boundary_.get_sample(get_fine_basin().forcing.find_position(
+      boundary_.record_times, boundary_.records.size(), time_s));
   for (int y_index = 0; y_index < grid.ny; ++y_index) {
     for (const OpenBoundary::Column& column : boundary_.rows[y_index]) {
       for (int level = 0; level < grid.get_level_count(column.x_index, y_index); ++level) {
         state[grid.get_state_index(column.x_index, y_index, level)] =
-            boundary_.interpolate_value(position, column, level);
+            sample.interpolate_value(column, level);
       }
     }
   }

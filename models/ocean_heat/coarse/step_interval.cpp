@@ -12,7 +12,7 @@ int64_t divide_evenly(int64_t count, double max_count) {
 }
 
 double compute_current_scale(const Basin& basin, double step_index) {
-  return basin.forcing.compute_sample(step_index * basin.step_duration_s).current_scale;
+  return basin.forcing.compute_uniform_terms(step_index * basin.step_duration_s).current_scale;
 }
 
 ForcingSample compute_mean_forcing(const Basin& basin, StepInterval steps) {
@@ -26,7 +26,7 @@ ForcingSample compute_mean_forcing(const Basin& basin, StepInterval steps) {
                                  &ForcingSample::current_scale};
   for (int64_t index = steps.first_index; index < steps.get_end_index(); ++index) {
     const ForcingSample sample =
-        basin.forcing.compute_sample(static_cast<double>(index) * basin.step_duration_s);
+        basin.forcing.compute_uniform_terms(static_cast<double>(index) * basin.step_duration_s);
     for (const auto term : kTerms) sum.*term += sample.*term;
   }
   for (const auto term : kTerms) mean.*term = sum.*term / count;

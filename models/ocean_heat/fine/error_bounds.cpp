@@ -37,14 +37,16 @@ Interval compute_data_range(const Problem& problem, std::span<const double> init
     range = {std::min(range.minimum, value - radius), std::max(range.maximum, value + radius)};
   };
   for (const double value : initial_state) include_value(value, 0);
-  for (const std::vector<double>& record : basin.boundary.records) {
-    for (const double value : record) include_value(value, 0);
+  for (const double value : basin.forcing.target_limits) include_value(value, deviation);
+  for (const double value : basin.boundary.limits) include_value(value, 0);
+  for (const auto& record : basin.boundary.records.get_resident_records()) {
+    for (const double value : *record) include_value(value, 0);
   }
   basin.grid.visit_wet_cells([&](int x_index, int y_index, int level) {
     include_value(problem.get_initial_temperature(x_index, y_index, level), 0);
     if (level > 0) return;
-    for (const AlignedVector<double>& record : basin.forcing.target_records) {
-      include_value(record[basin.stencil.layout.get_column_index(x_index, y_index)], deviation);
+    for (const auto& record : basin.forcing.target_records.get_resident_records()) {
+      include_value((*record)[basin.stencil.layout.get_column_index(x_index, y_index)], deviation);
     }
   });
   return range;

@@ -51,8 +51,9 @@ class ReferenceStep {
       for (const auto [x, surface_index] : boundary.rows[y]) {
         for (int level = 0; level < grid_.get_level_count(x, y); ++level) {
           output[grid_.get_state_index(x, y, level)] =
-              (1.0L - weight) * boundary.records[earlier_index][surface_index + level] +
-              weight * boundary.records[later_index][surface_index + level];
+              (1.0L - weight) *
+                  (*boundary.records.get_record(earlier_index))[surface_index + level] +
+              weight * (*boundary.records.get_record(later_index))[surface_index + level];
         }
       }
     }
@@ -172,13 +173,23 @@ TEST(ValueRangeTest, CoversTheToleranceAndAContinuedState) {
   EXPECT_GT(range.maximum, 450);
 }
 
+template <typename Store, typename Change>
+void change_last_record(Store& records, const Change& change) {
+  size_t remaining_count = records.size();
+  records = records.transform_records([&](auto record) {
+    if (--remaining_count == 0) change(record);
+    return record;
+  });
+}
+
 TEST(ValueRangeTest, CoversTheLastRecordOfTheBoundaryAndOfTheHeatFlux) {
   Problem problem = make_rough_problem(/*is_dated=*/true);
   const ExchangeRates rates = Integrator(problem.basin).get_exchange_rates();
-  problem.basin.boundary.records.back().back() = 90;
+  change_last_record(problem.basin.boundary.records, [](auto& record) { record.back() = 90; });
   EXPECT_GT(derive_error_bounds(problem, rates, 10, 0)->start_range.maximum, 90);
 
-  std::ranges::fill(problem.basin.forcing.flux_records.back(), -1e4 / kHeatCapacityJM3K);
+  change_last_record(problem.basin.forcing.flux_records,
+                     [](auto& record) { std::ranges::fill(record, -1e4 / kHeatCapacityJM3K); });
   problem.basin.boundary = {};
   Integrator integrator(problem.basin);
   const State state =
@@ -190,15 +201,9 @@ TEST(ValueRangeTest, CoversTheLastRecordOfTheBoundaryAndOfTheHeatFlux) {
 
 TEST(MonotonicityTest, CoversEveryRecordOfTheCurrents) {
   Problem problem = make_rough_problem(/*is_dated=*/true);
-  const VelocityRecords records = problem.basin.later_velocities;
-  const auto load_record = [&](size_t index) {
-    FaceVelocities record = *records.get_record(index);
-    if (index + 1 < records.size()) return record;
+  change_last_record(problem.basin.later_velocities, [](FaceVelocities& record) {
     for (float& velocity : record.eastward) velocity *= 50;
-    return record;
-  };
-  problem.basin.later_velocities =
-      VelocityRecords(records.size(), load_record, /*is_resident=*/true);
+  });
   EXPECT_FALSE(
       derive_error_bounds(problem, Integrator(problem.basin).get_exchange_rates(), 60000, 1e-3));
 }

@@ -10,22 +10,15 @@
 namespace parareal::ocean_heat {
 
 Integrator::Integrator(const Basin& basin, const Kernels& kernels)
-    : basin_(basin), kernels_(kernels), exchange_rates_(kernels.compute_exchange_rates(basin)) {}
+    : Integrator(basin, compute_current_rates(basin, kernels), kernels) {}
+
+Integrator::Integrator(const Basin& basin, CurrentRates rates, const Kernels& kernels)
+    : basin_(basin), kernels_(kernels), rates_(std::move(rates)) {}
 
 ExchangeCycle Integrator::choose_cycle(const Gang& gang) {
   if (!gang.is_split()) return {.step_count = kMaxSkewedStepCount};
   if (!planner_) planner_.emplace(basin_.grid);
   return planner_->choose_cycle(gang.get_description());
-}
-
-const std::vector<HorizontalRates>& Integrator::get_level_rates() const {
-  if (level_rates_.empty()) {
-    level_rates_.resize(basin_.grid.nz);
-    visit_whole_views(basin_, [this](const BasinView& view) {
-      kernels_.compute_horizontal_rates(view, level_rates_.data());
-    });
-  }
-  return level_rates_;
 }
 
 const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth,
@@ -54,6 +47,7 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t fir
   const BasinView view = subdomain.get_view();
   subdomain.load_field(tile_state, current_.data());
   const double step_ratio = duration_s / basin_.step_duration_s;
+  static_assert(kMaxHaloDepth <= kRetainedForcingRecordCount / 2);
   std::array<Step, kMaxHaloDepth> steps;
   for (int64_t first_index = 0; first_index < step_count && !gang.is_abandoned();
        first_index += cycle.step_count) {
@@ -109,7 +103,7 @@ int64_t Integrator::run_imex_steps(Gang& gang, std::span<double> tile_state,
                                    double min_step_ratio, double update_cost) {
   const double fine_duration_s = basin_.step_duration_s;
   const double total_duration_s = static_cast<double>(step_count) * fine_duration_s;
-  const double monotone_step_count = total_duration_s * exchange_rates_.horizontal;
+  const double monotone_step_count = total_duration_s * rates_.exchange.horizontal;
   const double imex_step_count = std::ceil(
       std::clamp(std::max(monotone_step_count, static_cast<double>(step_count) * min_step_ratio),
                  1.0, static_cast<double>(step_count)));

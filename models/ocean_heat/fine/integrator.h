@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ocean_heat/basin/basin.h"
+#include "ocean_heat/fine/current_rates.h"
 #include "ocean_heat/kernels/kernels.h"
 #include "ocean_heat/support/aligned_vector.h"
 #include "ocean_heat/tiling/cycle_planner.h"
@@ -20,13 +21,15 @@ namespace parareal::ocean_heat {
 class Integrator {
  public:
   explicit Integrator(const Basin& basin, const Kernels& kernels = get_fastest_kernels());
+  Integrator(const Basin& basin, CurrentRates rates,
+             const Kernels& kernels = get_fastest_kernels());
 
   const Basin& get_basin() const { return basin_; }
   const Kernels& get_kernels() const { return kernels_; }
-  const ExchangeRates& get_exchange_rates() const { return exchange_rates_; }
+  const ExchangeRates& get_exchange_rates() const { return rates_.exchange; }
   // Per level, the maxima over the whole basin and all records, from which the multirate solvers
-  // choose their steps. Every member of a gang computes the same values, without a reduction.
-  const std::vector<HorizontalRates>& get_level_rates() const;
+  // choose their steps. Every member of a gang has the same values, without a reduction.
+  const std::vector<HorizontalRates>& get_level_rates() const { return rates_.levels; }
 
   // The fine solver: explicit Euler with the forcing at the start of each step.
   void advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
@@ -55,8 +58,7 @@ class Integrator {
 
   const Basin& basin_;
   const Kernels& kernels_;
-  ExchangeRates exchange_rates_;
-  mutable std::vector<HorizontalRates> level_rates_;  // Empty until first used.
+  CurrentRates rates_;
   std::optional<CyclePlanner> planner_;
   std::optional<Subdomain> subdomain_;
   AlignedVector<double> current_;

@@ -257,14 +257,12 @@ void visit_row_groups(const BasinView& basin, const Step& step, RowSpan span,
   }
 }
 
-// Visits every group once for each record of the currents.
+// `view` is the whole basin.
 template <typename Visitor>
-void visit_groups(const Basin& basin, const Step& step, const Visitor& visit) {
-  visit_whole_views(basin, [&](const BasinView& view) {
-    for (int y_index = 0; y_index < basin.grid.ny; ++y_index) {
-      visit_row_groups(view, step, {y_index, 0, basin.grid.nx}, visit);
-    }
-  });
+void visit_groups(const BasinView& view, const Step& step, const Visitor& visit) {
+  for (int y_index = 0; y_index < view.parent.grid.ny; ++y_index) {
+    visit_row_groups(view, step, {y_index, 0, view.parent.grid.nx}, visit);
+  }
 }
 
 }  // namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET

@@ -34,7 +34,7 @@ namespace parareal::ocean_heat::OCEAN_HEAT_INSTRUCTION_SET {
   return static_cast<int64_t>(sum_lanes(update_counts));
 }
 
-[[gnu::flatten]] static ExchangeRates compute_exchange_rates(const Basin& basin) {
+[[gnu::flatten]] static ExchangeRates compute_exchange_rates(const BasinView& basin) {
   Step step{};
   step.duration_s = 1;
   step.forcing.current_scale = 1;

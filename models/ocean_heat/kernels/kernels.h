@@ -31,7 +31,7 @@ struct ExchangeRates {
 
 struct Kernels {
   const char* instruction_set;
-  ExchangeRates (*compute_exchange_rates)(const Basin& basin);
+  ExchangeRates (*compute_exchange_rates)(const BasinView& basin);  // Of the whole basin.
   // Explicit Euler on the columns of `span`. Returns the physics cell updates.
   int64_t (*run_explicit_step)(const BasinView& basin, const Step& step, RowSpan span);
   // Likewise with explicit horizontal and surface terms and backward Euler in the vertical.

@@ -125,22 +125,22 @@ FaceVelocities interpolate_currents(const Grid& grid, const CurrentRecord& recor
   return velocities;
 }
 
-Result<std::vector<AlignedVector<double>>> make_surface_records(
-    const Grid& grid, const char* input_name, std::span<const double> input_values) {
-  std::vector<AlignedVector<double>> records;
-  for (auto begin = input_values.begin(); begin != input_values.end();
-       begin += grid.get_column_count()) {
-    std::vector<double> values(begin, begin + grid.get_column_count());
-    if (!fill_missing_values(grid.nx, values)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "model.inputs.{} has only missing values in record {}; "
-                        "expected at least 1 value in the region",
-                        input_name, records.size());
-    }
-    records.push_back(make_column_field(
-        grid, [&](int x_index, int y_index) { return values[y_index * grid.nx + x_index]; }));
-  }
-  return records;
+Result<SurfaceRecords> make_surface_records(const Grid& grid, const InputRecords& input,
+                                            double divisor) {
+  return input.convert_records<SurfaceRecords>(
+      [grid, divisor, name = input.name](std::span<const double> record,
+                                         size_t record_index) -> Result<AlignedVector<double>> {
+        std::vector<double> values(record.begin(), record.end());
+        if (!fill_missing_values(grid.nx, values)) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "model.inputs.{} has only missing values in record {}; "
+                            "expected at least 1 value in the region",
+                            name, record_index);
+        }
+        return make_column_field(grid, [&](int x_index, int y_index) {
+          return values[y_index * grid.nx + x_index] / divisor;
+        });
+      });
 }
 
 }  // namespace parareal::ocean_heat

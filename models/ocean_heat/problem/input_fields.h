@@ -25,9 +25,9 @@ void apply_temperature_mask(std::span<const double> temperatures, Grid& grid);
 // Averages the cell-centre velocities to the open faces. Missing values count as 0.
 FaceVelocities interpolate_currents(const Grid& grid, const CurrentRecord& record);
 
-// The records of `input_values`[record][ny][nx] in the block layout. A missing value is replaced by
-// the nearest one in its record.
-Result<std::vector<AlignedVector<double>>> make_surface_records(
-    const Grid& grid, const char* input_name, std::span<const double> input_values);
+// Converts records [ny][nx] to the block layout, and divides them by `divisor`. A missing value is
+// replaced by the nearest one in its record.
+Result<SurfaceRecords> make_surface_records(const Grid& grid, const InputRecords& input,
+                                            double divisor = 1);
 
 }  // namespace parareal::ocean_heat

@@ -7,18 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "common/input_parts.h"
-
 namespace parareal::ocean_heat {
 namespace {
 
 constexpr int64_t kAnySize = -1;
-
-struct ValueRange {
-  double minimum;
-  double maximum;
-  const char* units;
-};
 
 // Stores input `name` in `values` if the job has it.
 Result<void> read_array(const PararealConfig& config, const char* name,
@@ -37,14 +29,7 @@ Result<void> read_array(const PararealConfig& config, const char* name,
                       name, shape, expected_shape);
   }
   values = std::span(array->values, value_count);
-  for (const double value : values) {
-    if (value < range.minimum || value > range.maximum) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "model.inputs.{} contains {}; expected {} to {} {}", name, value,
-                        range.minimum, range.maximum, range.units);
-    }
-  }
-  return {};
+  return range.check_values(name, values);
 }
 
 Result<void> read_axis(const PararealConfig& config, const char* name, const ValueRange& range,
@@ -79,26 +64,48 @@ Result<void> read_depth_bounds(const PararealConfig& config, Inputs& inputs) {
       bounds.size(), bounds.front(), inputs.depths.size() + 1);
 }
 
+// Narrows the `range` of a split input to its limits. Those of another input are ignored, because a
+// continuation inherits them from an input that it replaces.
+Result<void> read_limits(const PararealConfig& config, const std::string& name, bool is_split,
+                         ValueRange& range, std::span<const double>& limits) {
+  RETURN_IF_ERROR(read_array(config, (name + kRangeSuffix).c_str(), {2},
+                             {range.minimum, range.maximum, range.units, false}, limits));
+  if (!is_split) {
+    limits = {};
+    return {};
+  }
+  if (limits.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.{0} has several parts; expected its minimum and maximum in "
+                      "model.inputs.{0}{1}",
+                      name, kRangeSuffix);
+  }
+  range = {limits[0], limits[1], range.units};
+  return {};
+}
+
 // Reads the input `name`, which may lack the record axis, and the input `name`_times. Without that
 // axis the times are ignored, because a continuation inherits those of an input that it replaces.
-Result<void> read_records(const PararealConfig& config, const std::string& name,
-                          std::vector<int64_t> shape, const ValueRange& range,
-                          std::span<const double>& values, std::span<const double>& times) {
+// `limits` receives the input `name`_range; it is null for a velocity, which has none.
+Result<void> read_records(const PararealConfig& config, InputParts& parts, const std::string& name,
+                          std::vector<int64_t> shape, ValueRange range,
+                          std::span<const double>& values, std::span<const double>& times,
+                          std::span<const double>* limits = nullptr) {
   const PararealArray* array = config.get_input(&config, name.c_str());
   const bool has_record_axis = array != nullptr && array->rank != std::ssize(shape);
   if (has_record_axis) shape.insert(shape.begin(), kAnySize);
   RETURN_IF_ERROR(read_array(config, name.c_str(), shape, range, values));
   RETURN_IF_ERROR(read_axis(config, (name + "_times").c_str(), {0, 1e4, "years"}, times));
-  if (!has_record_axis) times = {};
-  if (!has_record_axis || times.empty()) return {};
-  int64_t value_count = 0;
-  for (size_t part_index = 0;; ++part_index) {
-    const int64_t count =
-        config.read_input(config.input_store, format_part_name(name, part_index).c_str(), nullptr);
-    if (count == 0) break;
-    value_count += count;
+  if (limits != nullptr)
+    RETURN_IF_ERROR(read_limits(config, name, parts.is_split(name), range, *limits));
+  if (array != nullptr) {
+    RETURN_IF_ERROR(
+        parts.add_input(name, values.size() / (has_record_axis ? array->shape[0] : 1), range));
   }
-  if (std::ssize(times) * (std::ssize(values) / array->shape[0]) != value_count) {
+  if (!has_record_axis) times = {};
+  const bool needs_times = limits != nullptr && parts.is_split(name);
+  if (times.empty() && !needs_times) return {};
+  if (times.size() != parts.count_records(name)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "model.inputs.{}_times has {} values; expected one for each record of {}",
                       name, times.size(), name);
@@ -112,15 +119,17 @@ Result<void> read_records(const PararealConfig& config, const std::string& name,
 
 Result<void> read_currents(const PararealConfig& config, const std::vector<int64_t>& shape,
                            Inputs& inputs) {
-  constexpr ValueRange kVelocities{-kMaxInputVelocityMS, kMaxInputVelocityMS, "m/s"};
+  constexpr ValueRange kVelocities{-20, 20, "m/s"};
   std::span<const double> northward_times;
-  RETURN_IF_ERROR(read_records(config, "eastward_velocity", shape, kVelocities,
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "eastward_velocity", shape, kVelocities,
                                inputs.eastward_velocity, inputs.velocity_times));
-  RETURN_IF_ERROR(read_records(config, "northward_velocity", shape, kVelocities,
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "northward_velocity", shape, kVelocities,
                                inputs.northward_velocity, northward_times));
   if (inputs.eastward_velocity.empty()) inputs.velocity_times = northward_times;
   if (inputs.eastward_velocity.empty() || inputs.northward_velocity.empty()) return {};
   if (inputs.eastward_velocity.size() == inputs.northward_velocity.size() &&
+      (!inputs.has_split_currents() || inputs.parts->count_records("eastward_velocity") ==
+                                           inputs.parts->count_records("northward_velocity")) &&
       std::ranges::equal(inputs.velocity_times, northward_times)) {
     return {};
   }
@@ -129,17 +138,40 @@ Result<void> read_currents(const PararealConfig& config, const std::vector<int64
                     "their records; expected the same number of records at the same times");
 }
 
+Result<void> read_potential(const PararealConfig& config, Inputs& inputs) {
+  constexpr const char* kName = "velocity_potential";
+  constexpr ValueRange kPotentials{-1e12, 1e12, "m^2/s", false};
+  RETURN_IF_ERROR(read_array(
+      config, kName, {kAnySize, std::ssize(inputs.latitudes), std::ssize(inputs.longitudes)},
+      kPotentials, inputs.velocity_potential));
+  if (inputs.velocity_potential.empty() || !inputs.has_split_currents()) return {};
+  return inputs.parts->add_input(kName, inputs.get_cell_count(), kPotentials);
+}
+
 }  // namespace
 
+size_t Inputs::get_velocity_record_count() const {
+  if (!has_currents()) return 1;
+  if (has_split_currents())
+    return parts->count_records(eastward_velocity.empty() ? "northward_velocity"
+                                                          : "eastward_velocity");
+  return std::max(eastward_velocity.size(), northward_velocity.size()) / get_cell_count();
+}
+
 CurrentRecord Inputs::load_current_record(size_t record_index) const {
-  if (current_parts) return current_parts->load_record(record_index);
-  return {select_record(eastward_velocity, record_index, get_cell_count()),
-          select_record(northward_velocity, record_index, get_cell_count()),
-          select_record(velocity_potential, record_index, get_cell_count())};
+  const auto load_record = [&](const char* name, std::span<const double> values) {
+    if (record_index > 0 && has_split_currents()) return parts->load_record(name, record_index);
+    return values.empty() ? values
+                          : values.subspan(record_index * get_cell_count(), get_cell_count());
+  };
+  return {load_record("eastward_velocity", eastward_velocity),
+          load_record("northward_velocity", northward_velocity),
+          load_record("velocity_potential", velocity_potential)};
 }
 
 Result<Inputs> read_inputs(const PararealConfig& config) {
   Inputs inputs;
+  inputs.parts = std::make_shared<InputParts>(config);
   RETURN_IF_ERROR(read_axis(config, "longitude", {-180, 540, "degrees east"}, inputs.longitudes));
   RETURN_IF_ERROR(read_axis(config, "latitude", {-90, 90, "degrees north"}, inputs.latitudes));
   RETURN_IF_ERROR(read_axis(config, "depth", {0, 1e5, "m"}, inputs.depths));
@@ -157,20 +189,22 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
   RETURN_IF_ERROR(read_array(config, "initial_temperature", {nz, ny, nx}, kTemperatures,
                              inputs.initial_temperature));
   RETURN_IF_ERROR(read_currents(config, {nz, ny, nx}, inputs));
-  RETURN_IF_ERROR(read_records(config, "surface_temperature", {ny, nx}, kTemperatures,
-                               inputs.surface_temperature, inputs.surface_temperature_times));
-  RETURN_IF_ERROR(read_records(config, "surface_heat_flux", {ny, nx}, {-1e4, 1e4, "W/m^2"},
-                               inputs.surface_heat_flux, inputs.surface_heat_flux_times));
-  RETURN_IF_ERROR(read_records(config, "boundary_temperature", {nz, 2 * (nx + ny)}, kTemperatures,
-                               inputs.boundary_temperature, inputs.boundary_temperature_times));
-  RETURN_IF_ERROR(read_array(config, "velocity_potential", {kAnySize, ny, nx},
-                             {-kMaxInputPotentialM2S, kMaxInputPotentialM2S, "m^2/s"},
-                             inputs.velocity_potential));
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "surface_temperature", {ny, nx},
+                               kTemperatures, inputs.surface_temperature,
+                               inputs.surface_temperature_times,
+                               &inputs.surface_temperature_range));
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "surface_heat_flux", {ny, nx},
+                               {-1e4, 1e4, "W/m^2"}, inputs.surface_heat_flux,
+                               inputs.surface_heat_flux_times, &inputs.surface_heat_flux_range));
+  RETURN_IF_ERROR(read_records(config, *inputs.parts, "boundary_temperature", {nz, 2 * (nx + ny)},
+                               kTemperatures, inputs.boundary_temperature,
+                               inputs.boundary_temperature_times,
+                               &inputs.boundary_temperature_range));
+  RETURN_IF_ERROR(read_potential(config, inputs));
+  RETURN_IF_ERROR(read_array(config, kVelocityRatesName, {1 + nz, 3},
+                             {0, 1e30, "per second or step"}, inputs.velocity_rates));
   RETURN_IF_ERROR(read_array(config, "initial_state", {kAnySize}, {-1e6, 1e6, "degrees Celsius"},
                              inputs.initial_state));
-  const auto current_parts = CurrentParts::open(config, inputs.get_cell_count());
-  RETURN_IF_ERROR(current_parts);
-  inputs.current_parts = *current_parts;
   return inputs;
 }
 

@@ -1,14 +1,60 @@
 // The job's input arrays, validated.
 #pragma once
 
-#include <algorithm>
+#include <memory>
 #include <span>
 
 #include "common/result.h"
-#include "ocean_heat/problem/current_parts.h"
+#include "ocean_heat/problem/input_parts.h"
 #include "parareal/model.h"
 
 namespace parareal::ocean_heat {
+
+inline constexpr const char* kVelocityRatesName = "velocity_rates";
+// A split temperature or heat flux NAME needs the input NAME_range, with its minimum and maximum.
+inline constexpr const char* kRangeSuffix = "_range";
+
+// Each array is [nz][ny][nx], or empty if the job lacks its input.
+struct CurrentRecord {
+  std::span<const double> eastward_velocity;
+  std::span<const double> northward_velocity;
+  std::span<const double> velocity_potential;
+};
+
+// The records of a temperature or heat flux.
+struct InputRecords {
+  std::string name;
+  std::span<const double> values;  // Of the first part.
+  size_t record_value_count;
+  std::shared_ptr<InputParts> parts;  // Null unless the input is split.
+
+  std::span<const double> get_first_record() const { return values.first(record_value_count); }
+
+  // Returns a RecordStore of convert(record, record_index), which returns a Result. Those of a
+  // split input are converted on demand, and their errors go to `parts`.
+  template <typename Store, typename Conversion>
+  Result<Store> convert_records(const Conversion& convert) const {
+    std::vector<typename Store::Loader::result_type> records;
+    for (size_t index = 0; index < (parts ? 1 : values.size() / record_value_count); ++index) {
+      auto record = convert(values.subspan(index * record_value_count, record_value_count), index);
+      RETURN_IF_ERROR(record);
+      records.push_back(*std::move(record));
+    }
+    if (!parts) {
+      return Store(
+          records.size(), [&](size_t index) { return std::move(records[index]); },
+          /*is_resident=*/true);
+    }
+    const auto load_record = [name = name, parts = parts, convert,
+                              first_record = std::move(records[0])](size_t index) {
+      auto record = convert(parts->load_record(name, index), index);
+      if (record) return *std::move(record);
+      parts->report_error(record.error());
+      return first_record;
+    };
+    return Store(parts->count_records(name), load_record, /*is_resident=*/false);
+  }
+};
 
 // An absent array is empty, and NaN marks a missing value. The spans point into the job's config.
 struct Inputs {
@@ -38,17 +84,28 @@ struct Inputs {
   // The state that a continued run starts from. The service loads it; the model needs its range.
   std::span<const double> initial_state;
 
-  // Set if the currents are split. Their three spans above then hold only the first part.
-  std::shared_ptr<CurrentParts> current_parts = {};
+  // Summaries of split inputs, with which `create` reads only their first parts.
+  std::span<const double> surface_temperature_range = {};
+  std::span<const double> surface_heat_flux_range = {};
+  std::span<const double> boundary_temperature_range = {};
+  std::span<const double> velocity_rates = {};  // [1 + nz][3]; see current_rates.h.
+
+  // The span of a split input holds only its first part. May be null if no input is split.
+  std::shared_ptr<InputParts> parts = {};
+
+  bool is_split(const std::string& name) const { return parts && parts->is_split(name); }
+  bool has_split_currents() const {
+    return is_split("eastward_velocity") || is_split("northward_velocity");
+  }
+  InputRecords get_records(const std::string& name, std::span<const double> values,
+                           size_t record_value_count) const {
+    return {name, values, record_value_count, is_split(name) ? parts : nullptr};
+  }
 
   size_t get_cell_count() const { return depths.size() * latitudes.size() * longitudes.size(); }
   bool has_currents() const { return !eastward_velocity.empty() || !northward_velocity.empty(); }
   // The generated currents have one record.
-  size_t get_velocity_record_count() const {
-    if (!has_currents()) return 1;
-    if (current_parts) return current_parts->get_record_count();
-    return std::max(eastward_velocity.size(), northward_velocity.size()) / get_cell_count();
-  }
+  size_t get_velocity_record_count() const;
   // Requires has_currents(). The result is valid until the next call.
   CurrentRecord load_current_record(size_t record_index) const;
 };

@@ -39,17 +39,16 @@ std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs
 }
 
 Result<void> validate_potential(const Grid& grid, const Inputs& inputs) {
-  if (inputs.current_parts) return {};  // CurrentParts::open has validated it.
-  const std::span<const double> potential = inputs.velocity_potential;
-  const size_t record_count = inputs.get_velocity_record_count();
+  if (inputs.velocity_potential.empty()) return {};
   const size_t cell_count = grid.get_cell_count();
-  if ((!potential.empty() && potential.size() != record_count * cell_count) ||
-      std::ranges::any_of(potential, [](double value) { return std::isnan(value); })) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.inputs.velocity_potential has {} values; expected {}, none missing",
-                      potential.size(), record_count * cell_count);
-  }
-  return {};
+  const size_t expected_count = inputs.get_velocity_record_count() * cell_count;
+  const size_t value_count = inputs.has_split_currents()
+                                 ? inputs.parts->count_records("velocity_potential") * cell_count
+                                 : inputs.velocity_potential.size();
+  if (value_count == expected_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.velocity_potential has {} values; expected {}", value_count,
+                    expected_count);
 }
 
 FaceVelocities adjust_currents(const Grid& grid, FaceVelocities velocities,
@@ -74,20 +73,22 @@ VelocityRecords make_later_currents(const Grid& grid, const Inputs& inputs) {
           [grid, inputs](size_t index) {
             return convert_current_record(grid, inputs.load_current_record(index + 1));
           },
-          /*is_resident=*/!inputs.current_parts};
+          /*is_resident=*/!inputs.has_split_currents()};
 }
 
 Result<Forcing> make_surface_forcing(const Grid& grid, const Parameters& parameters,
                                      const Inputs& inputs, std::span<const double> surface_means) {
   const bool has_input_targets = !inputs.surface_temperature.empty();
   auto targets = make_surface_records(
-      grid, "surface_temperature", has_input_targets ? inputs.surface_temperature : surface_means);
+      grid, inputs.get_records("surface_temperature",
+                               has_input_targets ? inputs.surface_temperature : surface_means,
+                               grid.get_column_count()));
   RETURN_IF_ERROR(targets);
-  auto fluxes = make_surface_records(grid, "surface_heat_flux", inputs.surface_heat_flux);
+  auto fluxes = make_surface_records(
+      grid,
+      inputs.get_records("surface_heat_flux", inputs.surface_heat_flux, grid.get_column_count()),
+      kHeatCapacityJM3K);
   RETURN_IF_ERROR(fluxes);
-  for (AlignedVector<double>& record : *fluxes) {
-    for (double& flux : record) flux /= kHeatCapacityJM3K;
-  }
   Forcing forcing = make_forcing(grid, *std::move(targets));
   forcing.has_seasonal_heating = !has_input_targets;
   forcing.has_seasonal_currents = !inputs.has_currents();
@@ -97,6 +98,11 @@ Result<Forcing> make_surface_forcing(const Grid& grid, const Parameters& paramet
   forcing.flux_records = *std::move(fluxes);
   forcing.flux_times.assign(inputs.surface_heat_flux_times.begin(),
                             inputs.surface_heat_flux_times.end());
+  forcing.target_limits.assign(inputs.surface_temperature_range.begin(),
+                               inputs.surface_temperature_range.end());
+  for (const double flux : inputs.surface_heat_flux_range) {
+    forcing.flux_limits.push_back(flux / kHeatCapacityJM3K);
+  }
   forcing.start_year = parameters.clock.start_date.year;
   forcing.time_offset_s = parameters.clock.compute_forcing_offset_s();
   return forcing;

@@ -12,8 +12,8 @@ void write_boundary_values(const Subdomain& subdomain, const HaloField& field, R
   const Region& window = subdomain.get_window();
   const int parent_y_index = window.y_begin + span.y_index;
   const BlockLayout layout(window.get_width(), window.get_height(), field.level_count);
-  const RecordPosition position = basin.forcing.find_position(
-      boundary.record_times, boundary.records.size(), step_index * basin.step_duration_s);
+  const OpenBoundary::Sample sample = boundary.get_sample(basin.forcing.find_position(
+      boundary.record_times, boundary.records.size(), step_index * basin.step_duration_s));
   for (const OpenBoundary::Column& column : boundary.rows[parent_y_index]) {
     const int x_index = column.x_index - window.x_begin;
     if (x_index < span.x_begin || x_index >= span.x_end) continue;
@@ -21,7 +21,7 @@ void write_boundary_values(const Subdomain& subdomain, const HaloField& field, R
                                    basin.grid.get_level_count(column.x_index, parent_y_index));
     for (int level = field.first_level; level < end_level; ++level) {
       field.values[layout.get_cell_index(x_index, span.y_index, level - field.first_level)] =
-          boundary.interpolate_value(position, column, level);
+          sample.interpolate_value(column, level);
     }
   }
 }

@@ -6,6 +6,7 @@
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
+#include "ocean_heat/fine/current_rates.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
@@ -34,8 +35,10 @@ Result<void> update_job(const json& document, LoadedJob& job) {
 // Returns the keys and inputs of a [model] table on which the unadjusted currents depend.
 json select_current_keys(const json& model_table) {
   json selection = model_table.value("inputs", json::object());
-  for (const char* name : {"surface_temperature", "surface_temperature_times", "surface_heat_flux",
-                           "surface_heat_flux_times", kInitialStateInputName, kPotentialName}) {
+  std::erase_if(selection.get_ref<json::object_t&>(),
+                [](const auto& entry) { return entry.first.starts_with("surface_"); });
+  for (const char* name :
+       {kInitialStateInputName, kPotentialName, ocean_heat::kVelocityRatesName}) {
     erase_input(selection, name);
   }
   for (const char* key : {"grid", "dx_m", "depth_m", "seed", "peak_current_m_s"}) {
@@ -53,6 +56,23 @@ ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::Adjustmen
              std::max(total.max_change_m_s, size.max_change_m_s)};
   }
   return total;
+}
+
+// The rates also depend on the model's parameters, so a continuation does not inherit them.
+Result<void> set_velocity_rates(json& document, LoadedJob& job) {
+  json& inputs = document["model"]["inputs"];
+  inputs.erase(ocean_heat::kVelocityRatesName);
+  const auto add_rates = [&](const PararealConfig& config) -> Result<void> {
+    const Result<std::vector<double>> rates = ocean_heat::compute_velocity_rates_input(config);
+    RETURN_IF_ERROR(rates);
+    inputs[ocean_heat::kVelocityRatesName] = job.add_array({std::ssize(*rates) / 3, 3}, *rates);
+    return {};
+  };
+  if (inputs.contains(format_part_name("eastward_velocity", 1)) ||
+      inputs.contains(format_part_name("northward_velocity", 1))) {
+    RETURN_IF_ERROR(visit_model_config(job.get_problem(), job.get_inputs(), add_rates));
+  }
+  return update_job(document, job);
 }
 
 }  // namespace
@@ -108,6 +128,12 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
       !document.contains(json::json_pointer("/model/inputs/longitude"))) {
     return {};
   }
+  RETURN_IF_ERROR(set_potential(given_document, document, job, warnings));
+  return set_velocity_rates(document, job);
+}
+
+Result<void> CurrentAdjuster::set_potential(const json& given_document, json& document,
+                                            LoadedJob& job, std::vector<std::string>& warnings) {
   json& inputs = document["model"]["inputs"];
   // Such a continuation equals one longer run, bit for bit.
   const bool keeps_currents = given_document.value("continue_from", json()).is_string() &&

@@ -1,5 +1,6 @@
 // Gives ocean-heat jobs on a latitude-longitude grid the input velocity_potential, with which their
-// currents conserve heat. The client solves for it once, instead of each instance of the model.
+// currents conserve heat, and split currents the input velocity_rates. The client computes both
+// once, instead of each instance of the model.
 #pragma once
 
 #include <map>
@@ -26,6 +27,8 @@ class CurrentAdjuster {
     std::string size_text;  // Empty if the change is negligible.
   };
 
+  Result<void> set_potential(const nlohmann::json& given_document, nlohmann::json& document,
+                             LoadedJob& job, std::vector<std::string>& warnings);
   static Result<Adjustment> compute_adjustment(const PararealConfig& config);
 
   // By the keys and inputs that determine the currents.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cli/jobs/ocean_job.h"
 #include "netcdf/path_pattern.h"
 
 namespace parareal::cli {
@@ -42,6 +43,7 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
     Result<netcdf::ModelInputs> inputs = netcdf::read_model_inputs(selection, job_directory, grid);
     RETURN_IF_ERROR(inputs);
     for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
+      selection["inputs"].update(add_input_range(name, array.values, job));
       selection["inputs"].update(
           job.add_records(name, array.shape, array.shape[0], std::move(array.values)));
     }

@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
+#include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
+#include "ocean_heat/problem/inputs.h"
 #include "scheme/model/model_instance.h"
 
 namespace parareal::cli {
@@ -17,6 +21,17 @@ Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& documen
   RETURN_IF_ERROR(inputs.initial_date);
   if (!inputs.initial_date->empty()) document["model"]["start_date"] = *inputs.initial_date;
   return {};
+}
+
+json add_input_range(const std::string& name, std::span<const double> values, LoadedJob& job) {
+  if (values.size_bytes() <= size_t{kMaxBlobSizeBytes} || name.ends_with("velocity"))
+    return json::object();
+  double minimum = NAN, maximum = NAN;
+  for (const double value : values) {
+    minimum = std::fmin(minimum, value);
+    maximum = std::fmax(maximum, value);
+  }
+  return {{name + ocean_heat::kRangeSuffix, job.add_array({2}, {minimum, maximum})}};
 }
 
 std::vector<std::string> find_ineffective_keys(const json& given_table, const json& model_table) {

@@ -1,10 +1,12 @@
-// The client's part of an ocean-heat job: its start date, and the keys that have no effect.
+// The client's part of an ocean-heat job: its start date, the summaries of its split inputs, and
+// the keys that have no effect.
 #pragma once
 
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
+#include "cli/jobs/loaded_job.h"
 #include "netcdf/ocean_inputs.h"
 
 namespace parareal::cli {
@@ -12,6 +14,10 @@ namespace parareal::cli {
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
 // its own clock: a start_date, a first_step or a run that it continues.
 Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document);
+
+// Returns the entry NAME_range of model.inputs if the input `name` needs one, or an empty table.
+nlohmann::json add_input_range(const std::string& name, std::span<const double> values,
+                               LoadedJob& job);
 
 // Returns a warning for each key of `given_table`, the [model] table of a job file, that does not
 // affect the result. `model_table` is that table with its inputs and continuation resolved.

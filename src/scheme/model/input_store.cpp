@@ -3,6 +3,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "common/input_parts.h"
+
 namespace parareal {
 
 InputStore::InputStore(const pb::Problem& problem, InputReader reader)
@@ -18,13 +20,14 @@ int64_t InputStore::read_input(const std::string& name, double* values) {
   const auto position = entries_.find(name);
   if (position == entries_.end()) return 0;
   Entry& entry = position->second;
+  // A model counts the parts in `create`, and loads each when a solve needs it.
+  entry.was_read |= values != nullptr || is_later_part(name);
   if (values == nullptr) return entry.value_count;
   if (const auto status = reader_(entry.input_index, std::span(values, entry.value_count));
       !status) {
     fmt::print(stderr, "cannot read model.inputs.{}: {}\n", name, status.error().message);
     std::_Exit(EXIT_FAILURE);
   }
-  entry.was_read = true;
   return entry.value_count;
 }
 
