@@ -367,6 +367,9 @@ components:
         solve_slots: { type: integer }
         free_disk_bytes: { type: integer }
         disk_full: { type: boolean, description: The node takes no work for lack of disk space. }
+        bad_links:
+          type: boolean
+          description: The node takes no work, because most of its links are broken or very slow.
         models: { $ref: "#/components/schemas/Strings", description: Each is NAME@VERSION. }
         load: { type: number, description: The busy fraction of its slots; up to a minute old. }
         memory_bytes: { type: integer, description: The most that a worker can get. }

@@ -197,6 +197,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
                      {"solve_slots", member.solve_slot_count()},
                      {"free_disk_bytes", member.free_disk_bytes()},
                      {"disk_full", member.is_disk_full()},
+                     {"bad_links", member.has_bad_links()},
                      {"models", member.models()},
                      {"memory_bytes", member.memory_bytes()},
                      {"load", member.load()}});

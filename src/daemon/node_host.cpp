@@ -105,6 +105,10 @@ void NodeHost::send_message(const std::string& address, std::string message) {
   services_.transport.send_message(address, message);
 }
 
+void NodeHost::send_bulk_probe(const std::string& address, std::string message) {
+  services_.transport.send_bulk_probe(address, std::move(message));
+}
+
 void NodeHost::send_blob(const std::string& address, const Digest& digest) {
   if (const auto blob = services_.store.find_expected(digest)) {
     services_.transport.send_blob(address, *blob);

@@ -64,6 +64,7 @@ class NodeHost final : private Environment {
   int64_t get_free_disk_bytes() const override;
   void write_log(LogLevel level, std::string_view message) override;
   void send_message(const std::string& address, std::string message) override;
+  void send_bulk_probe(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
   void store_member_addresses(std::vector<std::string> addresses) override;

@@ -92,7 +92,7 @@ struct Node::Components {
     runs.maintain();
     exchange.remove_abandoned_fetches();
     gangs.remove_abandoned_requests();
-    loads.record_unreachable_names(exchange.list_unreachable_names());
+    loads.record_unreachable_names(context.messenger.list_relayed_peers());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) context.membership.renew_boot_id();
     const bool was_full = context.membership.get_self().process().is_disk_full();

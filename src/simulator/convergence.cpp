@@ -144,13 +144,17 @@ std::string find_leak(SimulatedCluster& cluster, const std::set<Digest>& saved_d
 
 }  // namespace
 
-void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names,
-                       int timeout_scale) {
-  const HistoryChecker& checker = cluster.get_checker();
-  for (const auto& [run_id, run] : checker.get_runs()) {
+void wait_for_outcomes(SimulatedCluster& cluster, int timeout_scale) {
+  for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
     cluster.wait_for_outcome(
         run_id, timeout_scale * kOutcomeTimeout * cluster.get_options().heartbeat_interval);
   }
+}
+
+void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names,
+                       int timeout_scale) {
+  wait_for_outcomes(cluster, timeout_scale);
+  const HistoryChecker& checker = cluster.get_checker();
   if (checker.is_record_loss_allowed()) return;
   for (const auto& entry : checker.get_runs()) {
     const std::string& run_id = entry.first;

@@ -8,6 +8,9 @@
 
 namespace parareal::simulator {
 
+// Runs the loop until every run has ended. A timeout is a violation.
+void wait_for_outcomes(SimulatedCluster& cluster, int timeout_scale);
+
 // Every run has ended, every saved output is fsynced in two failure domains and can be fetched, and
 // no run refers to a drained or removed node. Copies on `excluded_names` do not count.
 void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& excluded_names = {},

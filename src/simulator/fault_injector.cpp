@@ -240,7 +240,7 @@ bool FaultInjector::is_removed(const std::string& name) const {
 std::string FaultInjector::repeat_mode_changes() {
   if (intended_modes_.empty()) return "";
   for (SimulatedNode& node : cluster_.get_nodes()) {
-    if (!node.is_running() || is_removed(node.get_name())) continue;
+    if (!node.is_running() || is_removed(node.get_name()) || &node == disconnected_node_) continue;
     const pb::ClientResponse response = cluster_.execute_request(node, make_cluster_request());
     const auto& members = response.cluster().members();
     for (const auto& [name, mode] : intended_modes_) {

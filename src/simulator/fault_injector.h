@@ -19,6 +19,8 @@ class FaultInjector {
   void start(Duration max_fault_duration);
   // After `start`: breaks links and one node's workers permanently, but none of the intact node.
   void inject_lasting_faults();
+  // Repairs the links of the node that inject_lasting_faults has made unreachable, if any.
+  void reconnect_node();
   // Ends every other fault, except that a destroyed machine stays down, and runs the cluster until
   // every node has the modes that were last requested.
   void stop();
@@ -62,6 +64,7 @@ class FaultInjector {
   std::string repeat_mode_changes();
   void wait_for_modes();
 
+  void break_links_of_node();
   void crash_node();
   void cut_all_power();
   void cut_power_after_answer();
@@ -105,6 +108,7 @@ class FaultInjector {
   // exceed the assumptions.
   const SimulatedNode* intact_node_ = nullptr;
   const SimulatedNode* data_loss_node_ = nullptr;
+  const SimulatedNode* disconnected_node_ = nullptr;
   std::set<std::string> excluded_names_;
   std::set<std::string> destroyed_names_;
   std::map<std::string, pb::NodeMode> intended_modes_;

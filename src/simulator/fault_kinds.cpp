@@ -16,11 +16,34 @@ constexpr int kMaxJoinCount = 10;
 void FaultInjector::inject_lasting_faults() {
   if (random_.draw_boolean(0.7))
     break_random_links(cluster_, 0.4 * random_.draw_fraction(), intact_node_);
+  if (random_.draw_boolean(0.4)) break_links_of_node();
   SimulatedNode& node = draw_node();
   if (&node == intact_node_) return;
   const WorkerDefect defect = random_.draw_element(kWorkerDefects);
   loop_.log("FAULT gives the workers of {} defect {}", node.get_name(), static_cast<int>(defect));
   node.set_worker_defect(defect);
+}
+
+void FaultInjector::break_links_of_node() {
+  const SimulatedNode& node = draw_node();
+  const NodeLinkDefect defect = random_.draw_element(kNodeLinkDefects);
+  if (&node == intact_node_) return;
+  // No relay reaches its blobs, so the node counts as lost.
+  if (defect != NodeLinkDefect::kOnePeer) {
+    if (!reserve_data_loss(node) || !reserve_exclusion(node)) return;
+    disconnected_node_ = &node;
+  }
+  break_node_links(cluster_, node.get_index(), defect, intact_node_->get_index());
+}
+
+void FaultInjector::reconnect_node() {
+  if (disconnected_node_ == nullptr) return;
+  loop_.log("FAULT repairs the links of {}", disconnected_node_->get_name());
+  for (const SimulatedNode& node : cluster_.get_nodes()) {
+    cluster_.get_network().set_link_fault(node.get_index(), disconnected_node_->get_index(), {});
+    cluster_.get_network().set_link_fault(disconnected_node_->get_index(), node.get_index(), {});
+  }
+  excluded_names_.erase(std::exchange(disconnected_node_, nullptr)->get_name());
 }
 
 void FaultInjector::crash_node() {

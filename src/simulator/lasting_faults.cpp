@@ -24,6 +24,20 @@ void break_link(SimulatedCluster& cluster, int first_index, int second_index, Li
   cluster.get_network().set_link_fault(second_index, first_index, fault);
 }
 
+void break_node_links(SimulatedCluster& cluster, int node_index, NodeLinkDefect defect,
+                      int reachable_index) {
+  for (int index = 0; index < std::ssize(cluster.get_nodes()); ++index) {
+    if (index == node_index) continue;
+    if (defect == NodeLinkDefect::kLowBandwidth) {
+      break_link(cluster, index, node_index, LinkDefect::kLowBandwidth);
+    } else if (defect == NodeLinkDefect::kSendOnly) {
+      break_link(cluster, index, node_index, LinkDefect::kOneWay);
+    } else if (index != reachable_index) {
+      break_link(cluster, index, node_index, LinkDefect::kBroken);
+    }
+  }
+}
+
 void break_random_links(SimulatedCluster& cluster, double probability,
                         const SimulatedNode* intact_node) {
   Random& random = cluster.get_loop().get_random();

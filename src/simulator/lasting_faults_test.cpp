@@ -44,7 +44,7 @@ TEST_P(LinkDefectTest, RunPaysOnlyForTheDetection) {
       break_link(scenario.get_cluster(), index, 1, GetParam());
   }
   EXPECT_LT(measure_run_s(scenario), measure_healthy_run_s() + 60);
-  EXPECT_FALSE(get_member_status(scenario, 1).unreachable_names().empty());
+  EXPECT_TRUE(get_member_status(scenario, 1).has_bad_links());
   wait_for_recovery(scenario.get_cluster());
   EXPECT_EQ(scenario.get_violation(), "");
 }

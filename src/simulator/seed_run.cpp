@@ -55,13 +55,18 @@ void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInject
   if (has_lasting_faults) injector.inject_lasting_faults();
   loop.run_for(duration);
   injector.stop();
-  if (injector.needs_operator()) injector.remove_destroyed_nodes();
+  if (injector.needs_operator()) {
+    injector.reconnect_node();
+    injector.remove_destroyed_nodes();
+  }
   cluster.wait_until_clear(
       [&] {
         return workload.get_pending_count() == 0 ? ""
                                                  : "a submit, cancel or delete is never answered";
       },
       kRequestTimeout);
+  wait_for_outcomes(cluster, timeout_scale);
+  injector.reconnect_node();
   wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
   if (injector.remove_destroyed_nodes())
     wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);

@@ -19,17 +19,19 @@ void SimulatedNetwork::attach_endpoint(const std::string& address, NetworkEndpoi
   links_.push_back({address, &endpoint});
 }
 
-void SimulatedNetwork::send_message(int source_index, const std::string& address,
-                                    std::string bytes) {
+void SimulatedNetwork::send_message(int source_index, const std::string& address, std::string bytes,
+                                    bool is_bulk_probe) {
   const int destination_index = find_endpoint_index(source_index, address);
   loop_.require(bytes.size() <= kMaxMessageSizeBytes, "environment: message of {} bytes exceeds {}",
                 bytes.size(), kMaxMessageSizeBytes);
   loop_.extend_fingerprint(std::hash<std::string>()(bytes));
   ++statistics_.message_count;
   statistics_.message_bytes += std::ssize(bytes);
-  Random& random = loop_.get_random();
+  Random& random = is_bulk_probe ? bulk_probe_random_ : loop_.get_random();
   const LinkFault fault = get_link_fault(source_index, destination_index);
-  if (random.draw_boolean(conditions_.loss_probability) || fault.drops_messages) {
+  const bool is_dropped = is_bulk_probe ? fault.drops_blobs : fault.drops_messages;
+  const Duration fault_delay = is_bulk_probe ? fault.blob_delay : fault.message_delay;
+  if (random.draw_boolean(conditions_.loss_probability) || is_dropped) {
     if (loop_.is_logging()) {
       loop_.log("{} -> {} LOST {}", links_[source_index].address, address,
                 format_peer_message(bytes));
@@ -41,9 +43,9 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
     deliver_message(std::move(message));
   };
   if (random.draw_boolean(conditions_.duplication_probability)) {
-    loop_.schedule(draw_delay() + fault.message_delay, deliver);
+    loop_.schedule(draw_delay(random) + fault_delay, deliver);
   }
-  loop_.schedule(draw_delay() + fault.message_delay, std::move(deliver));
+  loop_.schedule(draw_delay(random) + fault_delay, std::move(deliver));
 }
 
 void SimulatedNetwork::deliver_message(NetworkMessage message) {
@@ -75,7 +77,8 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
     end_time = std::max(end_time, *free_time);
   }
   const LinkFault fault = get_link_fault(source_index, destination_index);
-  const Duration duration = end_time - loop_.get_time() + draw_delay() + fault.blob_delay;
+  const Duration duration =
+      end_time - loop_.get_time() + draw_delay(loop_.get_random()) + fault.blob_delay;
   loop_.schedule(duration, [=, this, is_sender_alive = std::move(is_sender_alive)] {
     const bool is_lost = !is_sender_alive() || fault.drops_blobs ||
                          blocked_directions_.contains({source_index, destination_index}) ||
@@ -123,8 +126,7 @@ LinkFault SimulatedNetwork::get_link_fault(int source_index, int destination_ind
   return fault == link_faults_.end() ? LinkFault() : fault->second;
 }
 
-Duration SimulatedNetwork::draw_delay() {
-  Random& random = loop_.get_random();
+Duration SimulatedNetwork::draw_delay(Random& random) const {
   Duration delay = conditions_.latency + random.draw_duration(Duration(0), conditions_.jitter);
   if (random.draw_boolean(conditions_.stall_probability)) {
     delay += random.draw_skewed_duration(conditions_.max_stall, 6);

@@ -58,7 +58,9 @@ class SimulatedNetwork {
 
   // Endpoints are indexed in the order of these calls.
   void attach_endpoint(const std::string& address, NetworkEndpoint& endpoint);
-  void send_message(int source_index, const std::string& address, std::string bytes);
+  // A bulk probe is subject to the link's faults for blobs.
+  void send_message(int source_index, const std::string& address, std::string bytes,
+                    bool is_bulk_probe = false);
   // Returns the duration of the transfer. It is lost if `is_sender_alive` is false at its end.
   Duration send_blob(int source_index, const std::string& address, const pb::Blob& blob,
                      std::function<bool()> is_sender_alive);
@@ -77,6 +79,7 @@ class SimulatedNetwork {
   void set_link_fault(int source_index, int destination_index, const LinkFault& fault) {
     link_faults_[{source_index, destination_index}] = fault;
   }
+  void clear_link_faults() { link_faults_.clear(); }
   // Only messages for which `filter` is true are delivered, and no relay requests, which would hide
   // a message from it. All are delivered if it is empty.
   void set_filter(std::function<bool(const NetworkMessage&)> filter) {
@@ -97,7 +100,7 @@ class SimulatedNetwork {
 
   int find_endpoint_index(int source_index, const std::string& address);
   LinkFault get_link_fault(int source_index, int destination_index) const;
-  Duration draw_delay();
+  Duration draw_delay(Random& random) const;
 
   EventLoop& loop_;
   NetworkConditions conditions_;
@@ -108,6 +111,8 @@ class SimulatedNetwork {
   std::function<void(const NetworkMessage&)> observer_;
   std::function<bool(const NetworkMessage&)> filter_;
   NetworkStatistics statistics_;
+  // Routine probes do not change the history of a scenario whose links are good.
+  Random bulk_probe_random_ = loop_.get_random();
 };
 
 }  // namespace parareal::simulator

@@ -130,6 +130,10 @@ void SimulatedNode::send_message(const std::string& address, std::string message
   context_.network.send_message(index_, address, std::move(message));
 }
 
+void SimulatedNode::send_bulk_probe(const std::string& address, std::string message) {
+  context_.network.send_message(index_, address, std::move(message), /*is_bulk_probe=*/true);
+}
+
 void SimulatedNode::receive_message(std::string message) {
   if (!is_paused_ && is_running()) return node_->handle_message(message);
   dispatch([this, message = std::move(message)] { node_->handle_message(message); });

@@ -12,14 +12,15 @@
 
 namespace parareal {
 
-inline constexpr uint16_t kWireFormatVersion = 2;
+inline constexpr uint16_t kWireFormatVersion = 3;
 inline constexpr size_t kFrameHeaderSizeBytes = 4;
 inline constexpr size_t kMaxHelloSizeBytes = 512;
 inline constexpr size_t kBlobOfferSizeBytes = kDigestSizeBytes + 8;
 // The content of a blob up to this size follows its offer without waiting for a reply.
 inline constexpr int64_t kMaxInlineBlobSizeBytes = int64_t{256} << 10;
+inline constexpr size_t kBulkProbeSizeBytes = size_t{512} << 10;
 
-enum class Channel : uint8_t { kMessages = 1, kBlobs = 2 };
+enum class Channel : uint8_t { kMessages = 1, kBlobs = 2, kProbe = 3 };
 
 // The first frame of a connection, sent by the side that opened it.
 struct Hello {

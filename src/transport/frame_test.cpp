@@ -10,7 +10,7 @@ using namespace std::string_literals;
 TEST(FrameTest, HelloHasTheDocumentedBytes) {
   std::string frame;
   append_frame(format_hello({Channel::kBlobs, "a:1"}), frame);
-  EXPECT_EQ(frame, "\x0a\0\0\0PRRL\x02\0\x02"s + "a:1");
+  EXPECT_EQ(frame, "\x0a\0\0\0PRRL\x03\0\x02"s + "a:1");
   const Hello hello = *parse_hello(frame.substr(kFrameHeaderSizeBytes));
   EXPECT_EQ(hello.channel, Channel::kBlobs);
   EXPECT_EQ(hello.sender_address, "a:1");
@@ -18,7 +18,7 @@ TEST(FrameTest, HelloHasTheDocumentedBytes) {
 
 TEST(FrameTest, MalformedHelloIsRefused) {
   for (const std::string& payload :
-       {""s, "PRRL\x02\0"s, "HTTP\x02\0\x01x:1"s, "PRRL\x02\0\x03x:1"s, "PRRL\x02\0\x01x"s}) {
+       {""s, "PRRL\x03\0"s, "HTTP\x03\0\x01x:1"s, "PRRL\x03\0\x04x:1"s, "PRRL\x03\0\x01x"s}) {
     EXPECT_FALSE(parse_hello(payload)) << payload;
   }
 }

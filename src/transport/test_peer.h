@@ -75,6 +75,10 @@ class TestPeer : public TestStore {
   void send_message(const std::string& address, const std::string& message) {
     boost::asio::post(event_thread.loop, [=, this] { transport_->send_message(address, message); });
   }
+  void send_bulk_probe(const std::string& address, const std::string& message) {
+    boost::asio::post(event_thread.loop,
+                      [=, this] { transport_->send_bulk_probe(address, message); });
+  }
   void send_blob(const std::string& address, const BlobHandle& blob) {
     boost::asio::post(event_thread.loop, [=, this] { transport_->send_blob(address, blob); });
   }

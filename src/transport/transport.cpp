@@ -9,6 +9,7 @@
 
 #include "transport/blob_receiver.h"
 #include "transport/blob_sender.h"
+#include "transport/bulk_probe.h"
 #include "transport/gang_connection.h"
 #include "transport/message_links.h"
 
@@ -34,6 +35,11 @@ class TlsTransport final : public Transport {
 
   void send_message(const std::string& address, std::string_view message) override {
     message_links_.send_message(address, message);
+  }
+
+  void send_bulk_probe(const std::string& address, std::string message) override {
+    asio::co_spawn(acceptor_.get_executor(),
+                   write_bulk_probe(context_, address, std::move(message)), propagate_exception);
   }
 
   void send_blob(const std::string& address, BlobHandle blob) override {
@@ -104,6 +110,9 @@ class TlsTransport final : public Transport {
     if (hello.channel == Channel::kMessages) {
       start_idle_timeout(context_, *stream);
       message_links_.add_connection(hello.sender_address, stream);
+    } else if (hello.channel == Channel::kProbe) {
+      asio::co_spawn(acceptor_.get_executor(),
+                     read_bulk_probe(context_, hello.sender_address, stream), propagate_exception);
     } else {
       auto moved_stream = stream->move_to(transfer_loop_.get_executor());
       asio::co_spawn(transfer_loop_,

@@ -26,8 +26,9 @@ class Transport {
   virtual ~Transport() = default;
 
   virtual uint16_t get_port() const = 0;
-  // Both may fail silently.
+  // All three may fail silently.
   virtual void send_message(const std::string& address, std::string_view message) = 0;
+  virtual void send_bulk_probe(const std::string& address, std::string message) = 0;
   virtual void send_blob(const std::string& address, BlobHandle blob) = 0;
   // Opens a TCP connection to a gang member. Calls `handle_socket` on the event loop.
   virtual void connect_to_member(const std::string& address, uint64_t member_id,

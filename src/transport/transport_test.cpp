@@ -61,6 +61,12 @@ class TransportTest : public testing::Test {
   const std::string address_ = receiver_->get_address();
 };
 
+TEST_F(TransportTest, BulkProbeDeliversOnlyItsMessage) {
+  sender_->send_bulk_probe(address_, "probe");
+  ASSERT_TRUE(wait_for_messages(1));
+  EXPECT_THAT(receiver_->messages.get_values(), ElementsAre("probe"));
+}
+
 TEST_F(TransportTest, MessagesArriveUnaltered) {
   const std::vector<std::string> messages = {"first", "", generate_content(kMaxMessageSizeBytes),
                                              "last"};

@@ -28,7 +28,7 @@ export function isDiskFull(node) {
 
 export function acceptsWork(node) {
   const faultyModels = (node.model_faults ?? []).map((fault) => fault.model);
-  return node.alive && node.mode === "active" && !isDiskFull(node) &&
+  return node.alive && node.mode === "active" && !isDiskFull(node) && !node.bad_links &&
     node.models.some((model) => !faultyModels.includes(model));
 }
 
@@ -38,7 +38,7 @@ function getCondition(node, isDrained) {
   if (!node.alive) return "down";
   if (node.mode === "draining") return "draining";
   if (isDiskFull(node)) return "disk-full";
-  if (node.model_faults) return "faulty";
+  if (node.model_faults || node.bad_links) return "faulty";
   return node.relayed_peers ? "relayed" : "up";
 }
 

@@ -15,6 +15,7 @@ function describeNode(node) {
   return [
     CONDITION_NOTES[node.condition],
     ...(node.model_faults ?? []).map((fault) => `${fault.model}: ${fault.message}`),
+    node.bad_links && "most of its links are broken or slow",
     node.relayed_peers && `no direct link to ${node.relayed_peers.join(", ")}`,
   ].filter(Boolean).join(" · ") || node.api_url;
 }

@@ -39,6 +39,7 @@ function listNodeWarnings(nodes) {
     ...group((node) => node.alive && isDiskFull(node) && "Disk full or failing"),
     ...group((node) => node.model_faults &&
       `Workers fail for ${node.model_faults.map((fault) => fault.model).join(", ")}`),
+    ...group((node) => node.bad_links && "Most links broken or slow"),
     ...group((node) => node.relayed_peers && "Broken links",
       (node) => `${node.name} to ${node.relayed_peers.join(" and ")}`),
   ];

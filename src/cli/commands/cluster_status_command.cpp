@@ -7,7 +7,7 @@ namespace {
 
 const char* get_health(const nlohmann::json& node) {
   if (!node.at("alive")) return "dead";
-  return node.contains("model_faults") ? "faulty" : "alive";
+  return node.contains("model_faults") || node.value("bad_links", false) ? "faulty" : "alive";
 }
 
 std::string format_faults(const nlohmann::json& node) {
@@ -17,6 +17,9 @@ std::string format_faults(const nlohmann::json& node) {
     text += fmt::format("\n{} gets no work of {} until {}: {}", name,
                         fault.at("model").get<std::string>(), format_time(fault.at("retry_at_ms")),
                         fault.at("message").get<std::string>());
+  }
+  if (node.value("bad_links", false)) {
+    return text + fmt::format("\n{} gets no work: most of its links are broken or slow", name);
   }
   for (const nlohmann::json& peer : node.value("relayed_peers", nlohmann::json::array())) {
     text += fmt::format("\n{} reaches {} through a relay: their link is broken or slow", name,

@@ -1,10 +1,14 @@
 #include "protocol/blobs/blob_exchange.h"
 
+#include <algorithm>
+
 namespace parareal {
 namespace {
 
 // Longer than most transfers, which a repeated request might duplicate.
 constexpr Intervals kRequestPeriod{2};
+// A blob that takes longer has its route probed.
+constexpr Intervals kOverdueTime{3.5};
 constexpr size_t kAttemptCountPerSource = 3;
 // A source that lacked a blob is asked again after this.
 constexpr Intervals kRefusalLifetime{10};
@@ -14,15 +18,7 @@ constexpr Intervals kRefusalLifetime{10};
 BlobExchange::BlobExchange(NodeContext& context, BlobTable& blobs)
     : context_(context),
       blobs_(blobs),
-      routes_(context),
       arrival_call_(context.runtime, [this] { handle_arrivals(); }) {
-  context.messenger.set_handler(pb::Envelope::kBlobRelayResult,
-                                [this](const pb::Envelope& message) {
-                                  const pb::BlobRelayResult& result = message.blob_relay_result();
-                                  routes_.handle_relay_result(message.sender().name(), result);
-                                  if (result.is_missing())
-                                    record_refusal(result.digest(), result.source_name());
-                                });
   context.messenger.set_handler(pb::Envelope::kBlobRequest,
                                 std::bind_front(&BlobExchange::handle_request, this));
   context.messenger.set_handler(pb::Envelope::kBlobMissing,
@@ -43,11 +39,17 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
     }
   }
   if (candidates.empty()) return FetchState::kExhausted;
+  // A source with bad links is asked only if there is no other, and nothing waits for it.
+  const auto has_bad_links = [&](const auto* name) {
+    return context_.membership.has_bad_links(*name);
+  };
+  const bool is_exhausted = std::ranges::all_of(candidates, has_bad_links);
+  if (!is_exhausted) std::erase_if(candidates, has_bad_links);
   pb::Envelope request;
   request.mutable_blob_request()->set_digest(digest);
   const size_t index = fetch->attempt_count / kAttemptCountPerSource % candidates.size();
   request_blob(*fetch, *candidates[index], std::move(request));
-  return FetchState::kInProgress;
+  return is_exhausted ? FetchState::kExhausted : FetchState::kInProgress;
 }
 
 FetchState BlobExchange::fetch_and_time(const pb::Blob& blob, const std::string& source_name,
@@ -81,17 +83,9 @@ void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
   context_.runtime.get_environment().send_blob(address, digest);
 }
 
-std::set<std::string> BlobExchange::list_unreachable_names() const {
-  std::set<std::string> names = routes_.list_slow_sources();
-  names.merge(context_.messenger.get_routes().list_relayed_peers());
-  return names;
-}
-
 void BlobExchange::remove_abandoned_fetches() {
   std::erase_if(fetches_, [&](const auto& entry) {
-    if (!context_.runtime.has_elapsed(entry.second.needed_at, kRequestLifetime)) return false;
-    routes_.end_fetch(entry.first, /*has_arrived=*/false);
-    return true;
+    return context_.runtime.has_elapsed(entry.second.needed_at, kRequestLifetime);
   });
   std::erase_if(relay_request_times_, [&](const auto& entry) {
     return context_.runtime.has_elapsed(entry.second, kRequestLifetime);
@@ -123,16 +117,12 @@ void BlobExchange::request_blob(Fetch& fetch, const std::string& source_name,
   Instant& requested_at = fetch.request_times.try_emplace(addressee, kDistantPast).first->second;
   if (!context_.runtime.restart_if_elapsed(requested_at, kRequestPeriod)) return;
   ++fetch.attempt_count;
-  const bool is_remote = source_name != context_.runtime.get_name() && !source_name.empty();
-  const BlobRoutes::Choice route =
-      is_remote ? routes_.choose_route(request.blob_request().digest(), source_name)
-                : BlobRoutes::Choice();
-  if (route.is_direct) context_.messenger.send(source_name, request);
-  if (route.relay_name.empty()) return;
-  request.mutable_blob_request()->set_source_name(source_name);
-  // In a race, the relay reports a blob that is still being regenerated, and waits for none.
-  if (route.is_direct) request.mutable_blob_request()->set_must_regenerate(false);
-  context_.messenger.send(route.relay_name, std::move(request));
+  const Instant first_requested_at =
+      fetch.first_request_times.try_emplace(source_name, requested_at).first->second;
+  const std::string relay_name = context_.messenger.choose_blob_relay(
+      source_name, context_.runtime.has_elapsed(first_requested_at, kOverdueTime));
+  if (!relay_name.empty()) request.mutable_blob_request()->set_source_name(source_name);
+  context_.messenger.send(relay_name.empty() ? source_name : relay_name, std::move(request));
 }
 
 void BlobExchange::handle_request(const pb::Envelope& message) {
@@ -144,9 +134,7 @@ void BlobExchange::handle_request(const pb::Envelope& message) {
   } else if (message.blob_request().must_regenerate()) {
     if (is_valid_run_id(message.run_id())) regeneration_handler_(message);
   } else {
-    pb::Envelope answer;
-    answer.mutable_blob_missing()->set_digest(digest);
-    context_.messenger.send_to_address(message.sender_address(), std::move(answer));
+    send_missing(message.sender_address(), digest, context_.runtime.get_name());
   }
 }
 
@@ -165,7 +153,6 @@ void BlobExchange::handle_relay_request(const pb::Envelope& message) {
 void BlobExchange::handle_arrivals() {
   std::erase_if(fetches_, [&](const auto& entry) {
     if (!blobs_.contains(entry.first)) return false;
-    routes_.end_fetch(entry.first, /*has_arrived=*/true);
     if (const Fetch& fetch = entry.second; fetch.timed_size_bytes > 0) {
       const std::chrono::duration<double> time = context_.runtime.get_time() - fetch.started_at;
       context_.transfer_rate.record_transfer(fetch.timed_size_bytes, time.count());
@@ -178,36 +165,32 @@ void BlobExchange::handle_arrivals() {
       blobs_.watch(key.digest, arrival_call_);
       return false;
     }
-    send_relay_result(key, /*is_missing=*/false);
     send_blob(key.requester_address, key.digest);
     return true;
   });
 }
 
-void BlobExchange::send_relay_result(const RelayKey& key, bool is_missing) {
+void BlobExchange::send_missing(const std::string& address, const Digest& digest,
+                                const std::string& source_name) {
   pb::Envelope message;
-  pb::BlobRelayResult& result = *message.mutable_blob_relay_result();
-  result.set_digest(key.digest);
-  result.set_source_name(key.source_name);
-  result.set_is_missing(is_missing);
-  context_.messenger.send_to_address(key.requester_address, std::move(message));
+  message.mutable_blob_missing()->set_digest(digest);
+  message.mutable_blob_missing()->set_source_name(source_name);
+  context_.messenger.send_to_address(address, std::move(message));
 }
 
 void BlobExchange::handle_missing(const pb::Envelope& message) {
   const Digest& digest = message.blob_missing().digest();
+  const std::string& source_name = message.blob_missing().source_name();
   std::erase_if(relay_request_times_, [&](const auto& entry) {
     const RelayKey& key = entry.first;
-    if (key.digest != digest || key.source_name != message.sender().name()) return false;
-    send_relay_result(key, /*is_missing=*/true);
+    if (key.digest != digest || key.source_name != source_name) return false;
+    send_missing(key.requester_address, digest, source_name);
     return true;
   });
-  record_refusal(digest, message.sender().name());
-}
-
-void BlobExchange::record_refusal(const Digest& digest, const std::string& source_name) {
   const auto fetch = fetches_.find(digest);
   if (fetch == fetches_.end()) return;
   fetch->second.refusal_times[source_name] = context_.runtime.get_time();
+  fetch->second.first_request_times.erase(source_name);
   blobs_.notify(fetch->first);
 }
 

@@ -7,7 +7,6 @@
 #include <tuple>
 #include <vector>
 
-#include "protocol/blobs/blob_routes.h"
 #include "protocol/blobs/blob_table.h"
 
 namespace parareal {
@@ -15,7 +14,7 @@ namespace parareal {
 enum class FetchState {
   kPresent,
   kInProgress,
-  kExhausted,  // Every source is dead or has answered that it lacks the blob.
+  kExhausted,  // Every source is dead, has bad links or has answered that it lacks the blob.
 };
 
 // The fetch functions are level-triggered: call one again, on `call` and at least once per
@@ -43,8 +42,6 @@ class BlobExchange {
     regeneration_handler_ = std::move(handler);
   }
 
-  // The nodes whose messages or blobs come through a relay.
-  std::set<std::string> list_unreachable_names() const;
   void remove_abandoned_fetches();
 
  private:
@@ -54,6 +51,7 @@ class BlobExchange {
     Instant needed_at = kDistantPast;
     // By node name, run ID, slice index and is_repair.
     std::map<std::tuple<std::string, std::string, int, bool>, Instant> request_times;
+    std::map<std::string, Instant> first_request_times;  // By node name, since its last refusal.
     size_t attempt_count = 0;
     std::map<std::string, Instant> refusal_times;
   };
@@ -72,13 +70,12 @@ class BlobExchange {
   void handle_relay_request(const pb::Envelope& message);
   // Ends the fetches, and forwards the relayed blobs, that have arrived.
   void handle_arrivals();
-  void send_relay_result(const RelayKey& key, bool is_missing);
+  void send_missing(const std::string& address, const Digest& digest,
+                    const std::string& source_name);
   void handle_missing(const pb::Envelope& message);
-  void record_refusal(const Digest& digest, const std::string& source_name);
 
   NodeContext& context_;
   BlobTable& blobs_;
-  BlobRoutes routes_;
   std::map<Digest, Fetch> fetches_;
   std::map<RelayKey, Instant> relay_request_times_;
   DeferredCall arrival_call_;

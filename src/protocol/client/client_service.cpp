@@ -233,6 +233,7 @@ pb::ClientResponse ClientService::describe_cluster() const {
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;
     status.set_is_disk_full(member.process().is_disk_full());
+    status.set_has_bad_links(context_.membership.has_bad_links(name));
     status.set_load(sample.load());
     *status.mutable_model_faults() = member.process().model_faults();
     *status.mutable_unreachable_names() = sample.unreachable_names();

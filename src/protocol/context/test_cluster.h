@@ -16,6 +16,7 @@ class NullEnvironment : public Environment {
   int64_t get_free_disk_bytes() const override { return 0; }
   void write_log(LogLevel, std::string_view) override {}
   void send_message(const std::string&, std::string) override {}
+  void send_bulk_probe(const std::string&, std::string) override {}
   void send_blob(const std::string&, const Digest&) override {}
   void write_metadata(uint64_t, std::vector<MetadataWrite>) override {}
   void store_member_addresses(std::vector<std::string>) override {}

@@ -50,6 +50,9 @@ class Environment {
   // Causes Node::handle_message on the node at `address`, which is never this node. Messages may be
   // lost, duplicated, delayed and reordered, but not altered. They do not queue behind blobs.
   virtual void send_message(const std::string& address, std::string message) = 0;
+  // As send_message, but over a new connection and behind padding, so that the message is as late
+  // as a small blob would be.
+  virtual void send_bulk_probe(const std::string& address, std::string message) = 0;
   // Copies a blob into the store of the node at `address`, which verifies it and gets
   // Node::handle_blob_added. May fail silently. Ignored while the same transfer is in progress.
   virtual void send_blob(const std::string& address, const Digest& digest) = 0;

@@ -48,6 +48,7 @@ void Gossip::handle_tick() {
   if (!context_.metadata.is_durable(1)) return;
   contact_seeds();
   store_member_addresses();
+  link_monitor_.handle_tick();
   send_rumors();
   if (!context_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
   for (const std::string& name : neighbours_.get_names()) {
@@ -148,6 +149,9 @@ void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
   pb::Heartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_table_hash(get_table_hash());
   heartbeat.set_is_answer(is_answer);
+  const pb::Member* recipient = context_.membership.find_by_address(address);
+  heartbeat.set_is_recipient_dead(!is_answer && recipient &&
+                                  !context_.membership.is_alive(recipient->name()));
   for (const HeartbeatPayload& payload : payloads_) payload.write(heartbeat);
   loads_.add_samples(heartbeat);
   context_.messenger.send_to_address(address, std::move(message));
@@ -198,11 +202,12 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   const pb::Heartbeat& heartbeat = message.heartbeat();
   const std::string& name = message.sender().name();
   loads_.merge_samples(heartbeat);
-  if (neighbours_.contains(name)) {
+  if (!neighbours_.contains(name)) {
+    if (!heartbeat.is_answer()) send_heartbeat(message.sender_address(), /*is_answer=*/true);
+  } else if (!heartbeat.is_recipient_dead()) {
+    // A node that sends but cannot receive counts everyone as dead, and is suspected in turn.
     neighbours_.record_contact(name);
     for (const HeartbeatPayload& payload : payloads_) payload.read(name, heartbeat);
-  } else if (!heartbeat.is_answer()) {
-    send_heartbeat(message.sender_address(), /*is_answer=*/true);
   }
   // A peer whose pull is unanswered must not use up the rate limit that the other peers share.
   if (pulling_addresses_.contains(message.sender_address())) return;

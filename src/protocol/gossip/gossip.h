@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "protocol/context/node_context.h"
+#include "protocol/gossip/link_monitor.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/gossip/neighbours.h"
 
@@ -55,6 +56,7 @@ class Gossip {
   NodeContext& context_;
   Neighbours& neighbours_;
   LoadTable& loads_;
+  LinkMonitor link_monitor_{context_, neighbours_};
   std::vector<HeartbeatPayload> payloads_;
   // The node had joined before it was restarted, and knows other members.
   bool has_stored_roster_ = false;

@@ -1,6 +1,7 @@
 #include "protocol/membership/membership.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "common/check.h"
@@ -10,6 +11,10 @@ namespace parareal {
 namespace {
 
 constexpr const char* kIdentityKey = "identity";
+// A node that is down for longer than a reboot takes no longer counts towards an outage.
+constexpr Intervals kMaxOutageDuration{600};
+// The nodes of an outage do not all return at the same time.
+constexpr Intervals kOutageGracePeriod{30};
 
 using DiskIds = google::protobuf::RepeatedField<uint64_t>;
 
@@ -33,6 +38,10 @@ uint64_t hash_roster_entry(const pb::Member& member) {
 
 auto get_mode_order(const pb::Member& member) {
   return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
+}
+
+bool accepts_data(const pb::Member& member) {
+  return member.mode() == pb::NODE_MODE_ACTIVE && !member.process().is_disk_full();
 }
 
 bool has_model_fault(const pb::Member& member, const std::string& model_id) {
@@ -86,6 +95,8 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
     index_address(member);
     if (member.process().is_suspected()) suspicions_[member.name()] = {runtime.get_time()};
   }
+  // A node that restarts cannot tell how many others were down.
+  if (find(config.name)) outage_seen_at_ = runtime.get_time();
   pb::Member self = find(config.name) ? get_self() : pb::Member();
   self.set_name(config.name);
   insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
@@ -130,9 +141,28 @@ bool Membership::is_alive(const pb::NodeReference& node) const {
 }
 
 bool Membership::is_eligible(const std::string& name) const {
-  if (!is_alive(name)) return false;
-  const pb::Member& member = *find(name);
-  return member.mode() == pb::NODE_MODE_ACTIVE && !member.process().is_disk_full();
+  return is_alive(name) && accepts_data(*find(name)) && !has_bad_links(name);
+}
+
+bool Membership::has_bad_links(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return member && member->process().has_bad_links() && can_exclude_bad_links();
+}
+
+// If half of the nodes report bad links, the whole network or a shared host is slow. The others
+// must also have the two failure domains that saving needs.
+bool Membership::can_exclude_bad_links() const {
+  auto& [version, can_exclude] = bad_link_exclusion_;
+  if (std::exchange(version, view_version_) == view_version_) return can_exclude;
+  int excess_count = 0;
+  std::set<std::string_view> domains;
+  for (const auto& [name, member] : table_.get_entries()) {
+    if (!is_alive(name) || !accepts_data(member)) continue;
+    excess_count += member.process().has_bad_links() ? -1 : 1;
+    if (!member.process().has_bad_links()) domains.insert(member.process().failure_domain());
+  }
+  can_exclude = excess_count > 0 && domains.size() >= 2;
+  return can_exclude;
 }
 
 bool Membership::can_compute(const std::string& name, const std::string& model_id) const {
@@ -167,6 +197,12 @@ bool Membership::needs_replacement(const pb::NodeReference& node) const {
   if (member->mode() != pb::NODE_MODE_ACTIVE || is_retired(node)) return true;
   return !is_alive(node.name()) &&
          runtime_.has_elapsed(suspicions_.at(node.name()).since, kRepairDelay);
+}
+
+bool Membership::is_expected_to_return(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return member && member->mode() != pb::NODE_MODE_REMOVED && !is_alive(name) &&
+         !runtime_.has_elapsed(outage_seen_at_, kOutageGracePeriod);
 }
 
 const std::string& Membership::get_failure_domain(const std::string& name) const {
@@ -223,6 +259,7 @@ void Membership::renew_boot_id() {
 }
 
 void Membership::handle_tick(Duration pause) {
+  detect_outage(pause);
   for (auto& [name, suspicion] : suspicions_) {
     if (suspicion.is_dead) {
       // needs_replacement changes with time alone.
@@ -234,6 +271,18 @@ void Membership::handle_tick(Duration pause) {
     if (!runtime_.has_elapsed(suspicion.since, kRefutationTimeout)) continue;
     suspicion.is_dead = true;
     ++view_version_;
+  }
+}
+
+void Membership::detect_outage(Duration pause) {
+  const size_t down_count = std::ranges::count_if(suspicions_, [&](const auto& entry) {
+    return find(entry.first)->mode() != pb::NODE_MODE_REMOVED &&
+           !runtime_.has_elapsed(entry.second.since, kMaxOutageDuration);
+  });
+  // A node that was paused cannot tell how many others were.
+  if (pause >= runtime_.get_duration(kFailureTimeout) ||
+      (down_count > 0 && 2 * down_count > get_roster().size())) {
+    outage_seen_at_ = runtime_.get_time();
   }
 }
 

@@ -41,12 +41,17 @@ class Membership {
   bool is_alive(const pb::NodeReference& node) const;
   // Whether the node may be given new work and data.
   bool is_eligible(const std::string& name) const;
+  // Whether the node reports that most of its links are bad, and the cluster can work without it.
+  bool has_bad_links(const std::string& name) const;
   // Whether the node is eligible, has the model and is not avoided for a fault of it.
   bool can_compute(const std::string& name, const std::string& model_id) const;
   // A retired disk never answers again: it was wiped, or its node was removed.
   bool is_retired(const pb::NodeReference& node) const;
   // Whether what that disk holds must move: it is retired, draining, or dead for kRepairDelay.
   bool needs_replacement(const pb::NodeReference& node) const;
+  // Whether the node is dead, and most nodes are or just were. Such nodes probably return with
+  // their disks, so what they have saved is not recomputed.
+  bool is_expected_to_return(const std::string& name) const;
   // Both are empty or 0 for an unknown name.
   const std::string& get_failure_domain(const std::string& name) const;
   uint64_t get_boot_id(const std::string& name) const;
@@ -68,6 +73,8 @@ class Membership {
   };
 
   bool has_faulty_majority(const std::string& model_id) const;
+  bool can_exclude_bad_links() const;
+  void detect_outage(Duration pause);
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
   void index_address(const pb::Member& member);
@@ -82,6 +89,9 @@ class Membership {
   uint64_t view_version_ = 1;
   // Caches has_faulty_majority by model ID, with the view version.
   mutable std::unordered_map<std::string, std::pair<uint64_t, bool>> faulty_majorities_;
+  // Caches can_exclude_bad_links, with the view version.
+  mutable std::pair<uint64_t, bool> bad_link_exclusion_;
+  Instant outage_seen_at_ = kDistantPast;
   uint64_t roster_hash_ = 0;
   Callback roster_listener_;
 };

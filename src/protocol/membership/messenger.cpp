@@ -6,6 +6,8 @@ namespace parareal {
 namespace {
 
 constexpr uint32_t kProtocolVersion = 3;
+// The shortest time between two probes of a route that overdue blobs cause.
+constexpr Intervals kBlobRouteCheckPeriod{10};
 
 }  // namespace
 
@@ -17,12 +19,12 @@ bool is_valid_run_id(std::string_view run_id) {
 Messenger::Messenger(Runtime& runtime, const Membership& membership)
     : runtime_(runtime),
       membership_(membership),
-      routes_(runtime, membership, std::bind_front(&Messenger::send_probe, this)) {
-  set_handler(pb::Envelope::kRouteProbe, std::bind_front(&RouteTable::handle_probe, &routes_));
-  set_handler(pb::Envelope::kRelayRequest, [this](const pb::Envelope& message) {
-    const pb::RelayRequest& request = message.relay_request();
-    transmit({.peer_name = request.destination_name(), .relay_name = {}}, request.message());
-  });
+      message_routes_(runtime, membership, Traffic::kMessages,
+                      std::bind_front(&Messenger::send_probe, this)),
+      blob_routes_(runtime, membership, Traffic::kBlobs,
+                   std::bind_front(&Messenger::send_probe, this)) {
+  set_handler(pb::Envelope::kRouteProbe, std::bind_front(&Messenger::handle_probe, this));
+  set_handler(pb::Envelope::kRelayRequest, std::bind_front(&Messenger::handle_relay_request, this));
 }
 
 void Messenger::set_handler(pb::Envelope::BodyCase body_case, Handler handler) {
@@ -48,8 +50,9 @@ void Messenger::send_to_address(const std::string& address, pb::Envelope message
   set_sender(message);
   if (address == runtime_.get_config().address) {
     runtime_.defer([this, message = std::move(message)] { dispatch(message); });
-  } else if (const auto& route = routes_.use_route(address); !route.relay_name.empty()) {
-    transmit(route, message.SerializeAsString());
+  } else if (const auto& route = message_routes_.use_route(address, /*expects_receipt=*/true);
+             !route.relay_name.empty()) {
+    transmit(route, message.SerializeAsString(), /*is_bulk_probe=*/false);
   } else {
     runtime_.get_environment().send_message(address, message.SerializeAsString());
   }
@@ -73,6 +76,41 @@ void Messenger::reply(const Caller& caller, pb::Envelope message) {
   send_to_address(caller.address, std::move(message));
 }
 
+void Messenger::send_probe(Traffic traffic, const Route& route, ProbeHandler handler) {
+  const Instant deadline = runtime_.get_time() + get_probe_timeout(runtime_, traffic);
+  last_probe_call_id_ += 2;
+  calls_[last_probe_call_id_] = {
+      deadline, [this, deadline, handler = std::move(handler)](const pb::Envelope* reply) {
+        handler(reply && runtime_.get_time() <= deadline);
+      }};
+  pb::Envelope message;
+  set_sender(message);
+  message.set_call_id(last_probe_call_id_);
+  message.mutable_route_probe()->set_relay_name(route.relay_name);
+  message.mutable_route_probe()->set_is_bulk(traffic == Traffic::kBlobs);
+  transmit(route, message.SerializeAsString(), message.route_probe().is_bulk());
+}
+
+std::string Messenger::choose_blob_relay(const std::string& source_name, bool is_overdue) {
+  const pb::Member* source = membership_.find(source_name);
+  if (!source || source_name == runtime_.get_name()) return {};
+  const std::string& address = source->process().address();
+  std::string relay_name = blob_routes_.use_route(address, /*expects_receipt=*/false).relay_name;
+  if (is_overdue) blob_routes_.check_route(address, kBlobRouteCheckPeriod);
+  if (is_overdue || !relay_name.empty()) return relay_name;
+  return message_routes_.find_relay_name(address);
+}
+
+std::set<std::string> Messenger::list_relayed_peers() const {
+  std::set<std::string> names = message_routes_.list_relayed_peers();
+  names.merge(blob_routes_.list_relayed_peers());
+  return names;
+}
+
+bool Messenger::has_receipt_since(const std::string& name, Instant time) const {
+  return message_routes_.has_receipt_since(membership_.find(name)->process().address(), time);
+}
+
 void Messenger::handle_message(std::string_view bytes) {
   pb::Envelope message;
   if (bytes.size() > kMaxMessageSizeBytes || !message.ParseFromArray(bytes.data(), bytes.size()) ||
@@ -83,12 +121,13 @@ void Messenger::handle_message(std::string_view bytes) {
                        bytes.size(), message.protocol_version());
     return;
   }
-  routes_.record_receipt(message.sender_address());
+  message_routes_.record_receipt(message.sender_address());
   dispatch(message);
 }
 
 void Messenger::handle_tick() {
-  routes_.handle_tick();
+  message_routes_.handle_tick();
+  blob_routes_.handle_tick();
   std::erase_if(calls_, [&](const auto& entry) {
     if (runtime_.get_time() < entry.second.deadline) return false;
     runtime_.defer([handler = entry.second.handler] { handler(nullptr); });
@@ -102,7 +141,7 @@ void Messenger::set_sender(pb::Envelope& message) const {
   message.set_sender_address(runtime_.get_config().address);
 }
 
-void Messenger::transmit(const RouteTable::Route& route, std::string bytes) {
+void Messenger::transmit(const Route& route, std::string bytes, bool is_bulk_probe) {
   const bool is_relayed = !route.relay_name.empty();
   const pb::Member* next_hop = membership_.find(is_relayed ? route.relay_name : route.peer_name);
   if (!next_hop || next_hop->process().address() == runtime_.get_config().address) return;
@@ -111,16 +150,39 @@ void Messenger::transmit(const RouteTable::Route& route, std::string bytes) {
     set_sender(request);
     request.mutable_relay_request()->set_destination_name(route.peer_name);
     request.mutable_relay_request()->set_message(std::move(bytes));
+    request.mutable_relay_request()->set_is_bulk_probe(is_bulk_probe);
     bytes = request.SerializeAsString();
   }
-  runtime_.get_environment().send_message(next_hop->process().address(), std::move(bytes));
+  if (is_bulk_probe) {
+    runtime_.get_environment().send_bulk_probe(next_hop->process().address(), std::move(bytes));
+  } else {
+    runtime_.get_environment().send_message(next_hop->process().address(), std::move(bytes));
+  }
 }
 
-void Messenger::send_probe(const std::string& peer_name, const pb::RouteProbe& probe) {
-  pb::Envelope message;
-  set_sender(message);
-  *message.mutable_route_probe() = probe;
-  transmit({peer_name, probe.relay_name()}, message.SerializeAsString());
+void Messenger::handle_probe(const pb::Envelope& message) {
+  const pb::RouteProbe& probe = message.route_probe();
+  const pb::Member* sender = membership_.find(message.sender().name());
+  if (!sender || sender->process().address() != message.sender_address()) return;
+  pb::Envelope answer;
+  set_sender(answer);
+  answer.set_call_id(message.call_id());
+  answer.set_is_reply(true);
+  transmit({sender->name(), probe.relay_name()}, answer.SerializeAsString(), probe.is_bulk());
+  if (probe.is_bulk() || probe.relay_name().empty()) return;
+  // If only the direction towards the sender is broken, this node notices no silence.
+  message_routes_.suggest_relay(probe.relay_name());
+  message_routes_.check_route(message.sender_address(), kRetryPeriod);
+}
+
+void Messenger::handle_relay_request(const pb::Envelope& message) {
+  const pb::RelayRequest& request = message.relay_request();
+  // A relay stores each blob that it passes on.
+  if (request.is_bulk_probe() &&
+      runtime_.get_environment().get_free_disk_bytes() < kMaxBlobSizeBytes) {
+    return;
+  }
+  transmit({request.destination_name()}, request.message(), request.is_bulk_probe());
 }
 
 void Messenger::dispatch(const pb::Envelope& message) {

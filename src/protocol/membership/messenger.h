@@ -59,7 +59,15 @@ class Messenger {
   }
   void reply(const Caller& caller, pb::Envelope message);
 
-  const RouteTable& get_routes() const { return routes_; }
+  // `handler` runs exactly once, and learns whether the answer came within get_probe_timeout.
+  void send_probe(Traffic traffic, const Route& route, ProbeHandler handler);
+  // Returns the relay through which a blob is requested from `source_name`; empty for none. Call it
+  // for each request, repeated ones included. If the blob `is_overdue`, the route is probed.
+  std::string choose_blob_relay(const std::string& source_name, bool is_overdue);
+  // The nodes whose messages or blobs need a relay.
+  std::set<std::string> list_relayed_peers() const;
+  // Whether a message has arrived since `time` from `name`, to which this node sends regularly.
+  bool has_receipt_since(const std::string& name, Instant time) const;
 
   void handle_message(std::string_view bytes);
   void handle_tick();
@@ -72,16 +80,20 @@ class Messenger {
 
   void set_sender(pb::Envelope& message) const;
   // Does nothing if the next hop is unknown or is this node.
-  void transmit(const RouteTable::Route& route, std::string bytes);
-  void send_probe(const std::string& peer_name, const pb::RouteProbe& probe);
+  void transmit(const Route& route, std::string bytes, bool is_bulk_probe);
+  void handle_probe(const pb::Envelope& message);
+  void handle_relay_request(const pb::Envelope& message);
   void dispatch(const pb::Envelope& message);
 
   Runtime& runtime_;
   const Membership& membership_;
-  RouteTable routes_;
+  RouteTable message_routes_;
+  RouteTable blob_routes_;
   std::map<pb::Envelope::BodyCase, Handler> handlers_;
   // IDs are random, so that a reply to an earlier process matches nothing.
   std::map<uint64_t, PendingCall> calls_;
+  // Even, unlike other IDs. Probes draw no random numbers, so that they change no other decision.
+  uint64_t last_probe_call_id_ = membership_.get_self_reference().boot_id() << 1;
 };
 
 }  // namespace parareal

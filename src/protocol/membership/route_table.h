@@ -1,5 +1,5 @@
-// Chooses the route of the messages to each peer: the direct link, or one relay while that link is
-// broken in either direction or very slow.
+// Chooses the route of one kind of traffic to each peer: the direct link, or one relay while that
+// link is broken in either direction or very slow. Only probes change a route.
 #pragma once
 
 #include <functional>
@@ -9,65 +9,79 @@
 #include <unordered_map>
 
 #include "protocol/membership/membership.h"
-#include "protocol/wire.pb.h"
 
 namespace parareal {
 
-// Proposes relays to one peer, each live node once before any twice.
-class RelaySearch {
- public:
-  // Returns `preferred_name` if it is live and untried, else a random node; empty if there is none.
-  std::string pick_relay(Runtime& runtime, const Membership& membership,
-                         const std::string& peer_name, const std::string& preferred_name);
+// A link that carries messages may be too slow for blobs, or may refuse new connections.
+enum class Traffic { kMessages, kBlobs };
 
- private:
-  std::set<std::string> tried_names_;
+struct Route {
+  std::string peer_name;
+  std::string relay_name{};  // Empty for the direct link.
 };
+
+using ProbeHandler = std::function<void(bool has_succeeded)>;
+
+// Of a probe's round trip.
+Duration get_probe_timeout(const Runtime& runtime, Traffic traffic);
 
 class RouteTable {
  public:
-  struct Route {
-    std::string peer_name;
-    std::string relay_name;  // Empty for the direct link.
-  };
-  // Sends `probe` through its relay_name, whatever the present route.
   using ProbeSender =
-      std::function<void(const std::string& peer_name, const pb::RouteProbe& probe)>;
+      std::function<void(Traffic traffic, const Route& route, ProbeHandler handler)>;
 
-  RouteTable(Runtime& runtime, const Membership& membership, ProbeSender send_probe)
-      : runtime_(runtime), membership_(membership), send_probe_(std::move(send_probe)) {}
+  RouteTable(Runtime& runtime, const Membership& membership, Traffic traffic,
+             ProbeSender send_probe)
+      : runtime_(runtime),
+        membership_(membership),
+        traffic_(traffic),
+        send_probe_(std::move(send_probe)) {}
 
-  // Records that a message is sent to `address`, and returns its route.
-  const Route& use_route(const std::string& address);
-  // Empty unless messages to `peer_name` are relayed.
-  std::string find_relay_name(const std::string& peer_name) const;
-  std::set<std::string> list_relayed_peers() const;
-
+  // Records traffic with `address`, and returns its route. If `expects_receipt`, the route is
+  // probed unless record_receipt follows in time.
+  const Route& use_route(const std::string& address, bool expects_receipt);
   void record_receipt(const std::string& address);
-  void handle_probe(const pb::Envelope& message);
+  // Probes the route to `address`, unless that was done within `min_period`.
+  void check_route(const std::string& address, Intervals min_period);
+  // The next search starts with `relay_name`, unless a relay has succeeded already.
+  void suggest_relay(const std::string& relay_name);
   void handle_tick();
+
+  // Empty unless the traffic with `address` is relayed.
+  std::string find_relay_name(const std::string& address) const;
+  bool has_receipt_since(const std::string& address, Instant time) const;
+  // The relayed peers whose direct link has failed repeated probes.
+  std::set<std::string> list_relayed_peers() const;
 
  private:
   struct Peer {
     Route route;
     Instant used_at = kDistantPast;
+    Instant received_at = kDistantPast;
     // Of the first message that was sent after the last one received.
     std::optional<Instant> unanswered_since;
-    Instant probed_at = kDistantPast;
+    Instant searched_at = kDistantPast;
+    Instant direct_probed_at = kDistantPast;
     Instant latency_checked_at = kDistantPast;
-    // Rounds of probes since one was last answered in time.
+    // Rounds of probes since one last succeeded.
     int search_round_count = 0;
-    RelaySearch relay_search;
+    std::set<std::string> tried_relay_names;
+    // Probes of the direct link since a relay replaced it.
+    int direct_retry_count = 0;
   };
 
-  // Returns whether the entry is still needed.
+  // Both return whether the entry is still needed.
   bool maintain_peer(const std::string& address, Peer& peer);
   bool search_route(const std::string& address, Peer& peer);
-  void probe_route(Peer& peer, const std::string& relay_name);
-  void set_relay(Peer& peer, const std::string& relay_name);
+  void retry_direct_link(const std::string& address, Peer& peer);
+  // Returns each live node once before any twice; empty if there is none.
+  std::string pick_relay(Peer& peer);
+  void probe_route(const std::string& address, Peer& peer, const std::string& relay_name);
+  void handle_probe_success(Peer& peer, const std::string& relay_name);
 
   Runtime& runtime_;
   const Membership& membership_;
+  const Traffic traffic_;
   ProbeSender send_probe_;
   size_t search_count_ = 0;  // At the last tick.
   std::string last_relay_name_;

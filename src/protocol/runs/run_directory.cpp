@@ -38,9 +38,11 @@ std::vector<std::string> get_live_holder_names(
     const Membership& membership,
     const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders) {
   std::vector<std::string> names;
-  for (const bool is_leaving : {false, true}) {
+  for (const bool is_last_resort : {false, true}) {
     for (const pb::NodeReference& holder : holders) {
-      if (membership.is_alive(holder) && membership.needs_replacement(holder) == is_leaving) {
+      const bool is_avoided =
+          membership.needs_replacement(holder) || membership.has_bad_links(holder.name());
+      if (membership.is_alive(holder) && is_avoided == is_last_resort) {
         names.push_back(holder.name());
       }
     }

@@ -1,0 +1,146 @@
+// A node whose links are mostly bad is excluded, and nothing else is blamed.
+#include <gtest/gtest.h>
+
+#include "simulator/lasting_faults.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::set<std::string>;
+
+struct Blame {
+  Names excluded_names;
+  Names relaying_names;
+};
+
+// In the view of any node that answers.
+Blame get_blame(Scenario& scenario) {
+  Blame blame;
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    if (!node.is_ready()) continue;
+    const auto response = scenario.get_cluster().execute_request(node, make_cluster_request());
+    for (const pb::MemberStatus& member : response.cluster().members()) {
+      if (member.has_bad_links()) blame.excluded_names.insert(member.name());
+      if (!member.unreachable_names().empty()) blame.relaying_names.insert(member.name());
+    }
+  }
+  return blame;
+}
+
+void expect_no_blame(Scenario& scenario, Duration duration) {
+  for (const Instant end = scenario.get_loop().get_time() + duration;
+       scenario.get_loop().get_time() < end; scenario.get_loop().run_for(1s)) {
+    const Blame blame = get_blame(scenario);
+    ASSERT_EQ(blame.excluded_names, Names());
+    ASSERT_EQ(blame.relaying_names, Names());
+    ASSERT_EQ(scenario.get_violation(), "");
+  }
+}
+
+ScenarioOptions make_options(bool has_gang, int node_count = 8) {
+  return {.node_count = node_count,
+          .problem = {.step_count = 6400, .slice_count = 64, .tolerance = has_gang ? 0 : 1e-3},
+          .has_input = true,
+          .max_tile_count = has_gang ? 64 : 0,
+          .solve_duration = has_gang ? 30s : 8s};
+}
+
+double measure_run_s(bool has_gang, const std::function<void(Scenario&)>& inject_fault) {
+  Scenario scenario(make_options(has_gang));
+  scenario.submit_job();
+  scenario.wait_until_accepted(4);
+  inject_fault(scenario);
+  const pb::RunStatus status = scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+  return 1e-3 * static_cast<double>(status.finished_at_ms() - status.submitted_at_ms());
+}
+
+using NodeLinkDefectTest = testing::TestWithParam<std::tuple<NodeLinkDefect, bool>>;
+
+// One of the nodes leads the gang, and one is the record's first holder.
+TEST_P(NodeLinkDefectTest, RunTakesAtMostAMinuteLongerThanWithoutTheNode) {
+  const auto [defect, has_gang] = GetParam();
+  for (int index = 0; index < make_options(has_gang).node_count; ++index) {
+    const double lost_s = measure_run_s(has_gang, [&](Scenario& scenario) {
+      scenario.get_node(index).crash(CrashKind::kPowerLoss);
+    });
+    const double defective_s = measure_run_s(has_gang, [&](Scenario& scenario) {
+      break_node_links(scenario.get_cluster(), index, defect, /*reachable_index=*/index ^ 1);
+    });
+    EXPECT_LT(defective_s, lost_s + 60) << "node_index=" << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDefects, NodeLinkDefectTest,
+                         testing::Combine(testing::ValuesIn(kNodeLinkDefects), testing::Bool()));
+
+TEST(BadLinksTest, NodeIsExcludedUntilItsLinksAreRepaired) {
+  for (const int node_count : {3, 24}) {
+    Scenario scenario({.node_count = node_count});
+    break_node_links(scenario.get_cluster(), 1, NodeLinkDefect::kLowBandwidth);
+    scenario.get_loop().run_for(40s);
+    EXPECT_EQ(get_blame(scenario).excluded_names, Names{"n1"});
+    scenario.get_cluster().get_network().clear_link_faults();
+    scenario.get_loop().run_for(30s);
+    expect_no_blame(scenario, 10s);
+  }
+}
+
+TEST(BadLinksTest, FewBadLinksAreRelayedAndExcludeNoNode) {
+  const double healthy_s = measure_run_s(/*has_gang=*/false, [](Scenario&) {});
+  for (const LinkDefect defect : kLinkDefects) {
+    const double defective_s = measure_run_s(/*has_gang=*/false, [&](Scenario& scenario) {
+      for (int index = 0; index < 8; ++index)
+        break_link(scenario.get_cluster(), index, (index + 1) % 8, defect);
+      scenario.get_loop().run_for(1min);
+      const Blame blame = get_blame(scenario);
+      EXPECT_EQ(blame.excluded_names, Names());
+      EXPECT_NE(blame.relaying_names, Names());
+    });
+    EXPECT_LT(defective_s, healthy_s + 60);
+  }
+}
+
+TEST(BadLinksTest, UniformlySlowNetworkExcludesNoNode) {
+  Scenario scenario(make_options(/*has_gang=*/false));
+  for (int first = 0; first < 8; ++first) {
+    for (int second = 0; second < 8; ++second)
+      scenario.get_cluster().get_network().set_link_fault(first, second, {.blob_delay = 3s});
+  }
+  scenario.submit_job();
+  scenario.get_loop().run_for(40s);
+  expect_no_blame(scenario, 5min);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(BadLinksTest, PartitionBlamesNothing) {
+  Scenario scenario(make_options(/*has_gang=*/false, /*node_count=*/24));
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  separate_nodes(scenario.get_cluster(), 5);
+  expect_no_blame(scenario, 40s);
+  scenario.get_cluster().get_network().unblock_all();
+  expect_no_blame(scenario, 40s);
+}
+
+TEST(BadLinksTest, KilledAndPausedNodesLeaveNoBlame) {
+  for (const Duration outage : {3s, 5s, 40s}) {
+    Scenario scenario(make_options(/*has_gang=*/false));
+    scenario.submit_job();
+    scenario.wait_until_accepted(2);
+    for (int index = 0; index < 8; index += 2) {
+      scenario.get_node(index).crash(CrashKind::kProcess);
+      scenario.get_node(index + 1).pause();
+      expect_no_blame(scenario, outage);
+      scenario.get_node(index).start();
+      scenario.get_node(index + 1).resume();
+      expect_no_blame(scenario, 15s);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace parareal::simulator
