@@ -28,6 +28,9 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
     }
   }
   for (const auto& [digest, expiry_time] : expiry_times_) recovered_digests_.insert(digest);
+  // A power loss may have torn any of them. Verifying all now finds those together, and not each
+  // only after the one that is computed from it.
+  for (const Digest& digest : recovered_digests_) make_durable(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });

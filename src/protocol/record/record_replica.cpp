@@ -118,6 +118,9 @@ void RecordReplica::handle_tick() {
   commit_batch_if_due();
   const uint64_t view_version = context_.membership.get_view_version();
   const bool has_view_changed = std::exchange(view_version_, view_version) != view_version;
+  // After a pause, a prompt for the old frontier would replay slices that were saved meanwhile.
+  if (maintained_at_ != kDistantPast && context_.runtime.has_elapsed(maintained_at_, kCallTimeout))
+    prompted_at_ = context_.runtime.get_time();
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
   if (is_retry_due) store_inputs();
   if (is_retry_due || has_view_changed || are_ticks_suspended_ || !sync_.is_idle() ||

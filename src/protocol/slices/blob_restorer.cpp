@@ -72,9 +72,16 @@ class BlobRestorer::Attempt {
     end(true);
   }
 
+  bool should_await_source() const {
+    const Membership& membership = maker_.context_.membership;
+    return is_repair() && std::ranges::any_of(request_.source_names(), [&](const auto& name) {
+             return membership.is_expected_to_return(name);
+           });
+  }
+
   void regenerate() {
     const bool can_solve = request_.has_start_state() && !has_solved_;
-    if (!can_solve && !request_.may_replay()) {
+    if ((!can_solve && !request_.may_replay()) || should_await_source()) {
       end(false);
       return;
     }

@@ -89,7 +89,9 @@ bool Slice::has_expired() const {
   if (run_->is_slice_retired(slice_index_) && !is_demanded()) return true;
   if (!run_->has_definition()) return false;
   if (slice_index_ >= run_->get_problem().slice_count()) return true;
-  return computation_ && context_.runtime.has_elapsed(owned_at_, kHandoverTime);
+  // After a pause of this node, owned_at_ is old even if the slice is still its own.
+  return computation_ && context_.runtime.has_elapsed(owned_at_, kHandoverTime) &&
+         run_->get_owner_name(slice_index_) != context_.runtime.get_name();
 }
 
 const pb::StoredSlice* Slice::take_changed_log() {
@@ -119,6 +121,9 @@ void Slice::advance() {
     // This node's slice machine would misread a log or message of another version.
     const std::vector<std::string>& model_ids = context_.runtime.get_config().models;
     if (std::ranges::count(model_ids, get_model_id(run_->get_problem())) == 0) return;
+    if (is_saved() &&
+        context_.membership.is_expected_to_return(run_->get_placed_name(slice_index_)))
+      return;
     computation_.emplace(services_, run_, log_, advance_call_);
   }
   for (const std::string& name : std::exchange(backup_source_names_, {})) {
@@ -144,11 +149,14 @@ void Slice::advance() {
   }
 
   const bool is_repair = is_saved() && !is_awaited();
-  computation_->begin_pass(is_owner && has_job, is_repair);
+  // An undemanded saved slice neither computes nor has its predecessors replayed.
+  const bool is_needed = !is_saved() || is_demanded();
+  computation_->begin_pass(is_owner && has_job && is_needed, is_repair);
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
     successor_link_.advance(output.messages);
-    predecessor_link_.advance(output.consumed_input_count, is_repair);
+    if (is_needed || log_.has_final_input())
+      predecessor_link_.advance(output.consumed_input_count, is_repair);
     if (output.certificate) {
       save(*output.certificate);
     } else {

@@ -1,0 +1,107 @@
+// Most nodes stop together, and return with their disks.
+#include <gtest/gtest.h>
+
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kNodeCount = 24;
+
+ScenarioOptions make_options(double tolerance) {
+  return {.node_count = kNodeCount,
+          .problem = {.step_count = 4800, .slice_count = 48, .tolerance = tolerance}};
+}
+
+// The parameters are whether the nodes are paused rather than killed, and how many.
+class OutageTest : public testing::TestWithParam<std::tuple<bool, int>> {
+ protected:
+  // Returns how many tasks start for the first `slice_count` slices.
+  static int count_tasks_in_outage(Scenario& scenario, int slice_count) {
+    const auto [is_pause, stopped_count] = GetParam();
+    int task_count = 0;
+    scenario.get_cluster().set_task_observer(
+        [&](const TaskStart& start) { task_count += start.task.slice_index() < slice_count; });
+    for (int index = 0; index < stopped_count; ++index) {
+      SimulatedNode& node = scenario.get_node(index);
+      is_pause ? node.pause() : node.crash(CrashKind::kProcess);
+      scenario.get_loop().schedule(40s + index * 1s,
+                                   [&] { is_pause ? node.resume() : node.start(); });
+    }
+    scenario.get_loop().run_for(2min);
+    scenario.wait_until_complete();
+    wait_for_recovery(scenario.get_cluster());
+    scenario.get_cluster().set_task_observer({});
+    EXPECT_EQ(scenario.get_violation(), "");
+    return task_count;
+  }
+};
+
+TEST_P(OutageTest, CompleteRunIsNotRecomputed) {
+  Scenario scenario(make_options(1e-3));
+  scenario.submit_job();
+  const int slice_count = scenario.wait_until_complete().accepted_count();
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(count_tasks_in_outage(scenario, slice_count), 0);
+}
+
+TEST_P(OutageTest, RunningRunIsNotReplayed) {
+  for (const double tolerance : {0.0, 1e-3}) {
+    Scenario scenario(make_options(tolerance));
+    scenario.submit_job();
+    scenario.wait_until_accepted(20);
+    scenario.get_loop().run_for(2s);  // Logs are written, and progress spreads, periodically.
+    // A restarted node may repeat the slices in its logs before it learns that they are saved.
+    const bool is_pause = std::get<0>(GetParam());
+    EXPECT_EQ(count_tasks_in_outage(scenario, is_pause ? 20 : 10), 0) << "tolerance=" << tolerance;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(MostNodes, OutageTest,
+                         testing::Combine(testing::Bool(), testing::Values(13, 18, kNodeCount)));
+
+TEST(PowerLossTest, AllTornStatesAreFoundAtTheStart) {
+  Scenario scenario(make_options(1e-3));
+  scenario.submit_job();
+  scenario.wait_until_accepted(8);
+  auto& nodes = scenario.get_cluster().get_nodes();
+  const auto count_torn_blobs = [&] {
+    int count = 0;
+    for (SimulatedNode& node : nodes) {
+      for (const auto& [digest, blob] : node.get_disk().get_image().blobs) count += blob.is_corrupt;
+    }
+    return count;
+  };
+  for (SimulatedNode& node : nodes) node.crash(CrashKind::kPowerLoss);
+  ASSERT_GT(count_torn_blobs(), 3);
+  for (SimulatedNode& node : nodes) node.start();
+  scenario.get_loop().run_for(100ms);
+  EXPECT_EQ(count_torn_blobs(), 0);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(LastingOutageTest, LostStatesAreRecomputedAfterTheWait) {
+  Scenario scenario({.node_count = 7, .problem = {.step_count = 2400, .slice_count = 24}});
+  scenario.submit_job();
+  const pb::RunStatus status = scenario.wait_until_complete();
+  scenario.get_loop().run_for(30s);
+  for (int index = 3; index < 7; ++index) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+  const auto count_lost_outputs = [&] {
+    return std::ranges::count_if(status.slices(), [&](const pb::SavedSlice& slice) {
+      return std::ranges::none_of(scenario.get_cluster().get_nodes(), [&](SimulatedNode& node) {
+        return node.is_running() &&
+               node.get_disk().has_durable_blob(slice.certificate().output().digest());
+      });
+    });
+  };
+  scenario.get_loop().run_for(9min);
+  EXPECT_GT(count_lost_outputs(), 0);
+  scenario.get_loop().run_for(9min);
+  EXPECT_EQ(count_lost_outputs(), 0);
+}
+
+}  // namespace
+}  // namespace parareal::simulator
