@@ -126,11 +126,42 @@ warnings also hid wrong results, so the reader now has none.
 | A file smaller than the region, or depth bounds with gaps | Another basin than the job or the file states. | A refusal with the `model.region` key that gives that basin. |
 
 One guess remains: end-stamped means without bounds and without any of those signs are read as start-stamped.
-Nothing in such a file distinguishes the two conventions.
+Nothing in such a file distinguishes the two conventions. Of the 900 series, 808 were right before and 841 after; 27
+and 5 were refused. The other 54 are off by half an interval or a whole one, and 53 of them have no attribute that
+declares a mean.
 
-## Not built: fetching only a slice's parts
+## Loading only a slice's records
 
-A node still fetches every part to its disk, and a new worker reads them all to derive the bounds. Two
-changes remain: a summary in the problem with the rates of all records, because every instance must derive
-the same bounds and coarse steps; and tasks that name the parts of their steps, which a member of a gang
-would have to fetch ahead of its current slice.
+`create` read every part of the currents twice, to validate them and for the error bounds, and the first multirate
+solve read them again. Three years of daily temperatures or fluxes did not fit at full size: 43.8 million values
+against a limit of 2^24.
+
+| Option | Assessment |
+|---|---|
+| Bounds from the envelope of the velocities | Not built. A reversing current flows in through both faces of a cell, so valid steps would be refused. |
+| Bounds per slice | Not built. The coarse steps and the admitted range must be the same in every instance. |
+| A summary from the client, checked against each loaded record (kept) | The bounds and bits of split currents are unchanged, and a wrong summary fails the solve instead of the certificate. Stored jobs have none, and read each part once. |
+
+A multirate solve sampled the forcing at every fine step of a macro step, which would have loaded and evicted
+records. It needs only the uniform terms there, which are now computed apart.
+
+Three years of forcing on 200 x 200 x 50 cells, and one slice of 394 steps on two local nodes without artificial
+cost. The host had 32 cores and a load of about 45, so `submit` varies widely. The first two rows alternated, and
+their results are bitwise equal.
+
+| Records | `submit` | From then to the end of the run | Worker's peak memory | Disk per node |
+|---|---|---|---|---|
+| All monthly, before | 47, 63, 61 s | 4.0, 4.5, 4.5 s | 236 MiB | 1.7 GiB |
+| All monthly, after | 44, 43, 24 s | 1.5, 1.3, 1.1 s | 204 MiB | 1.7 GiB |
+| Daily surface temperature, heat flux and edges, monthly currents; refused before | 119 s | 0.5 s | 237 MiB | 2.7 GiB |
+
+`ocean_heat_benchmark 24 24 50` under callgrind executes 11.930e9 instructions before and 11.935e9 after.
+
+## Not built
+
+- **Fetching only a slice's parts.** A node still fetches every part to its disk. The model would have to name the
+  parts of a range of steps, tasks and gang attempts would pin and fetch only those and the first ones, and the
+  worker would get the files per task instead of per job. A gang's members would fetch ahead of their slice.
+- **Daily currents at full size.** Three years are 53 GB with the potential. They need that fetching, a client that
+  converts and uploads part by part, and higher limits on parts.
+- **A summary for `coarsened`.** That solver still reads all currents at its first use, for the merged grid's rates.
