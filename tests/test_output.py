@@ -200,3 +200,24 @@ def test_region_may_cross_the_date_line(tmp_path):
         solve_job(tmp_path, model, "--region", "longitude=170:-170"),
     ):
         assert result.longitude.values.tolist() == [170, 180, 190]
+
+
+@pytest.mark.parametrize(
+    ("grid_limits", "limits"), [([-180, 180], [150, -150]), ([0, 360], [-30, 30])]
+)
+def test_region_may_cross_the_seam_of_a_global_grid(cluster, tmp_path, grid_limits, limits):
+    longitudes = np.arange(5.0, 360, 10)
+    make_dataset(5 + longitudes / 20, lon=longitudes).to_netcdf(tmp_path / "input.nc")
+    model = {"inputs": {"initial_temperature": make_input()}, "region": {"longitude": grid_limits}}
+    output = {"snapshots": 1, "region": {"longitude": limits}}
+    run_id = cluster.complete_run(
+        write_output_job(tmp_path, output, model=model, steps=1, slices=1)
+    )
+    actual = write_dataset(cluster, tmp_path / "run.nc", "fetch", run_id)
+    assert actual.longitude.values.tolist() == list(range(limits[0] + 5, limits[0] + 60, 10))
+    assert (actual.longitude_bounds.values.mean(axis=1) == actual.longitude).all()
+    whole = solve_job(tmp_path, model)[0].temperature
+    expected = whole.assign_coords(longitude=whole.longitude % 360).sel(
+        longitude=actual.longitude.values % 360
+    )
+    np.testing.assert_array_equal(actual.temperature, expected)

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/server.h"
+#include "common/memory_limit.h"
 #include "daemon/api_backend.h"
 #include "daemon/continuation_starter.h"
 #include "daemon/member_file.h"

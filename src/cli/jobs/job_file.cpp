@@ -17,6 +17,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/toml_file.h"
+#include "common/memory_limit.h"
 #include "job/job_json.h"
 #include "scheme/problem/problem.h"
 
@@ -78,9 +79,13 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
 
 // The number of threads that may create the models of `jobs` concurrently.
 int choose_thread_count(const std::vector<LoadedJob>& jobs) {
-  return std::ranges::all_of(jobs, is_model_reentrant)
-             ? std::min(get_core_count(), kMaxValidationThreadCount)
-             : 1;
+  if (!std::ranges::all_of(jobs, is_model_reentrant)) return 1;
+  double model_bytes = 0;
+  for (const LoadedJob& job : jobs)
+    model_bytes = std::max(model_bytes, estimate_ocean_memory_bytes(job.get_problem()));
+  return static_cast<int>(
+      std::clamp<double>(static_cast<double>(get_memory_limit_bytes()) / model_bytes, 1,
+                         std::min(get_core_count(), kMaxValidationThreadCount)));
 }
 
 // Loads the members with the indexes in [first_index, end_index), and each variant only once.

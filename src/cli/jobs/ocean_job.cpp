@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
@@ -62,6 +64,23 @@ std::vector<std::string> find_ineffective_keys(const json& given_table, const js
     check_key(key, has_one_level, "the grid has one level");
   }
   return warnings;
+}
+
+double estimate_ocean_memory_bytes(const pb::Problem& problem) {
+  constexpr double kBytesPerCell = 120;
+  double cell_count = 2e6;  // The default grid.
+  for (const pb::ModelParameter& parameter : problem.model().parameters()) {
+    if (parameter.key() != "grid") continue;
+    const auto& sizes = parameter.numbers().values();
+    cell_count =
+        std::max(cell_count, std::reduce(sizes.begin(), sizes.end(), 1.0, std::multiplies()));
+  }
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    if (!input.name().starts_with("initial_")) continue;
+    cell_count =
+        std::max(cell_count, static_cast<double>(input.blob().size_bytes()) / sizeof(double));
+  }
+  return kBytesPerCell * cell_count;
 }
 
 }  // namespace parareal::cli

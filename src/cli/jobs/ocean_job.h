@@ -8,6 +8,7 @@
 
 #include "cli/jobs/loaded_job.h"
 #include "netcdf/ocean_inputs.h"
+#include "scheme/scheme.pb.h"
 
 namespace parareal::cli {
 
@@ -23,5 +24,8 @@ nlohmann::json add_input_range(const std::string& name, std::span<const double> 
 // affect the result. `model_table` is that table with its inputs and continuation resolved.
 std::vector<std::string> find_ineffective_keys(const nlohmann::json& given_table,
                                                const nlohmann::json& model_table);
+
+// Roughly the peak memory of creating the model and perturbing its state.
+double estimate_ocean_memory_bytes(const pb::Problem& problem);
 
 }  // namespace parareal::cli

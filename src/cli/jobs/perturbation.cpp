@@ -9,6 +9,7 @@
 
 #include "job/job_json.h"
 #include "scheme/output/region.h"
+#include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
 
 namespace parareal::cli {
@@ -75,27 +76,6 @@ std::vector<double> add_noise(const Perturbation& perturbation, std::span<const 
   return state;
 }
 
-struct UnperturbedState {
-  std::vector<double> values;
-  std::vector<double> amplitudes;
-  pb::Problem problem;  // Complete.
-};
-
-// Takes a copy of the job, because create_model completes it.
-Result<UnperturbedState> compute_unperturbed_state(const Perturbation& perturbation,
-                                                   LoadedJob job) {
-  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
-  RETURN_IF_ERROR(model);
-  std::vector<double> state((*model)->get_info().value_count);
-  const Result<void> written = (*model)->write_initial_state(state);
-  if (!written) return job.attribute_error(written.error());
-  const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
-  if (!fields) return job.attribute_error(fields.error());
-  Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, *fields);
-  if (!amplitudes) return job.attribute_error(amplitudes.error());
-  return UnperturbedState{std::move(state), *std::move(amplitudes), job.get_problem()};
-}
-
 // The serial solve gets the same noise, but its sums may round the other way.
 void widen_inherited_bound(const pb::Problem& problem, std::span<const double> state,
                            pb::Job& job) {
@@ -135,10 +115,10 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
         "compute the initial state",
         job.get_problem().model().name()));
   }
-  Result<UnperturbedState> unperturbed = compute_unperturbed_state(perturbation, job);
+  const Result<UnperturbedState> unperturbed = load_unperturbed_state(perturbation, job);
   RETURN_IF_ERROR(unperturbed);
-  job.compute_initial_state = [perturbation, values = share_array(std::move(unperturbed->values)),
-                               amplitudes = share_array(std::move(unperturbed->amplitudes))] {
+  job.compute_initial_state = [perturbation, values = unperturbed->values,
+                               amplitudes = unperturbed->amplitudes] {
     return add_noise(perturbation, *amplitudes, *values);
   };
   std::vector<double> state = job.compute_initial_state();
@@ -152,6 +132,26 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
   return check_value_range({minimum, maximum}, perturbation, job);
+}
+
+// Takes a copy of the job, because create_model completes it.
+Result<StatePerturber::UnperturbedState> StatePerturber::load_unperturbed_state(
+    const Perturbation& perturbation, LoadedJob job) {
+  const Digest digest = compute_problem_digest(job.get_problem());
+  if (const std::lock_guard lock(mutex_); states_.contains(digest)) return states_.at(digest);
+  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
+  RETURN_IF_ERROR(model);
+  std::vector<double> values((*model)->get_info().value_count);
+  const Result<void> written = (*model)->write_initial_state(values);
+  if (!written) return job.attribute_error(written.error());
+  const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
+  if (!fields) return job.attribute_error(fields.error());
+  Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, *fields);
+  if (!amplitudes) return job.attribute_error(amplitudes.error());
+  const UnperturbedState state{share_array(std::move(values)), share_array(*std::move(amplitudes)),
+                               job.get_problem()};
+  const std::lock_guard lock(mutex_);
+  return states_[digest] = state;
 }
 
 std::shared_ptr<const std::vector<double>> StatePerturber::share_array(std::vector<double> values) {

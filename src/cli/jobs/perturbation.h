@@ -16,7 +16,7 @@ struct Perturbation {
   uint32_t realization_index = 0;
 };
 
-// Thread-safe. The members of an ensemble share its unperturbed states.
+// Thread-safe. Serves one ensemble, whose members share their amplitudes and unperturbed states.
 class StatePerturber {
  public:
   // Adds independent noise, uniform in [-amplitude, amplitude), to each defined value of the
@@ -26,10 +26,18 @@ class StatePerturber {
   Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job);
 
  private:
+  struct UnperturbedState {
+    std::shared_ptr<const std::vector<double>> values;
+    std::shared_ptr<const std::vector<double>> amplitudes;
+    pb::Problem problem;  // Complete.
+  };
+
+  Result<UnperturbedState> load_unperturbed_state(const Perturbation& perturbation, LoadedJob job);
   std::shared_ptr<const std::vector<double>> share_array(std::vector<double> values);
 
   std::mutex mutex_;
   decltype(LoadedJob::arrays) arrays_;
+  std::map<Digest, UnperturbedState> states_;  // By the digest of the variant's problem.
 };
 
 }  // namespace parareal::cli

@@ -6,6 +6,7 @@
 namespace parareal {
 namespace {
 
+// A run fails once its workers have died on this many nodes, or on all that are left.
 constexpr size_t kMaxFailedNodeCount = 4;
 
 }  // namespace

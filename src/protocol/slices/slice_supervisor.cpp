@@ -5,20 +5,18 @@
 #include <algorithm>
 
 #include "protocol/core/failure.h"
+#include "protocol/placement/failed_nodes.h"
 #include "protocol/placement/placement.h"
 
 namespace parareal {
 namespace {
 
-// A run fails once its workers have died on this many nodes, or on all that are left.
-constexpr size_t kMaxFailedNodeCount = 4;
 constexpr Intervals kFailureLifetime{10};
 constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 
 }  // namespace
 
 void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
-  const Membership& membership = context_.membership;
   pb::DeclinedSlice decline = get_own_decline();
   decline.set_decline_count(decline.decline_count() + 1);
   if (outcome.failure == TaskFailure::kLocal) {
@@ -27,21 +25,9 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     return context_.health.decline_slice(std::move(decline));
   }
 
-  std::vector<std::string> failed_names;
-  bool has_untried_node = false;
-  bool has_live_untried_node = false;
-  for (const pb::Member* member : membership.get_roster()) {
-    const pb::DeclinedSlice* other = find_declined_slice(*member, run_.get_id(), slice_index_);
-    if (member == &membership.get_self() || (other && other->has_worker_died())) {
-      failed_names.push_back(member->name());
-    } else if (is_equipped(*member, run_.get_problem())) {
-      has_untried_node = true;
-      has_live_untried_node |= membership.is_eligible(member->name());
-    }
-  }
-  // A faulty node that is cut off from the others must not fail the run alone.
-  if (failed_names.size() < kMaxFailedNodeCount &&
-      (failed_names.size() == 1 ? has_untried_node : has_live_untried_node)) {
+  const auto failed_names =
+      confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_);
+  if (!failed_names) {
     decline.set_has_worker_died(true);
     return context_.health.decline_slice(std::move(decline));
   }
@@ -49,7 +35,7 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   failure_ =
       make_failure("worker_failure",
                    fmt::format("a task of slice_index={} failed repeatedly on the nodes {}: {}",
-                               slice_index_, fmt::join(failed_names, ", "), outcome.message));
+                               slice_index_, fmt::join(*failed_names, ", "), outcome.message));
   // Nothing can fail a run that has ended, so its replay goes on to the next node.
   if (context_.catalog.has_ended(run_.get_id())) context_.health.decline_slice(std::move(decline));
 }

@@ -15,7 +15,8 @@ constexpr std::string_view kIndexSuffix = "_index";
 
 struct IndexRange {
   int64_t begin;
-  int64_t count;
+  int64_t count;       // Past the end of a longitude axis, the range goes on at index 0.
+  int64_t length = 0;  // Of the state's dimension.
 };
 
 using RangesByDimension = std::map<std::string, IndexRange>;
@@ -27,42 +28,66 @@ ModelField make_index_coordinate(const std::string& name, int64_t length) {
   return field;
 }
 
-bool contains_value(const pb::OutputRange& range, double value, bool is_longitude) {
+bool is_longitude(const ModelField& coordinate) { return coordinate.standard_name == "longitude"; }
+
+bool contains_value(const pb::OutputRange& range, double value, bool is_periodic) {
   // The coordinates of input files are often float32.
   const double tolerance =
       value == std::floor(value) ? 0 : std::abs(value) * std::numeric_limits<float>::epsilon();
-  if (is_longitude) value -= 360 * std::floor((value + tolerance - range.minimum()) / 360);
+  if (is_periodic) value -= 360 * std::floor((value + tolerance - range.minimum()) / 360);
   return value >= range.minimum() - tolerance && value <= range.maximum() + tolerance;
+}
+
+// An eastern limit below the western one denotes a region across the date line.
+pb::OutputRange unwrap_limits(const ModelField& coordinate, pb::OutputRange range) {
+  if (is_longitude(coordinate) && range.maximum() < range.minimum())
+    range.set_maximum(range.maximum() + 360);
+  return range;
 }
 
 Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::OutputRange& range,
                                     std::string_view key_prefix) {
-  const bool is_longitude = coordinate.standard_name == "longitude";
-  pb::OutputRange limits = range;
-  // An eastern limit below the western one denotes a region across the date line.
-  if (is_longitude && range.maximum() < range.minimum()) limits.set_maximum(range.maximum() + 360);
+  const pb::OutputRange limits = unwrap_limits(coordinate, range);
   if (limits.maximum() < limits.minimum()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}{}=[{}, {}] is invalid; expected minimum <= maximum", key_prefix,
                       range.key(), range.minimum(), range.maximum());
   }
   const auto is_selected = [&](double value) {
-    return contains_value(limits, value, is_longitude);
+    return contains_value(limits, value, is_longitude(coordinate));
   };
   const std::vector<double>& values = coordinate.values;
   const auto begin = std::ranges::find_if(values, is_selected);
   const auto end = std::find_if_not(begin, values.end(), is_selected);
-  if (begin != end && std::none_of(end, values.end(), is_selected)) {
+  const auto next_begin = std::find_if(end, values.end(), is_selected);
+  if (begin != end && next_begin == values.end())
     return IndexRange{begin - values.begin(), end - begin};
+  if (is_longitude(coordinate) && std::abs(values.back() - values.front()) < 360 &&
+      begin == values.begin() && std::all_of(next_begin, values.end(), is_selected)) {
+    return IndexRange{next_begin - values.begin(), (values.end() - next_begin) + (end - begin)};
   }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "{}{}=[{}, {}] selects {}; expected consecutive values of the {} from {} to {}{}", key_prefix,
-      range.key(), range.minimum(), range.maximum(), begin == end ? "no value" : "disjoint ranges",
-      values.size(), values.front(), values.back(),
-      is_longitude && begin != end
-          ? ", or a model.region.longitude whose limits lie outside the range"
-          : "");
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}{}=[{}, {}] selects {}; expected consecutive values of the {} from {} to {}",
+                    key_prefix, range.key(), range.minimum(), range.maximum(),
+                    begin == end ? "no value" : "disjoint ranges", values.size(), values.front(),
+                    values.back());
+}
+
+// Shifts the longitudes and their bounds by whole turns, so that they are monotonic in `range`.
+void shift_longitudes(ModelField& coordinate, const pb::OutputRange& range,
+                      std::vector<ModelField>& fields) {
+  const double centre = std::midpoint(range.minimum(), unwrap_limits(coordinate, range).maximum());
+  const auto bounds = std::ranges::find_if(fields, [&](const ModelField& field) {
+    return field.role == PARAREAL_FIELD_BOUNDS && field.dimension_names[0] == coordinate.name &&
+           field.values.size() == 2 * coordinate.values.size();
+  });
+  for (size_t index = 0; index < coordinate.values.size(); ++index) {
+    const double offset = 360 * std::round((centre - coordinate.values[index]) / 360);
+    coordinate.values[index] += offset;
+    if (bounds == fields.end()) continue;
+    bounds->values[2 * index] += offset;
+    bounds->values[2 * index + 1] += offset;
+  }
 }
 
 // Adds the missing coordinates of the selected dimensions to `fields`.
@@ -96,7 +121,10 @@ Result<RangesByDimension> resolve_ranges(std::vector<ModelField>& fields,
     if (coordinate == fields.end()) coordinate = fields.insert(fields.end(), indexes);
     const auto index_range = find_index_range(is_index ? indexes : *coordinate, range, key_prefix);
     RETURN_IF_ERROR(index_range);
-    index_ranges.emplace(name, *index_range);
+    if (index_range->begin + index_range->count > lengths.at(name))
+      shift_longitudes(*coordinate, range, fields);
+    index_ranges.emplace(name,
+                         IndexRange{index_range->begin, index_range->count, lengths.at(name)});
   }
   return index_ranges;
 }
@@ -106,7 +134,7 @@ Result<pb::OutputBox> make_box(const ModelField& field, const RangesByDimension&
   for (size_t axis = 0; axis < field.shape.size(); ++axis) {
     const auto entry = ranges.find(field.dimension_names[axis]);
     const auto range = entry == ranges.end() ? IndexRange{0, field.shape[axis]} : entry->second;
-    if (range.begin + range.count > field.shape[axis]) {
+    if (std::min(range.begin + range.count, range.length) > field.shape[axis]) {
       return make_error(ErrorCode::kModelFailure,
                         "dimension {} of field {} has length={}, which differs from the state's",
                         field.dimension_names[axis], field.name, field.shape[axis]);
@@ -118,23 +146,31 @@ Result<pb::OutputBox> make_box(const ModelField& field, const RangesByDimension&
   return box;
 }
 
+void append_values(int64_t state_offset, int64_t value_count,
+                   std::vector<RegionSegment>& segments) {
+  if (segments.empty()) segments.push_back({state_offset, 0, 0});
+  if (RegionSegment& last = segments.back(); last.state_offset + last.value_count == state_offset) {
+    last.value_count += value_count;
+  } else if (value_count > 0) {
+    segments.push_back({state_offset, last.region_offset + last.value_count, value_count});
+  }
+}
+
 // Appends the values whose indexes before `axis` have the row-major position `outer_index`.
 void append_segments(const pb::OutputBox& box, int axis, int64_t outer_index,
                      std::vector<RegionSegment>& segments) {
-  const int64_t first_index = outer_index * box.shape(axis) + box.begin_indexes(axis);
+  const int64_t length = box.shape(axis);
+  const int64_t begin = box.begin_indexes(axis);
   if (axis + 1 < box.shape_size()) {
     for (int64_t index = 0; index < box.extents(axis); ++index) {
-      append_segments(box, axis + 1, first_index + index, segments);
+      append_segments(box, axis + 1, outer_index * length + (begin + index) % length, segments);
     }
     return;
   }
-  const int64_t state_offset = box.state_offset() + first_index;
-  if (segments.empty()) segments.push_back({state_offset, 0, 0});
-  if (RegionSegment& last = segments.back(); last.state_offset + last.value_count == state_offset) {
-    last.value_count += box.extents(axis);
-  } else {
-    segments.push_back({state_offset, last.region_offset + last.value_count, box.extents(axis)});
-  }
+  const int64_t row_offset = box.state_offset() + outer_index * length;
+  const int64_t leading_count = std::min(box.extents(axis), length - begin);
+  append_values(row_offset + begin, leading_count, segments);
+  append_values(row_offset, box.extents(axis) - leading_count, segments);
 }
 
 }  // namespace

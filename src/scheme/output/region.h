@@ -34,7 +34,7 @@ struct RegionSegment {
   int64_t value_count;
 };
 
-// In ascending order of both offsets.
+// In ascending order of `region_offset`. A box's indexes wrap around the end of their dimension.
 std::vector<RegionSegment> list_segments(const RegionBoxes& boxes);
 // The parts of `segments` in `tile`, with offsets into the tile's state.
 std::vector<RegionSegment> clip_segments(std::span<const RegionSegment> segments,
