@@ -3,32 +3,74 @@
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
-# install_packages PACKAGE...: installs the Debian packages that are missing.
+is_installed() {
+  dpkg-query --show --showformat '${db:Status-Status}\n' "$1" 2> /dev/null | grep -qx installed
+}
+
+run_apt_as_root() {
+  local apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+  ((EUID == 0)) || apt_command=(sudo "${apt_command[@]}")
+  "${apt_command[@]}" "$@" >&2
+}
+
+# install_packages PACKAGE...: installs the Debian packages that are missing, and removes none.
 install_packages() {
   if ! command -v dpkg-query > /dev/null; then
     echo "dpkg-query not found: assuming that equivalents of these packages are installed: $*" >&2
     return
   fi
-  local package missing_packages=() apt_command=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+  local package missing_packages=()
   for package in "$@"; do
-    dpkg-query --show --showformat '${db:Status-Status}\n' "$package" 2> /dev/null |
-      grep -qx installed || missing_packages+=("$package")
+    is_installed "$package" || missing_packages+=("$package")
   done
   ((${#missing_packages[@]} > 0)) || return 0
   echo "Installing ${missing_packages[*]}" >&2
-  ((EUID == 0)) || apt_command=(sudo "${apt_command[@]}")
-  "${apt_command[@]}" update >&2
-  "${apt_command[@]}" -o DPkg::Lock::Timeout=300 install --yes --no-install-recommends \
-    "${missing_packages[@]}" >&2
+  run_apt_as_root update
+  run_apt_as_root install --yes --no-remove --no-install-recommends "${missing_packages[@]}"
+}
+
+# unpack_package PACKAGE: unless it is installed, extracts it to build/tools/PACKAGE.
+unpack_package() {
+  local directory=build/tools/$1
+  if ! command -v dpkg-query > /dev/null || is_installed "$1" || [[ -d $directory ]]; then
+    return
+  fi
+  echo "Unpacking $1 in $directory" >&2
+  rm -rf "$directory.partial"
+  mkdir -p "$directory.partial"
+  (
+    cd "$directory.partial" || exit
+    apt-get -q download "$1" >&2 || { run_apt_as_root update && apt-get -q download "$1" >&2; }
+    dpkg-deb --extract ./*.deb .
+    rm ./*.deb
+  )
+  mv "$directory.partial" "$directory"
+}
+
+# list_packages SECTION...: prints the packages of these sections of scripts/packages.txt. Of the
+# alternatives on a line, it prints an installed one, or else the first.
+list_packages() {
+  local alternatives package selected_package
+  awk -v sections=" $* " '
+    /^\[/ { is_selected = index(sections, " " substr($1, 2, length($1) - 2) " "); next }
+    is_selected && NF && !/^#/' scripts/packages.txt |
+    while read -ra alternatives; do
+      selected_package=${alternatives[0]}
+      for package in "${alternatives[@]:1}"; do
+        ! is_installed "$package" || selected_package=$package
+      done
+      echo "$selected_package"
+    done
 }
 
 # install_package_sections SECTION...: installs these sections of scripts/packages.txt.
 install_package_sections() {
-  local packages
-  mapfile -t packages < <(awk -v sections=" $* " '
-    /^\[/ { is_selected = index(sections, " " substr($1, 2, length($1) - 2) " "); next }
-    is_selected && NF && !/^#/ { print $1 }' scripts/packages.txt)
+  local package packages
+  mapfile -t packages < <(list_packages "$@")
   install_packages "${packages[@]}"
+  for package in $(list_packages unpack); do
+    unpack_package "$package"
+  done
 }
 
 # Prints PARAREAL_BUILD_JOBS if it is set, and otherwise the number of compiler processes that the
