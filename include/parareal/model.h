@@ -40,7 +40,7 @@ typedef struct PararealConfig PararealConfig;
 struct PararealConfig {
   void* host;         /* Reserved for the service. */
   int64_t step_count; /* The run ends at this step index. A continued run starts after 0. */
-  double tolerance;
+  double tolerance;   /* The job's, times the largest scale of a variable if that exceeds 1. */
 
   double (*get_number)(const PararealConfig* config, const char* key, double default_value,
                        double minimum, double maximum);
@@ -61,7 +61,7 @@ struct PararealConfig {
   int64_t first_step_index; /* The run starts at this step index. */
 
   /* Returns the scale of the state variable `name`: the largest power of two whose product with
-   * `tolerance` is at most the job's tolerances.NAME, or 1 without that key. Every max norm in this
+   * the job's tolerance is at most tolerances.NAME, or 1 without that key. Every max norm in this
    * file divides each variable by its scale. By calling this function, the model declares that its
    * error bounds hold with that scale; the service refuses tolerances.NAME otherwise. */
   double (*get_variable_scale)(const PararealConfig* config, const char* name);
@@ -98,7 +98,7 @@ typedef struct PararealTiling {
 typedef struct PararealModelInfo {
   int64_t value_count; /* Doubles in one state. Required. */
   /* The states for which `get_error_bounds` holds: the serial trajectory at every step, widened by
-   * the tolerance times each variable's scale. Both 0 means every finite state. */
+   * `config->tolerance`. Both 0 means every finite state. */
   double minimum_value;
   double maximum_value;
   /* In order of preference: solver 0 is the default. */

@@ -44,17 +44,17 @@ Result<GrowthFinding> check_error_bounds(ModelInstance& model, const pb::Problem
   double max_growth = 0;
   double max_lipschitz_bound = 0;
   for (const Sample& sample : samples) {
-    const Result<GrowthProbeResult> probe = probe_growth(
+    const GrowthProbeResult probe = probe_growth(
         model, problem, sample.slice_index, sample.start_state,
         {pb::PERTURBATION_LAST_BIT, pb::PERTURBATION_UNIFORM, pb::PERTURBATION_SINGLE_VALUE,
          pb::PERTURBATION_RANDOM, pb::PERTURBATION_EVOLVED});
-    RETURN_IF_ERROR(probe);
-    max_growth = std::max(max_growth, probe->max_growth);
+    max_growth = std::max(max_growth, probe.max_growth);
     max_lipschitz_bound = std::max(max_lipschitz_bound,
                                    get_growth_bound(problem, sample.slice_index).lipschitz_bound);
-    if (const auto& violation = probe->violation) {
+    if (const auto& violation = probe.violation) {
       return GrowthFinding{{kName, Verdict::kFailed, *violation}, max_growth};
     }
+    RETURN_IF_ERROR(probe.model_status);
   }
   const std::string growth =
       fmt::format("perturbations grew at most {:.4g} times in a slice", max_growth);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <random>
 #include <utility>
 
@@ -18,6 +19,10 @@ using State = std::vector<double>;
 constexpr size_t kShortPartCount = 2;
 constexpr std::array<const char*, pb::Perturbation_ARRAYSIZE> kPerturbationNames = {
     "last-bit", "uniform", "single-value", "random", "evolved"};
+// Each maps a value of the start state to the sign of its perturbation.
+constexpr std::array<double (*)(double), 3> kFallbackSigns = {
+    [](double) { return 1.0; }, [](double) { return -1.0; },
+    [](double value) { return value == 0 ? 0 : std::copysign(1.0, -value); }};
 
 double compute_norm(const pb::Problem& problem, std::span<const double> state) {
   return compute_weighted_distance(problem, state, State(state.size()));
@@ -38,7 +43,7 @@ class GrowthProbe {
         magnitude_(compute_norm(problem, start_state)),
         size_(std::max({problem.tolerance(), 1e-9 * magnitude_, 1e-30})) {}
 
-  Result<GrowthProbeResult> run_perturbations() {
+  GrowthProbeResult run_perturbations() {
     const size_t count = start_state_.size();
     std::mt19937_64 engine(slice_index_);
     State scales;
@@ -48,18 +53,34 @@ class GrowthProbe {
     State signs = scales, impulse(count);
     for (double& sign : signs) sign *= engine() % 2 == 0 ? 1 : -1;
     impulse[engine() % count] = -1;
-    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_LAST_BIT, signs, 0x1p-52 * magnitude_));
+    try_perturbation(pb::PERTURBATION_LAST_BIT, signs, 0x1p-52 * magnitude_);
     result_.max_growth = 0;  // Rounding dominates that solve.
-    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_UNIFORM, scales, size_));
-    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_SINGLE_VALUE, impulse, size_));
+    try_perturbation(pb::PERTURBATION_UNIFORM, scales, size_);
+    try_perturbation(pb::PERTURBATION_SINGLE_VALUE, impulse, size_);
     // The evolved difference approaches the fastest-growing direction.
-    const Result<State> evolved = solve_perturbed(pb::PERTURBATION_RANDOM, signs, size_);
-    RETURN_IF_ERROR(evolved);
-    RETURN_IF_ERROR(solve_perturbed(pb::PERTURBATION_EVOLVED, *evolved, size_));
+    const State evolved = try_perturbation(pb::PERTURBATION_RANDOM, signs, size_);
+    try_perturbation(pb::PERTURBATION_EVOLVED, evolved, size_);
     return result_;
   }
 
  private:
+  // A model may reject a perturbed state, such as one with a negative mass. The perturbation is
+  // then repeated with all signs positive, all negative, and all toward zero. Returns as
+  // solve_perturbed, or zeros if the model rejects each of them.
+  State try_perturbation(pb::Perturbation perturbation, const State& direction, double size) {
+    Result<State> difference = solve_perturbed(perturbation, direction, size);
+    if (!difference && result_.model_status) result_.model_status = difference.error();
+    for (const auto get_sign : kFallbackSigns) {
+      if (difference) break;
+      State fallback(direction.size());
+      for (size_t index = 0; index < direction.size(); ++index) {
+        fallback[index] = std::abs(direction[index]) * get_sign(start_state_[index]);
+      }
+      if (fallback != direction) difference = solve_perturbed(perturbation, fallback, size);
+    }
+    return difference ? *std::move(difference) : State(direction.size());
+  }
+
   // Adds `direction`, scaled to the norm `size`. Returns the difference after the last step.
   Result<State> solve_perturbed(pb::Perturbation perturbation, const State& direction,
                                 double size) {
@@ -75,8 +96,8 @@ class GrowthProbe {
     const size_t part_count = std::ranges::count(long_perturbations_, perturbation) > 0
                                   ? parts_.size()
                                   : std::min(kShortPartCount, parts_.size());
-    RETURN_IF_ERROR(extend_references(part_count));
     for (size_t index = 0; index < part_count; ++index) {
+      RETURN_IF_ERROR(extend_references(index + 1));
       RETURN_IF_ERROR(advance_state(state, parts_[index]));
       record_distance(perturbation, start_distance,
                       compute_weighted_distance(problem_, state, references_[index]),
@@ -130,9 +151,9 @@ class GrowthProbe {
 
 }  // namespace
 
-Result<GrowthProbeResult> probe_growth(ModelInstance& model, const pb::Problem& problem,
-                                       int slice_index, std::span<const double> start_state,
-                                       const std::vector<pb::Perturbation>& long_perturbations) {
+GrowthProbeResult probe_growth(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                               std::span<const double> start_state,
+                               const std::vector<pb::Perturbation>& long_perturbations) {
   return GrowthProbe(model, problem, slice_index, start_state, long_perturbations)
       .run_perturbations();
 }

@@ -16,14 +16,15 @@ struct GrowthProbeResult {
   double max_growth = 0;                 // The largest factor by which a perturbation grew.
   std::optional<std::string> violation;  // The first contradiction of the bound.
   double work = 0;                       // In fine steps.
+  Result<void> model_status;             // The first model error or non-finite output.
 };
 
 // Solves slice `slice_index` from `start_state` and from each perturbation of it. The
 // `long_perturbations` are followed to the slice's end, and the others for its first three steps.
-// Fails if the model does, or if an output is not finite.
-Result<GrowthProbeResult> probe_growth(ModelInstance& model, const pb::Problem& problem,
-                                       int slice_index, std::span<const double> start_state,
-                                       const std::vector<pb::Perturbation>& long_perturbations);
+// A failed solve ends only its own perturbation.
+GrowthProbeResult probe_growth(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                               std::span<const double> start_state,
+                               const std::vector<pb::Perturbation>& long_perturbations);
 
 // Divides `steps` into up to four consecutive parts of uneven length. The first has one step.
 std::vector<StepRange> split_steps(StepRange steps);

@@ -31,6 +31,17 @@ struct ConfigHost {
   std::map<std::string, std::vector<double>> loaded_values = {};
 };
 
+// PararealConfig::tolerance: how far any value of an accepted state can be from the serial one.
+double get_range_margin(const pb::Problem& problem) {
+  double margin = problem.tolerance() + 0.0;
+  // A fine solver may read it, so a job stored under scheme version 5 keeps the unscaled value.
+  if (problem.has_scheme() && problem.scheme().version() <= 5) return margin;
+  for (const pb::VariableTolerance& variable : problem.variable_tolerances()) {
+    margin = std::max(margin, problem.tolerance() * get_variable_scale(problem, variable.name()));
+  }
+  return margin;
+}
+
 ConfigHost& get_host(const PararealConfig* config) {
   return *static_cast<ConfigHost*>(config->host);
 }
@@ -40,7 +51,7 @@ PararealConfig make_config(ConfigHost& host, const pb::Problem& problem) {
   return {
       .host = &host,
       .step_count = problem.first_step_index() + problem.step_count(),
-      .tolerance = problem.tolerance() + 0.0,
+      .tolerance = get_range_margin(problem),
       .get_number =
           [](Config config, const char* key, double default_value, double minimum, double maximum) {
             return get_host(config).reader.get_number(key, default_value, minimum, maximum);

@@ -163,11 +163,10 @@ class TaskExecution {
     const pb::Probe& probe = task_.probe();
     std::vector<pb::Perturbation> long_perturbations;
     if (probe.has_long_perturbation()) long_perturbations.push_back(probe.long_perturbation());
-    const Result<GrowthProbeResult> result =
+    const GrowthProbeResult result =
         probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
-    RETURN_IF_ERROR(result);
-    add_work(result->work);
-    output_.result.set_contradiction(result->violation.value_or(""));
+    add_work(result.work);
+    output_.result.set_contradiction(result.violation.value_or(""));
     return {};
   }
 
@@ -276,9 +275,12 @@ Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task)
 Result<void> check_start_state(const ModelInstance& model, std::span<const double> state) {
   const ValueRange range = model.get_value_range();
   if (is_within_range(state, range)) return {};
-  return make_error(ErrorCode::kModelFailure,
-                    "the start state has a value outside the model's range [{}, {}]", range.minimum,
-                    range.maximum);
+  return make_error(
+      ErrorCode::kModelFailure,
+      "the start state has a value outside the model's range [{}, {}], which must "
+      "contain the serial trajectory with a margin of each variable's tolerance; widen "
+      "the range, or lower the job's tolerance and [tolerances]",
+      range.minimum, range.maximum);
 }
 
 Result<void> check_finite(std::span<const double> state, std::string_view description) {

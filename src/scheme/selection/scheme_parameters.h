@@ -12,7 +12,7 @@ namespace parareal {
 
 // Increase it whenever a change to this directory changes any task, message or certificate. A node
 // iterates only for problems of its own version.
-inline constexpr int kSchemeVersion = 5;
+inline constexpr int kSchemeVersion = 6;
 
 // A model that can be split uses Parareal while its predicted work ratio is at most this.
 inline constexpr double kMaxWorkRatio = 1.5;
