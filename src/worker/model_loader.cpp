@@ -8,6 +8,7 @@
 #include <set>
 
 #include "ocean_heat/ocean_heat.h"
+#include "scheme/selection/model_id.h"
 #include "worker/python_model.h"
 
 namespace parareal {
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kMaxModelNameLength = 64;
 constexpr const char* kLibrarySuffix = ".so";
 constexpr const char* kPythonSuffix = ".model.py";
+// Of the coarse version that python_adapter.py gives a model.
+constexpr const char* kSourceDigestPrefix = "source-";
 
 // The name becomes a file name, so it has no slash or dot.
 bool is_valid_model_name(std::string_view name) {
@@ -78,6 +81,21 @@ Result<const PararealModel*> load_model(const std::string& name,
                       path.string(), (*model)->name, name);
   }
   return model;
+}
+
+Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
+                                                 const std::filesystem::path& model_directory) {
+  auto model = load_model(specification.name(), model_directory);
+  const std::string& expected_digest = specification.coarse_version();
+  if (!model || !expected_digest.starts_with(kSourceDigestPrefix) ||
+      expected_digest == get_coarse_version(**model)) {
+    return model;
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} or a file that it imports was edited: the run needs {}, but the files are "
+                    "{}; restore them, or restart the nodes and submit the job again",
+                    (model_directory / (specification.name() + kPythonSuffix)).string(),
+                    expected_digest, get_coarse_version(**model));
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "scheme/scheme.pb.h"
 
 namespace parareal {
 
@@ -15,6 +16,10 @@ namespace parareal {
 // model stays loaded until the process exits.
 Result<const PararealModel*> load_model(const std::string& name,
                                         const std::filesystem::path& model_directory);
+
+// As load_model. Fails if `specification` was completed with other source files of a Python model.
+Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
+                                                 const std::filesystem::path& model_directory);
 
 // Loads the shared library at `path` and checks its ABI version and required members.
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path);

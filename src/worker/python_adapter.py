@@ -1,7 +1,10 @@
 """Presents a Python class as a PararealModel. The structures mirror include/parareal/model.h."""
 
+import ast
 import contextlib
 import ctypes
+import functools
+import hashlib
 import importlib.util
 import itertools
 import math
@@ -11,6 +14,9 @@ import sys
 import traceback
 from collections.abc import Callable, Mapping
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_double, c_int32, c_int64, c_void_p
+from importlib import machinery
+from pathlib import Path
+from types import CodeType
 from typing import Any
 
 # A solve has one slot, and a threaded reduction's bits depend on the thread count.
@@ -271,7 +277,7 @@ def wrap_method(method_name: str) -> Callable[..., int]:
     return call_method
 
 
-def build_model_table(name: bytes, model_class: Any) -> PararealModel:
+def build_model_table(name: bytes, model_class: Any, source_digest: str) -> PararealModel:
     def create_instance(config_pointer: Any, info: Any, handle: Any) -> int:
         config = Config(config_pointer)
         try:
@@ -295,23 +301,127 @@ def build_model_table(name: bytes, model_class: Any) -> PararealModel:
     functions: dict[str, Any] = {"create": create_instance, "destroy": destroy_instance}
     functions |= {method_name: wrap_method(method_name) for method_name in method_names}
     callbacks = {key: FUNCTION_TYPES[key](function) for key, function in functions.items()}
-    return PararealModel(ABI_VERSION, name, str(model_class.version).encode(), **callbacks)
+    version = str(model_class.version).encode()
+    # As the coarse version, the digest is part of the model ID, and stored runs outlive an edit.
+    coarse_version = f"source-{source_digest[:16]}".encode()
+    return PararealModel(ABI_VERSION, name, version, coarse_version=coarse_version, **callbacks)
 
 
-def import_model_class(name: str, path: str) -> Any:
-    sys.path.append(os.path.dirname(os.path.abspath(path)))
-    specification: Any = importlib.util.spec_from_file_location(f"parareal_model_{name}", path)
-    module = sys.modules[specification.name] = importlib.util.module_from_spec(specification)
-    specification.loader.exec_module(module)
-    return module.Model
+class SnapshotLoader(machinery.SourceFileLoader):
+    """Executes the bytes that were hashed, whatever the file or its cached bytecode holds now."""
+
+    def __init__(self, name: str, path: Path, source: bytes) -> None:
+        super().__init__(name, str(path))
+        self._source = source
+
+    def get_code(self, _name: str) -> CodeType:
+        return self.source_to_code(self._source, self.path)
+
+
+class ModelImporter:
+    """Imports the models of one directory, and identifies each by the files that it uses there."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._contents: dict[Path, bytes] = {}
+        self._model_paths: set[Path] | None = None  # Of the model that is being imported.
+        sys.path.insert(0, str(directory))
+        finders: list[Any] = sys.meta_path
+        finders.insert(finders.index(machinery.PathFinder), self)
+        sys.addaudithook(self._record_opened_file)
+
+    def import_model(self, name: str, path: Path) -> tuple[Any, str]:
+        """Returns the class Model and the digest of its files."""
+        # A module that another model has imported runs again, so that its files are recorded.
+        for module_name, module in list(sys.modules.items()):
+            if isinstance(getattr(module, "__loader__", None), SnapshotLoader):
+                del sys.modules[module_name]
+        paths = self._model_paths = set()
+        try:
+            self._record_file(path)
+            loader = SnapshotLoader(f"parareal_model_{name}", path, self._contents[path])
+            spec: Any = importlib.util.spec_from_file_location(loader.name, path, loader=loader)
+            module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+            loader.exec_module(module)
+        finally:
+            self._model_paths = None
+        digests = [hashlib.sha256(self._contents[path]).digest() for path in sorted(paths)]
+        return module.Model, hashlib.sha256(b"".join(digests)).hexdigest()
+
+    def find_spec(self, name: str, search_path: Any, _target: object = None) -> Any:
+        """The hook of sys.meta_path."""
+        spec = machinery.PathFinder.find_spec(name, search_path)
+        if not spec or not spec.origin or not self._is_local(path := Path(spec.origin)):
+            return spec
+        self._record_file(path)
+        if path not in self._contents:
+            raise RuntimeError(
+                f"{path} is not part of the model's source digest; expected an import statement "
+                f"for {name!r} at the top of the model's file"
+            )
+        if path.suffix == ".py":
+            spec.loader = SnapshotLoader(name, path, self._contents[path])
+        return spec
+
+    def _is_local(self, path: Path) -> bool:
+        # The directory may also hold a Python installation or a virtual environment.
+        return path.is_relative_to(self._directory) and not any(
+            part.startswith("python3") for part in path.relative_to(self._directory).parent.parts
+        )
+
+    def _record_opened_file(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event != "open" or self._model_paths is None or isinstance(arguments[0], int):
+            return
+        path = Path(os.path.abspath(os.fsdecode(arguments[0])))
+        is_read_only = arguments[2] & os.O_ACCMODE == os.O_RDONLY
+        if is_read_only and self._is_local(path) and path.is_file():
+            self._record_file(path)
+
+    def _record_file(self, path: Path) -> None:
+        """Also records the modules that its import statements name, even inside functions."""
+        if self._model_paths is None or path in self._model_paths:
+            return
+        self._model_paths.add(path)
+        content = self._contents.setdefault(path, path.read_bytes())
+        if path.suffix != ".py":
+            return
+        with contextlib.suppress(SyntaxError):  # An import of the file reports it.
+            for node in ast.walk(ast.parse(content)):
+                if isinstance(node, ast.Import):
+                    for alias in node.names:
+                        self._record_module(alias.name.partition(".")[0])
+                elif isinstance(node, ast.ImportFrom) and node.module and node.level == 0:
+                    self._record_module(node.module.partition(".")[0])
+
+    def _record_module(self, name: str) -> None:
+        spec = machinery.PathFinder.find_spec(name, [str(self._directory)])
+        if spec is None:
+            return
+        if spec.origin:
+            if name in sys.builtin_module_names or machinery.FrozenImporter.find_spec(name):
+                raise ImportError(f"the built-in module {name!r} shadows {spec.origin}; rename it")
+            # This adapter or NumPy may have imported an installed module of that name.
+            if getattr(sys.modules.get(name), "__file__", None) != spec.origin:
+                for key in [key for key in sys.modules if key.partition(".")[0] == name]:
+                    del sys.modules[key]
+            self._record_file(Path(spec.origin))
+        for package_directory in spec.submodule_search_locations or []:
+            for path in Path(package_directory).rglob("*"):
+                if path.suffix in (".py", ".so") and path.is_file():
+                    self._record_file(path)
+
+
+get_importer = functools.cache(ModelImporter)
 
 
 def load_model(name: bytes, path: bytes, table: Any) -> int | None:
     """Stores the address of the model's table in `table`, or returns that of an error message."""
     if path not in loaded_models:
         try:
-            model_class = import_model_class(name.decode(), os.fsdecode(path))
-            loaded_models[path] = build_model_table(name, model_class)
+            model_path = Path(os.path.abspath(os.fsdecode(path)))
+            importer = get_importer(model_path.parent)
+            model_class, source_digest = importer.import_model(name.decode(), model_path)
+            loaded_models[path] = build_model_table(name, model_class, source_digest)
         except BaseException as error:
             loaded_models[path] = ctypes.create_string_buffer(format_error(error))
     address = ctypes.addressof(loaded_models[path])

@@ -64,6 +64,8 @@ Result<ModelLoader> start_interpreter() {
       library, "Py_SetProgramName",
       call_python<const wchar_t*>(library, "Py_DecodeLocale", paths->executable.c_str(),
                                   static_cast<size_t*>(nullptr)));
+  // The iteration order of a set of strings, and so the bits of a sum over it, depend on the seed.
+  setenv("PYTHONHASHSEED", "0", /*replace=*/1);
   call_python<void>(library, "Py_InitializeEx", 0);  // Without signal handlers.
   ModelLoader loader = nullptr;
   const std::string program = fmt::format("{}\nexport_loader({})\n", kPythonAdapterSource,

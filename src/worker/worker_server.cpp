@@ -180,7 +180,7 @@ class WorkerServer {
     // The built-in model writes no files.
     if (problem_.model().name() != ocean_heat::get_model().name)
       use_temporary_directory(temporary_directory_);
-    const auto model = load_model(problem_.model().name(), model_directory_);
+    const auto model = load_unedited_model(problem_.model(), model_directory_);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);

@@ -4,6 +4,7 @@
 
 #include "cli/client/run_checks.h"
 #include "cli/support/parallel.h"
+#include "worker/model_loader.h"
 
 namespace parareal::cli {
 namespace {
@@ -64,6 +65,9 @@ Result<void> SavedResult::download_inputs() {
 
 Result<void> SavedResult::start_solvers(int solver_count) {
   RETURN_IF_ERROR(download_inputs());
+  if (solver_count > 0) {
+    RETURN_IF_ERROR(load_unedited_model(job_.get_problem().model(), get_default_model_directory()));
+  }
   Result<std::unique_ptr<SolverPool>> solvers = SolverPool::start(job_, solver_count);
   RETURN_IF_ERROR(solvers);
   solvers_ = *std::move(solvers);

@@ -1,0 +1,116 @@
+"""A Python model is one program in every process: its files, modules and hash seed."""
+
+import sys
+
+import pytest
+from harness import Client, read_state, write_job
+
+MODEL = """
+import importlib, pathlib
+import numpy as np
+{header}
+
+class Model:
+    version = "1"
+
+    def __init__(self, config):
+        config.add_variable("mass", {{"x": 1}})
+
+    def get_initial_state(self):
+        return {{"mass": np.zeros(1)}}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        {statement}
+        return {{"mass": state["mass"] + step_count * RATE}}
+"""
+# The file that defines RATE, and the model's code that reads it.
+SOURCES = {
+    "module": ("rates.py", {"header": "from rates import RATE"}),
+    "package": ("physics/rates.py", {"header": "from physics.rates import RATE"}),
+    "deferred": ("rates.py", {"statement": "from rates import RATE"}),
+    "computed": ("rates.py", {"header": "RATE = importlib.import_module('rates').RATE"}),
+    "data": ("rates", {"header": "exec(pathlib.Path(__file__).with_name('rates').read_text())"}),
+}
+
+
+@pytest.fixture
+def environment(tmp_path):
+    return {"PARAREAL_MODEL_DIRECTORY": tmp_path, "PARAREAL_PYTHON": sys.executable}
+
+
+def write_model(directory, header="", statement="", **keys):
+    """Returns the path of a job of 8 steps."""
+    (directory / "source.model.py").write_text(MODEL.format(header=header, statement=statement))
+    keys |= {"steps": 8, "slices": 4, "tolerance": 0, "model": {"name": "source"}}
+    return write_job(directory / "job.toml", **keys)
+
+
+def solve_serially(environment, job):
+    Client(environment=environment).run("serial", job, "--raw", job.parent / "raw")
+    return read_state(job.parent / "raw/slice_00003.f64")[0]
+
+
+@pytest.mark.parametrize("name", ["statistics", "signal", "numbers", "yaml"])
+def test_local_module_precedes_an_installed_one(environment, tmp_path, name):
+    (tmp_path / f"{name}.py").write_text("RATE = 3")
+    assert solve_serially(environment, write_model(tmp_path, f"from {name} import RATE")) == 24
+
+
+def test_local_module_with_a_built_in_name_is_refused(environment, tmp_path):
+    (tmp_path / "time.py").write_text("RATE = 3")
+    job = write_model(tmp_path, "import time")
+    process = Client(environment=environment).run("serial", job, "--step", 1, exit_code=2)
+    assert "time.py; rename it" in process.stderr
+
+
+def test_module_outside_the_digest_is_refused(environment, tmp_path):
+    (tmp_path / "rates.py").write_text("RATE = 3")
+    job = write_model(tmp_path, statement="RATE = importlib.import_module('rates').RATE")
+    process = Client(environment=environment).run("serial", job, "--step", 1, exit_code=1)
+    assert "expected an import statement for 'rates'" in process.stderr
+
+
+def test_string_hashes_are_equal_in_every_process(environment, tmp_path):
+    job = write_model(tmp_path, "RATE = float(hash('river'))")
+    seeds = [{}, {"PYTHONHASHSEED": "random"}, {"PYTHONHASHSEED": 7}]
+    assert len({solve_serially(environment | seed, job) for seed in seeds}) == 1
+
+
+@pytest.mark.parametrize(("file_name", "code"), SOURCES.values(), ids=SOURCES)
+def test_edited_file_computes_nothing_for_a_stored_run(
+    start_cluster, environment, tmp_path, file_name, code
+):
+    path = tmp_path / file_name
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("RATE = 3")
+    job = write_model(tmp_path, **code)
+    cluster = start_cluster(2, environment=environment)
+    run_id = cluster.complete_run(job)
+    (tmp_path / "unrelated.py").write_text("RATE = 5")
+    cluster.run("fetch", run_id, "--step", 1)
+
+    path.write_text("RATE = 4")
+    assert "was edited" in cluster.run("fetch", run_id, "--step", 1, exit_code=2).stderr
+    assert "restart the nodes" in cluster.run("submit", job, exit_code=2).stderr
+    cluster.run("fetch", run_id, "--output", tmp_path / "run.nc", "--raw", tmp_path / "raw")
+    assert read_state(tmp_path / "raw/slice_00003.f64")[0] == 24
+
+
+def test_edit_during_a_run_never_mixes_two_programs(start_cluster, environment, tmp_path):
+    cost = {"step_cost_us": 1_000_000, "mode": "sleep"}
+    job = write_model(tmp_path, "RATE = 3", cost=cost)
+    cluster = start_cluster(4, environment=environment)
+    run_id = cluster.submit(job)
+    cluster.wait_for_slices(run_id, 1)
+    write_model(tmp_path, "RATE = 4")
+    cluster.start("wait", run_id).communicate(timeout=120)
+    status = cluster.read_json("status", run_id)
+    # Workers that loaded the model before the edit may finish the run.
+    assert status["state"] == "complete" or "was edited" in status["error"]["message"]
+    cluster.run("fetch", run_id, "--partial", "--raw", tmp_path / "raw")
+    values = [read_state(path)[0] for path in sorted((tmp_path / "raw").glob("*.f64"))]
+    assert values == [6, 12, 18, 24][: status["accepted_count"]]
+
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    assert cluster.read_json("verify", cluster.complete_run(job), "--serial")["verified"]
