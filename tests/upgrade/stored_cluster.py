@@ -2,13 +2,16 @@
 
 import contextlib
 import fcntl
+import hashlib
 import json
 import socket
+import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
-from harness import Cluster
+import netCDF4
+from harness import BUILD_DIRECTORY, Cluster
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range
@@ -16,6 +19,29 @@ RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
 NODE_PORTS = [{"port": 7410 + 2 * index, "api_port": 7411 + 2 * index} for index in range(3)]
 # `cluster up` and the nodes create these again.
 EXCLUDED_NAMES = {"cluster.crt", "cluster.key", "token", "node.log", "node.pid", "reserve", "lock"}
+
+
+def install_models(model_directory):
+    """Adds this build's plug-in to the archived Python models. Returns the environment."""
+    model_directory.mkdir(exist_ok=True)
+    if not (model_directory / "cooling.so").exists():
+        (model_directory / "cooling.so").symlink_to(
+            BUILD_DIRECTORY / "lib/parareal/models/cooling.so"
+        )
+    return {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
+
+
+def compute_means_digest(cluster, run_id, path):
+    """Covers times and values. The bounds of 156272f omit a continuation's inherited error."""
+    cluster.run("fetch", run_id, "--series", "means", "--output", path)
+    with netCDF4.Dataset(path) as dataset:
+        dataset.set_auto_mask(False)
+        means = dataset.get_variables_by_attributes(
+            cell_methods=lambda text: "time: mean" in (text or "")
+        )
+        assert means
+        names = sorted({"time", "time_bounds", *(variable.name for variable in means)})
+        return hashlib.sha256(b"".join(dataset[name][:].tobytes() for name in names)).hexdigest()
 
 
 @contextlib.contextmanager
@@ -26,7 +52,7 @@ def start_stored_cluster(directory, *options):
         for ports in NODE_PORTS:
             for port in ports.values():
                 socket.create_server(("127.0.0.1", port)).close()  # Raises if the port is in use.
-        cluster = Cluster(directory / "cluster")
+        cluster = Cluster(directory / "cluster", install_models(directory / "models"))
         try:
             cluster.start_nodes(*options)
             yield cluster
@@ -42,7 +68,7 @@ def write_manifest(directory):
 
 def write_archive(directory, archive_path):
     def filter_member(member):
-        if Path(member.name).name in EXCLUDED_NAMES:
+        if member.issym() or Path(member.name).name in EXCLUDED_NAMES:
             return None
         member.uid = member.gid = member.mtime = 0
         member.uname = member.gname = ""

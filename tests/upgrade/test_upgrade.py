@@ -7,7 +7,12 @@ from pathlib import Path
 import netCDF4
 import pytest
 from harness import Cluster, compute_digests, wait_until, write_job
-from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from stored_cluster import (
+    RELEASE_DIRECTORY,
+    compute_means_digest,
+    extract_archive,
+    start_stored_cluster,
+)
 
 FINAL_STATES = ("complete", "failed", "cancelled")
 
@@ -55,6 +60,9 @@ def test_runs_are_listed_with_their_outcomes(upgrade):
     for run in upgrade.runs:
         listed_run = listed_runs[run["status"]["run_id"]]
         assert {key: listed_run[key] for key in run["status"]} == run["status"]
+        if "method" in run:
+            status = upgrade.cluster.read_json("status", listed_run["run_id"])
+            assert status["scheme"]["method"] == run["method"]
 
 
 def test_deleted_runs_stay_deleted(upgrade):
@@ -68,12 +76,15 @@ def test_stored_and_resumed_runs_have_the_bytes_of_the_release(upgrade, tmp_path
     for run in upgrade.runs:
         run_id, name = run["status"]["run_id"], run["status"]["name"]
         destinations = ["--raw", tmp_path / name, "--output", tmp_path / f"{name}.nc"]
-        upgrade.cluster.run("fetch", run_id, "--partial", *destinations)
+        upgrade.cluster.run("fetch", run_id, "--partial", "--series", "states", *destinations)
         assert compute_digests(tmp_path / name) == run["slice_sha256s"], name
         with netCDF4.Dataset(tmp_path / f"{name}.nc") as dataset:
             assert len(dataset["time"]) == len(run["slice_sha256s"]), name
         state = upgrade.cluster.read_json("fetch", run_id, "--partial", "--step", run["step"])
         assert state["sha256"] == run["step_sha256"], name
+        if run.get("means_sha256"):
+            means_path = tmp_path / f"{name}-means.nc"
+            assert compute_means_digest(upgrade.cluster, run_id, means_path) == run["means_sha256"]
 
 
 def test_certificates_verify_against_the_serial_solve(upgrade):

@@ -10,6 +10,7 @@ import numpy as np
 from harness import write_job
 from stored_cluster import (
     RELEASE_DIRECTORY,
+    compute_means_digest,
     extract_archive,
     start_stored_cluster,
     write_archive,
@@ -17,10 +18,11 @@ from stored_cluster import (
 )
 
 BASE_JOB = {"steps": 2400, "slices": 16, "owner": "analyst", "model": {"grid": [6, 5, 3]}}
+METHODS = ("single-sweep", "multilevel", "windowed", "reduced-chain", "textbook")
 ITERATIONS = {
     "throughput": {"tolerance": 1e-4},
-    "latency": {"tolerance": 1e-4, "schedule": "latency"},
-    "windowed": {"tolerance": 1e-4, "scheme": {"method": "windowed"}},
+    "latency": {"tolerance": 1e-4, "schedule": "latency", "splitting": False},
+    **{method: {"tolerance": 1e-4, "scheme": {"method": method}} for method in METHODS},
     "serial": {"tolerance": 0},
 }
 SLOW_COST = {"cost": {"step_cost_us": 3000, "mode": "sleep"}}
@@ -42,6 +44,37 @@ REAL_INPUT_MODEL = {
     },
 }
 PLUGIN_MODEL = {"name": "cooling", "rate": 1e-4, "start_temperature": 90}
+PYTHON_JOB = {"tolerance": 1e-4, "tolerances": {"mass": 1e-2}, "model": {"name": "decay"}}
+# Its fine solution depends on config.tolerance and on a module beside it.
+PYTHON_MODEL = """
+import numpy as np
+from decay_rates import RATE
+
+class Model:
+    version = "1"
+    coarse_relative_cost = 0.01
+    step_duration_s = 600
+
+    def __init__(self, config):
+        self.rate = RATE + config.tolerance
+        config.add_variable("mass", {"x": 4}, units="kg")
+        config.get_variable_scale("mass")
+
+    def get_initial_state(self):
+        return {"mass": np.arange(4) / 4}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        for _ in range(step_count):
+            state["mass"] *= 1 - self.rate
+        return state
+
+    def advance_coarse(self, state, first_step_index, step_count):
+        return {"mass": state["mass"] / (1 + step_count * self.rate)}, 1
+
+    def get_error_bounds(self, first_step_index, step_count):
+        return 1, 1e-12
+"""
+MEANS = {"output": {"means": "day", "sampling": "hour"}}
 
 
 def write_currents(path):
@@ -66,7 +99,7 @@ def submit_job(cluster, job_directory, name, keys):
     """The run's name is also its request ID and the stem of its job file."""
     job_path = write_job(job_directory / f"{name}.toml", **BASE_JOB | keys)
     status = cluster.read_json("submit", job_path, "--request-id", name)
-    assert keys["tolerance"] == 0 or not status["warnings"], "the job falls back to another method"
+    assert keys["tolerance"] == 0 or not status["warnings"], (name, status["warnings"])
     return status["run_id"]
 
 
@@ -84,6 +117,17 @@ def create_ended_runs(cluster, job_directory):
     for name, model in {"real-input": REAL_INPUT_MODEL, "plugin": PLUGIN_MODEL}.items():
         keys = {"tolerance": 1e-3, "model": model}
         cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
+    keys = {"tolerance": 1e-4, "splitting": False} | MEANS
+    run_id = submit_job(cluster, job_directory, "means-complete", keys)
+    cluster.run("wait", run_id)
+    keys |= {"continue_from": run_id, "model": {}}
+    cluster.run("wait", submit_job(cluster, job_directory, "continued-means-complete", keys))
+    cluster.run(
+        "wait", submit_job(cluster, job_directory, "python-means-complete", PYTHON_JOB | MEANS)
+    )
+    # Without [output], and so without means.
+    del keys["output"]
+    cluster.run("wait", submit_job(cluster, job_directory, "continued-complete", keys))
     return deleted_run_ids
 
 
@@ -97,6 +141,8 @@ def create_unfinished_runs(cluster, job_directory):
     ]
     keys = {"tolerance": 0, "model": PLUGIN_MODEL} | SLOW_COST
     run_ids.append(submit_job(cluster, job_directory, "plugin-unfinished", keys))
+    keys = PYTHON_JOB | SLOW_COST | {"tolerance": 0, "tolerances": {}}
+    run_ids.append(submit_job(cluster, job_directory, "python-unfinished", keys))
     for run_id in run_ids:
         cluster.wait_for_slices(run_id, 1)
     runs = {run["run_id"]: run for run in cluster.read_json("list")["runs"]}
@@ -110,12 +156,20 @@ def describe_run(cluster, run):
     exit_code = 1 if run["state"] == "cancelled" else 0
     *events, _ = cluster.read_json_lines("watch", run_id, exit_code=exit_code)
     status = cluster.read_json("status", run_id)
-    is_continuation = run["name"].removesuffix("-unfinished") in ITERATIONS
-    step = REGENERATED_STEP + (100 if is_continuation else 0)
+    step = REGENERATED_STEP
+    if run["name"].removesuffix("-unfinished") in ITERATIONS:
+        step += CONTINUATION["continue_from"]["step"]
+    if run["name"].startswith("continued"):
+        step += BASE_JOB["steps"]
+    means_path = cluster.directory.parent / f"{run_id}.nc"
     keys = "run_id name owner state accepted_count error_bound problem_sha256 submitted_at_ms"
     return {
         "status": {key: status[key] for key in keys.split()},
         "slice_sha256s": [event["sha256"] for event in events],
+        "method": status["scheme"]["method"],
+        "means_sha256": compute_means_digest(cluster, run_id, means_path)
+        if "means" in run["name"]
+        else None,
         "step": step,
         "step_sha256": cluster.read_json("fetch", run_id, "--partial", "--step", step)["sha256"],
     }
@@ -130,6 +184,9 @@ def main():
         directory = Path(stored)
         (directory / "jobs").mkdir()
         write_currents(directory / "jobs" / "currents.nc")
+        (directory / "models").mkdir()
+        (directory / "models" / "decay.model.py").write_text(PYTHON_MODEL)
+        (directory / "models" / "decay_rates.py").write_text("RATE = 1e-4\n")
         write_manifest(directory)
         with start_stored_cluster(directory, "--solve-slots", 8) as cluster:
             deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
