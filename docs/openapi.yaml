@@ -80,6 +80,31 @@ paths:
                   name: { type: string }
                   mode: { $ref: "#/components/schemas/NodeMode" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/{node_name}/drain:
+    parameters:
+      - { name: node_name, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getDrainStatus
+      summary: Decides whether a draining node is safe to stop. A positive answer takes at least 2 s.
+      responses:
+        "200":
+          description: It is safe if no run refers to it and a majority remains without all draining nodes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, safe_to_stop, reference_count]
+                properties:
+                  name: { type: string }
+                  safe_to_stop: { type: boolean }
+                  reference_count: { type: integer }
+                  obstacle:
+                    type: object
+                    required: [code, message]
+                    properties:
+                      code: { enum: [not_draining, referenced, run_unavailable, majority_needed] }
+                      message: { type: string }
+        default: { $ref: "#/components/responses/Error" }
   /v1/blobs/{sha256}:
     parameters:
       - $ref: "#/components/parameters/Sha256"
@@ -364,6 +389,7 @@ components:
         failure_domain: { type: string }
         alive: { type: boolean }
         mode: { $ref: "#/components/schemas/NodeMode" }
+        mode_version: { type: integer, description: Increases with each change of mode. }
         solve_slots: { type: integer }
         free_disk_bytes: { type: integer }
         disk_full: { type: boolean, description: The node takes no work for lack of disk space. }

@@ -92,6 +92,22 @@ def test_drained_node_holds_nothing_and_can_be_removed(start_cluster, make_job):
     cluster.run("cluster", "drain", "absent-node", exit_code=2)
 
 
+def test_drain_refuses_the_node_that_the_majority_needs(start_cluster, make_job):
+    cluster = start_cluster(6)
+    cluster.complete_run(make_job())
+    for index in (5, 4):
+        assert "safe to stop" in cluster.run("cluster", "drain", f"node-{index}").stdout
+    cluster.kill_node(5)  # node-4 still runs, but may stop at any time.
+    assert "no majority" in cluster.run("cluster", "drain", "node-3", exit_code=2).stderr
+
+    cluster.kill_node(4)
+    cluster.run("cluster", "remove", "node-5")
+    cluster.run("cluster", "drain", "node-3")
+    cluster.kill_node(3)
+    cluster.complete_run(make_job())
+    assert [run["state"] for run in cluster.read_json("list")["runs"]] == ["complete"] * 2
+
+
 def test_paused_node_is_not_reported_as_ready(start_cluster):
     cluster = start_cluster(3)
     cluster.signal_node(2, signal.SIGSTOP)

@@ -38,7 +38,7 @@ Endpoint submit_run, plan_jobs;
 // run_endpoints.cpp
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 // node_endpoints.cpp
-Endpoint get_health, get_cluster, set_node_mode, get_trace;
+Endpoint get_health, get_cluster, set_node_mode, get_drain_status, get_trace;
 // metrics_endpoints.cpp
 Endpoint get_node_metrics, get_cluster_metrics;
 // page_endpoints.cpp

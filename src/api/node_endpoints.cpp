@@ -1,11 +1,98 @@
 // Health, membership and the task trace.
+#include <algorithm>
+
 #include "api/endpoints.h"
 #include "api/status_json.h"
 #include "job/json_reader.h"
 
 namespace parareal::api {
+namespace {
 
 using nlohmann::json;
+
+// A run that is submitted just before a new mode has spread can still choose the node, so a second
+// listing after this delay confirms the first.
+constexpr std::chrono::seconds kDrainConfirmationDelay{2};
+
+struct DrainQuery {
+  std::string node_name;
+  Responder respond;
+  std::optional<uint64_t> confirmed_mode_version = {};  // At the first listing.
+};
+
+struct DrainObstacle {
+  const char* code;
+  std::string message;
+};
+
+int64_t count_references(const pb::ClientResponse& list) {
+  int64_t reference_count = 0;
+  for (const pb::RunStatus& run : list.runs()) reference_count += run.node_reference_count();
+  return reference_count;
+}
+
+std::optional<DrainObstacle> find_drain_obstacle(const pb::ClusterStatus& cluster,
+                                                 const pb::MemberStatus& member,
+                                                 const pb::ClientResponse& list) {
+  if (member.mode() != pb::NODE_MODE_DRAINING) {
+    return DrainObstacle{"not_draining", "its mode is not draining"};
+  }
+  if (const int64_t count = count_references(list); count > 0) {
+    return DrainObstacle{"referenced",
+                         fmt::format("it holds {} copies or records; they move to active nodes "
+                                     "that have disk space, in two failure domains",
+                                     count)};
+  }
+  if (std::ranges::any_of(list.runs(), &pb::RunStatus::is_unavailable)) {
+    return DrainObstacle{"run_unavailable", "the record of a run cannot be read"};
+  }
+  if (member.is_alive() && cluster.needs_draining_nodes()) {
+    return DrainObstacle{
+        "majority_needed",
+        "no run refers to it, but the cluster has no majority without its draining "
+        "nodes; `cluster resume` or `cluster remove` one, or start a node that is down"};
+  }
+  return std::nullopt;
+}
+
+void check_drain(Service& service, const DrainQuery& query);
+
+void decide_drain(Service& service, DrainQuery query, const pb::ClientResponse& list,
+                  const pb::ClusterStatus& cluster) {
+  const auto member =
+      std::ranges::find(cluster.members(), query.node_name, &pb::MemberStatus::name);
+  if (member == cluster.members().end()) {
+    return query.respond(make_error_response(
+        make_error(ErrorCode::kNotFound, "node {:?} is unknown", query.node_name)));
+  }
+  const std::optional<DrainObstacle> obstacle = find_drain_obstacle(cluster, *member, list);
+  if (!obstacle && query.confirmed_mode_version != member->mode_version()) {
+    query.confirmed_mode_version = member->mode_version();
+    return service.schedule(kDrainConfirmationDelay,
+                            [&service, query] { check_drain(service, query); });
+  }
+  json status{{"name", query.node_name},
+              {"safe_to_stop", !obstacle},
+              {"reference_count", count_references(list)}};
+  if (obstacle) status["obstacle"] = {{"code", obstacle->code}, {"message", obstacle->message}};
+  query.respond(make_json_response(status));
+}
+
+// Reads the modes after the listing, which can take seconds.
+void check_drain(Service& service, const DrainQuery& query) {
+  const auto handle_list = [&service, query](pb::ClientResponse list) {
+    get_cluster_status(service.backend,
+                       forward_errors<pb::ClusterStatus>(
+                           query.respond, std::bind_front(decide_drain, std::ref(service), query,
+                                                          std::move(list))));
+  };
+  pb::ClientRequest request;
+  request.mutable_list_runs()->set_referenced_node_name(query.node_name);
+  send_node_request(service.backend, request,
+                    forward_errors<pb::ClientResponse>(query.respond, handle_list));
+}
+
+}  // namespace
 
 Result<void> get_health(Service& service, const Request& request, const Responder& respond) {
   json health{{"status", "ready"}};
@@ -42,6 +129,11 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
   };
   send_node_request(service.backend, node_request,
                     forward_errors<pb::ClientResponse>(respond, handle_answer));
+  return {};
+}
+
+Result<void> get_drain_status(Service& service, const Request& request, const Responder& respond) {
+  check_drain(service, {request.path_parameters.at("node_name").get<std::string>(), respond});
   return {};
 }
 

@@ -31,6 +31,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/metrics/cluster", get_cluster_metrics},
     Route{"GET", "/v1/cluster", get_cluster},
     Route{"PUT", "/v1/nodes/:node_name/mode", set_node_mode},
+    Route{"GET", "/v1/nodes/:node_name/drain", get_drain_status},
     Route{"PUT", "/v1/blobs/:sha256", nullptr},
     Route{"POST", "/v1/plan", plan_jobs},
     Route{"GET", "/v1/runs", list_runs},

@@ -194,6 +194,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
                      {"failure_domain", member.failure_domain()},
                      {"alive", member.is_alive()},
                      {"mode", get_choice_name(kNodeModeNames, member.mode())},
+                     {"mode_version", member.mode_version()},
                      {"solve_slots", member.solve_slot_count()},
                      {"free_disk_bytes", member.free_disk_bytes()},
                      {"disk_full", member.is_disk_full()},

@@ -25,6 +25,7 @@ def make_node(index, generator):
         "failure_domain": f"rack-{index % 16}",
         "alive": index % 100 != 99,
         "mode": "draining" if index == 7 else "active",
+        "mode_version": 1,
         "solve_slots": 1,
         "free_disk_bytes": 80 * 10**9,
         "models": ["ocean-heat@1"],
@@ -114,6 +115,7 @@ class SyntheticCluster(ThreadingHTTPServer):
         self.nodes = [make_node(index, generator) for index in range(node_count)]
         self.runs = [make_run(index, slice_count, generator) for index in range(run_count)]
         self.is_available = True
+        self.reference_count = 1  # Of each draining node.
         self.targets = []  # Of all API requests.
         self.url = f"http://127.0.0.1:{self.server_port}/"
 
@@ -132,6 +134,9 @@ class SyntheticCluster(ThreadingHTTPServer):
         segments = url.path.split("/")[2:]
         if segments == ["cluster"]:
             return {"answering_node": "node-0", "nodes": self.nodes}
+        if segments[0] == "nodes":
+            count = self.reference_count
+            return {"name": segments[1], "safe_to_stop": count == 0, "reference_count": count}
         if target == "/v1/runs?active=1":
             return {"runs": [run for run in self.runs if "finished_at_ms" not in run]}
         if segments == ["runs"]:

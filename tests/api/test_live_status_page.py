@@ -111,4 +111,15 @@ def test_page_follows_drains_until_a_run_stalls(browser, start_cluster, make_job
         cluster.run("cluster", "drain", f"node-{index}", "--no-wait")
     browser.wait_for_text("#warnings", "No node accepts work")
     browser.wait_for_text("#warnings", "Stalled: no live, active node")
-    assert browser.get_texts("#node-rows .details").count("not yet safe to stop") >= 2
+    assert browser.get_text("#node-rows").count("not yet safe to stop") >= 2
+
+
+def test_page_withdraws_safe_to_stop_when_a_mode_changes(browser, start_cluster, make_job):
+    cluster = start_cluster(4)
+    open_run(browser, cluster, cluster.complete_run(make_job()))
+    cluster.run("cluster", "drain", "node-3", "--no-wait")
+    browser.wait_for_text("[data-key=node-3] .state", "drained")
+    cluster.run("cluster", "drain", "node-2", "--no-wait")
+    for name in ("node-2", "node-3"):
+        browser.wait_for_text(f"[data-key={name}] .details", "no majority")
+        assert browser.get_text(f"[data-key={name}] .state") == "draining"

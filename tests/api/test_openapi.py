@@ -78,6 +78,7 @@ def exercise_node_operations(api):
     assert api.call("getHealth")["alive_node_count"] == 4
     node_name = api.call("getCluster")["answering_node"]
     api.call("setNodeMode", {"mode": "active"}, node_name=node_name)
+    assert api.call("getDrainStatus", node_name=node_name)["obstacle"]["code"] == "not_draining"
     assert api.read_metrics("getMetrics")[("parareal_live_members",)] == 4
 
 

@@ -272,3 +272,17 @@ def test_badges_meet_the_wcag_contrast_ratio(browser, server, color_scheme):
     )
     luminance_pairs = [sorted(map(compute_luminance, pair)) for pair in color_pairs]
     assert min((high + 0.05) / (low + 0.05) for low, high in luminance_pairs) >= 4.5
+
+
+def test_safe_to_stop_does_not_outlive_its_drain(browser, server):
+    server.reference_count = 0
+    open_dashboard(browser, server)
+    browser.wait_for_text("[data-key=node-7] .state", "drained")
+
+    # The node is resumed and drained again. The answer stays positive, so only the page's
+    # comparison of versions can show the state "draining".
+    def is_withdrawn():
+        server.nodes[7]["mode_version"] += 2
+        return browser.get_text("[data-key=node-7] .state") == "draining"
+
+    wait_until(is_withdrawn)

@@ -3,7 +3,7 @@
 import { clearToken, fetchJson, getToken, setToken } from "./api.js";
 import { getElement } from "./dom.js";
 import { renderHealth, showBanner } from "./health.js";
-import { addConditions, loadDrainConfirmations } from "./node_conditions.js";
+import { addConditions, loadDrainStatuses } from "./node_conditions.js";
 import { NodeList } from "./node_list.js";
 import { Poller } from "./poller.js";
 import { RunDetail } from "./run_detail.js";
@@ -34,9 +34,9 @@ const runPoller = new Poller({
   load: loadRunList, getIntervalMs: () => RUN_INTERVAL_MS, graceMs: RUN_GRACE_MS, handleUpdate,
 });
 const drainPoller = new Poller({
-  load: (previousCounts) => loadDrainConfirmations(nodes, previousCounts),
-  getIntervalMs: (counts) =>
-    Math.max(CLUSTER_INTERVAL_MS, counts?.size === 0 ? 0 : getFullListingIntervalMs(runs)),
+  load: (previousStatuses) => loadDrainStatuses(nodes, previousStatuses),
+  getIntervalMs: (statuses) =>
+    Math.max(CLUSTER_INTERVAL_MS, statuses?.size === 0 ? 0 : getFullListingIntervalMs(runs)),
   graceMs: RUN_GRACE_MS,
   handleUpdate,
 });
@@ -86,8 +86,8 @@ function handleUpdate(poller) {
       runTable.update(runs, runDetail.runId);
     }
   } else {
-    const drainConfirmations = drainPoller.isStale ? null : drainPoller.value;
-    nodes = addConditions(clusterPoller.value?.nodes ?? [], drainConfirmations);
+    const drainStatuses = drainPoller.isStale ? null : drainPoller.value;
+    nodes = addConditions(clusterPoller.value?.nodes ?? [], drainStatuses);
     nodeList.update(nodes);
   }
   renderSummary(runPoller.value && runs, clusterPoller.value && nodes);

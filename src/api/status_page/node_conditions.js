@@ -2,24 +2,32 @@
 
 import { fetchJson } from "./api.js";
 
-// A run that is submitted just before the new mode has spread can still choose a draining node.
-const DRAIN_CONFIRMATION_COUNT = 2;
+function describeModes(nodes) {
+  return nodes.map((node) => [node.name, node.mode_version, node.mode === "active" && node.alive])
+    .join();
+}
 
-// Maps the name of each draining node to the number of consecutive listings in which no run
-// referred to it. `previousCounts` is the last such result, or null.
-export async function loadDrainConfirmations(nodes, previousCounts) {
-  const counts = new Map();
-  for (const { name, alive } of nodes.filter((node) => node.mode === "draining")) {
+// A drain status holds until the node's mode changes. That of a live node depends on the majority,
+// and so on the other nodes too.
+function findDrainStatus(node, nodes, statuses) {
+  const status = statuses?.get(node.name);
+  if (!status || status.modeVersion !== node.mode_version) return null;
+  return !node.alive || status.modes === describeModes(nodes) ? status : null;
+}
+
+// Maps the name of each draining node to its drain status. `previousStatuses` is the last such
+// result, or null.
+export async function loadDrainStatuses(nodes, previousStatuses) {
+  const loadEntry = async (node) => {
+    const previousStatus = findDrainStatus(node, nodes, previousStatuses);
     // A new run's record briefly names a stopped node too, but stores nothing on it.
-    if (!alive && previousCounts?.get(name) >= DRAIN_CONFIRMATION_COUNT) {
-      counts.set(name, DRAIN_CONFIRMATION_COUNT);
-      continue;
-    }
-    const { runs } = await fetchJson(`v1/runs?node=${encodeURIComponent(name)}`);
-    const isUnreferenced = runs.every((run) => run.node_reference_count === 0);
-    counts.set(name, isUnreferenced ? (previousCounts?.get(name) ?? 0) + 1 : 0);
-  }
-  return counts;
+    if (!node.alive && previousStatus?.safe_to_stop) return [node.name, previousStatus];
+    const status = await fetchJson(`v1/nodes/${encodeURIComponent(node.name)}/drain`);
+    const modes = node.alive ? describeModes(nodes) : null;
+    return [node.name, { ...status, modeVersion: node.mode_version, modes }];
+  };
+  const drainingNodes = nodes.filter((node) => node.mode === "draining");
+  return new Map(await Promise.all(drainingNodes.map(loadEntry)));
 }
 
 export function isDiskFull(node) {
@@ -42,10 +50,11 @@ function getCondition(node, isDrained) {
   return node.relayed_peers ? "relayed" : "up";
 }
 
-// Returns copies of `nodes` with the field `condition`.
-export function addConditions(nodes, drainConfirmations) {
-  return nodes.map((node) => ({
-    ...node,
-    condition: getCondition(node, drainConfirmations?.get(node.name) >= DRAIN_CONFIRMATION_COUNT),
-  }));
+// Returns copies of `nodes` with the fields `condition` and `drainObstacle`.
+export function addConditions(nodes, drainStatuses) {
+  return nodes.map((node) => {
+    const status = findDrainStatus(node, nodes, drainStatuses);
+    const condition = getCondition(node, status?.safe_to_stop);
+    return { ...node, condition, drainObstacle: status?.obstacle?.message };
+  });
 }

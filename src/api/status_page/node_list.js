@@ -14,6 +14,7 @@ const CONDITION_NOTES = {
 function describeNode(node) {
   return [
     CONDITION_NOTES[node.condition],
+    node.drainObstacle,
     ...(node.model_faults ?? []).map((fault) => `${fault.model}: ${fault.message}`),
     node.bad_links && "most of its links are broken or slow",
     node.relayed_peers && `no direct link to ${node.relayed_peers.join(", ")}`,

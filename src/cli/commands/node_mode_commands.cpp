@@ -9,44 +9,33 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A run that is submitted just before the new mode has spread can still choose the node.
-constexpr int kConfirmationCount = 3;
 constexpr auto kPollInterval = 1s;
 
-// Returns nothing while a run cannot be asked.
-Result<std::optional<int64_t>> count_references(ClusterClient& client, const std::string& name) {
-  const Result<nlohmann::json> list =
-      client.call("GET", "/v1/runs?node=" + escape_url_component(name));
-  RETURN_IF_ERROR(list);
-  std::optional<int64_t> reference_count = 0;
-  for (const nlohmann::json& run : list->at("runs")) {
-    if (run.at("state") == "unavailable") return std::optional<int64_t>();
-    *reference_count += run.value("node_reference_count", 0);
-  }
-  return reference_count;
-}
-
-Result<void> wait_until_unreferenced(ClusterClient& client, const std::string& name,
+Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& name,
                                      double timeout_s) {
+  // A roster that has just changed needs more votes until it has settled.
+  constexpr double kSettlingTimeoutS = 10;
   ProgressBars progress;
   int64_t highest_count = 0;
+  int64_t previous_count = 0;
   Stopwatch time_since_progress;
-  std::optional<int64_t> previous_count;
-  for (int confirmation_count = 0;;) {
-    const Result<std::optional<int64_t>> count = count_references(client, name);
-    RETURN_IF_ERROR(count);
-    confirmation_count = *count == 0 ? confirmation_count + 1 : 0;
-    if (*count) {
-      highest_count = std::max(highest_count, **count);
-      progress.update("copies moved", highest_count - **count, highest_count);
-      if (std::exchange(previous_count, *count) != *count) time_since_progress = {};
-    }
-    if (confirmation_count == kConfirmationCount) return {};
-    if (*count != 0 && time_since_progress.get_elapsed_s() > timeout_s) {
+  for (;;) {
+    const Result<nlohmann::json> status =
+        client.call("GET", fmt::format("/v1/nodes/{}/drain", escape_url_component(name)));
+    RETURN_IF_ERROR(status);
+    const int64_t count = status->at("reference_count");
+    highest_count = std::max(highest_count, count);
+    progress.update("copies moved", highest_count - count, highest_count);
+    if (status->at("safe_to_stop") == true) return {};
+    if (std::exchange(previous_count, count) != count) time_since_progress = {};
+    const nlohmann::json& obstacle = status->at("obstacle");
+    const bool needs_operator =
+        obstacle.at("code") == "majority_needed" || obstacle.at("code") == "not_draining";
+    const double elapsed_s = time_since_progress.get_elapsed_s();
+    if (elapsed_s > timeout_s || (needs_operator && elapsed_s > kSettlingTimeoutS)) {
       return make_error(ErrorCode::kResourceExhausted,
-                        "{} is still draining, and no copy has moved for --stall-timeout={} s; the "
-                        "other nodes may lack disk space or two failure domains",
-                        name, timeout_s);
+                        "{} is not safe to stop after {:.0f} s without progress: {}", name,
+                        elapsed_s, obstacle.at("message").get<std::string>());
     }
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
   }
@@ -91,9 +80,9 @@ struct DrainCommand : NodeModeCommand {
     if (returns_at_once) return set_and_print_mode("draining");
     Result<nlohmann::json> response = set_mode("draining");
     RETURN_IF_ERROR(response);
-    RETURN_IF_ERROR(wait_until_unreferenced(**connection.get_client(), node_name, stall_timeout_s));
+    RETURN_IF_ERROR(wait_until_safe_to_stop(**connection.get_client(), node_name, stall_timeout_s));
     (*response)["drained"] = true;
-    print_result(*response, node_name + " is drained: no run refers to it");
+    print_result(*response, node_name + " is drained and safe to stop");
     return ExitCode::kSuccess;
   }
 };

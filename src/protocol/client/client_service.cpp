@@ -34,6 +34,20 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
   return std::nullopt;
 }
 
+// A draining node still votes on new runs, and an operator may stop all of them together.
+bool needs_draining_nodes(const NodeContext& context) {
+  std::vector<Quorum::Voter> voters = context.settled_roster.get_voters();
+  bool has_draining_node = false;
+  for (Quorum::Voter& voter : voters) {
+    const pb::Member* member = context.membership.find(voter.node.name());
+    if (!member || context.membership.is_retired(voter.node)) continue;
+    has_draining_node |= member->mode() == pb::NODE_MODE_DRAINING;
+    voter.has_answered = voter.is_caught_up =
+        member->mode() == pb::NODE_MODE_ACTIVE && context.membership.is_alive(member->name());
+  }
+  return has_draining_node && !context.settled_roster.make_quorum(std::move(voters)).is_met();
+}
+
 }  // namespace
 
 ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
@@ -218,6 +232,7 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
 pb::ClientResponse ClientService::describe_cluster() const {
   pb::ClientResponse response;
   response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
+  response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
   for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
     const pb::LoadSample sample = loads_.get_sample(member);
     pb::MemberStatus& status = *response.mutable_cluster()->add_members();
@@ -227,6 +242,7 @@ pb::ClientResponse ClientService::describe_cluster() const {
     status.set_failure_domain(member.process().failure_domain());
     status.set_is_alive(context_.membership.is_alive(name));
     status.set_mode(member.mode());
+    status.set_mode_version(member.mode_version());
     status.set_solve_slot_count(member.process().solve_slot_count());
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();
