@@ -1,6 +1,10 @@
 """A Python model is one program in every process: its files, modules and hash seed."""
 
+import contextlib
+import os
+import signal
 import sys
+from pathlib import Path
 
 import pytest
 from harness import Client, read_state, write_job
@@ -103,10 +107,15 @@ def test_edit_during_a_run_never_mixes_two_programs(start_cluster, environment, 
     run_id = cluster.submit(job)
     cluster.wait_for_slices(run_id, 1)
     write_model(tmp_path, "RATE = 4")
-    cluster.start("wait", run_id).communicate(timeout=120)
+    # Workers that loaded the model before the edit could finish the run.
+    for node in cluster.nodes:
+        for path in Path(f"/proc/{node['pid']}/task").glob("*/children"):
+            for worker_pid in path.read_text().split():
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(int(worker_pid), signal.SIGKILL)
+    cluster.run("wait", run_id, exit_code=1)
     status = cluster.read_json("status", run_id)
-    # Workers that loaded the model before the edit may finish the run.
-    assert status["state"] == "complete" or "was edited" in status["error"]["message"]
+    assert "source.model.py or a file that it imports was edited" in status["error"]["message"]
     cluster.run("fetch", run_id, "--partial", "--raw", tmp_path / "raw")
     values = [read_state(path)[0] for path in sorted((tmp_path / "raw").glob("*.f64"))]
     assert values == [6, 12, 18, 24][: status["accepted_count"]]
