@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import hashlib
 import json
+import re
 import socket
 import sys
 import tarfile
@@ -81,3 +82,6 @@ def write_archive(directory, archive_path):
 def extract_archive(archive_path, directory):
     with tarfile.open(archive_path) as archive:
         archive.extractall(directory)
+    # The stored path is that of the archived directory; the environment has the new one.
+    for path in directory.glob("cluster/*/node.toml"):
+        path.write_text(re.sub(r"(?m)^model_directory = .*\n", "", path.read_text()))
