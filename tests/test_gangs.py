@@ -11,8 +11,17 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import TIMEOUT_S, Client, assert_within_bounds, compute_digests, wait_until
+from harness import (
+    BUILD_DIRECTORY,
+    TIMEOUT_S,
+    Client,
+    assert_within_bounds,
+    compute_digests,
+    format_toml,
+    wait_until,
+)
 
+TILED_MODELS = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "tiled_test_model"}
 GANG_JOB = {
     "steps": 480,
     "slices": 24,
@@ -117,6 +126,20 @@ def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, 
         os.kill(signalled_pids[-1], signal_number)
         wait_until(lambda count=attempt_count: sum_metric(cluster, "gang_attempts_total") > count)
     assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
+
+
+def test_split_check_covers_the_layout_of_a_grown_gang(start_cluster, tmp_path):
+    """The model omits halo corners, which changes its result on 4 tiles but not on 2."""
+    cluster = start_cluster(2, environment=TILED_MODELS)
+    job_path = tmp_path / "job.toml"
+    model = {"name": "uneven", "step_us": 200_000, "omits_corners": 1}
+    job_path.write_text(format_toml({"tolerance": 0, "steps": 9000, "slices": 900, "model": model}))
+    run_id = cluster.submit(job_path)
+    cluster.wait_for_slices(run_id, 3)
+    cluster.start_nodes("--nodes", 4)
+    run = cluster.read_json("wait", run_id, exit_code=1)
+    assert run["error"]["code"] == "split_changes_result"
+    assert run["accepted_count"] < 300  # The second comparison of whole slices is later.
 
 
 def test_default_parareal_run_survives_a_node_loss(start_cluster, make_job, tmp_path):

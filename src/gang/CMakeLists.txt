@@ -1,1 +1,2 @@
-parareal_add_component(gang DEPENDS parareal_transport LAYERS mesh)
+add_subdirectory(core)
+parareal_add_component(gang DEPENDS parareal_gang_core parareal_transport LAYERS mesh)

@@ -21,6 +21,9 @@ class GatheredSolve {
 
   Result<void> add_report(int member_index, const pb::GangControl::Report& report);
   Result<void> add_tile(int member_index, std::span<const double> values);
+  bool awaits_member(int member_index) const {
+    return member_index < std::ssize(progress_) && progress_[member_index] != Progress::kGathered;
+  }
   bool is_complete() const { return missing_tile_count_ == 0; }
 
   const std::shared_ptr<const TileLayout>& get_layout() const { return layout_; }

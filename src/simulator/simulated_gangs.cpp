@@ -10,7 +10,6 @@ namespace parareal::simulator {
 namespace {
 
 constexpr int kMaxSilentHeartbeatCount = 5;
-constexpr double kSlowMemberFactor = 4;
 
 // The result of a task that a gang solves ahead and no slice requests. Its output is no state of
 // the reference run, so any use of it is a violation.
@@ -51,21 +50,6 @@ struct SimulatedGangs::Attempt {
       if (find_member(participant))
         participant.get_processor().set_task_suspended(participant.member_id, is_suspended);
     }
-  }
-
-  // The member for which the others wait, as SlowMemberDetector sees it; -1 if there is none.
-  int find_slow_member() const {
-    const auto get_slowdown = [](const Participant& participant) {
-      return participant.host->node_.get_worker_slowdown();
-    };
-    const auto slowest = std::ranges::max_element(participants, {}, get_slowdown);
-    const int64_t faster_count = std::ranges::count_if(participants, [&](const Participant& other) {
-      return kSlowMemberFactor * get_slowdown(other) < get_slowdown(*slowest);
-    });
-    const Member* member = find_member(*slowest);
-    const bool is_slow = is_solving && member && !member->is_suspended &&
-                         faster_count >= std::max<int64_t>(1, std::ssize(participants) / 2);
-    return is_slow ? static_cast<int>(slowest - participants.begin()) : -1;
   }
 
   void stop_members() {
@@ -204,13 +188,6 @@ void SimulatedGangs::watch_attempt(const AttemptPointer& attempt, int silent_cou
     attempt->advance_activity(member_index < 0 ? node_.config_.heartbeat_interval : Duration(0));
     node_.node_->handle_gang_activity(attempt->attempt_id, attempt->activity);
     if (attempt->is_stopped) return;
-    const int slow_index = attempt->find_slow_member();
-    attempt->slow_heartbeat_count = slow_index < 0 ? 0 : attempt->slow_heartbeat_count + 1;
-    // The member's report takes up to one more interval.
-    if (attempt->slow_heartbeat_count > kFailureTimeout.count) {
-      return fail_attempt(attempt,
-                          {GangFailure::Cause::kSlowMember, slow_index, "a member is slow"});
-    }
     if (member_index < 0 || silent_count < kMaxSilentHeartbeatCount) {
       return watch_attempt(attempt, member_index < 0 ? 0 : silent_count + 1);
     }

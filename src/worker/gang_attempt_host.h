@@ -1,4 +1,4 @@
-// Runs the collectors of the attempts that this node leads, and publishes their outputs.
+// Runs the coordinators of the gangs that this node leads, and publishes their outputs.
 #pragma once
 
 #include <deque>
@@ -36,17 +36,26 @@ class GangAttemptHost {
     BlobHandle input;  // Null if it continues from the previous task.
     std::vector<std::filesystem::path> output_paths;
   };
+  using TaskQueue = std::deque<SubmittedTask>;
+  struct CoordinatorProcess {
+    pb::Problem problem;
+    std::shared_ptr<GangSession> session;
+    // Those whose output is not written yet. An attempt's entry stays until the coordinator has
+    // confirmed its end.
+    std::map<GangAttemptId, TaskQueue> tasks{};
+  };
   struct Attempt {
     GangId gang_id;
     std::vector<GangMemberAddress> members;
-    pb::Problem problem;
-    std::shared_ptr<GangSession> session{};  // Null once the attempt has failed.
-    std::deque<SubmittedTask> tasks{};       // Those whose output is not written yet.
+    bool is_running = true;  // False while its failure waits for earlier outputs.
   };
 
-  Result<void> start_session(GangAttemptId attempt_id, const pb::Job& job, Attempt& attempt);
-  Result<void> send_task(Attempt& attempt, const pb::Task& task, bool must_check_split) const;
-  void handle_message(GangAttemptId attempt_id, const pb::GangSessionMessage& message);
+  Result<void> start_coordinator(GangId gang_id, const pb::Problem& problem);
+  void stop_coordinator(GangId gang_id);
+  void handle_coordinator_failure(GangId gang_id, const Error& error);
+  std::optional<GangAttemptId> find_attempt(GangId gang_id) const;
+  Result<void> send_task(GangAttemptId attempt_id, const pb::Task& task, bool must_check_split);
+  void handle_message(GangId gang_id, const pb::GangSessionMessage& message);
   void commit_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output);
   void publish_output(GangAttemptId attempt_id, const pb::GangSessionMessage::Output& output,
                       const Result<std::vector<BlobHandle>>& blobs);
@@ -54,11 +63,14 @@ class GangAttemptHost {
   void fail_attempt(GangAttemptId attempt_id, const GangFailure& failure);
   void fail_locally(GangAttemptId attempt_id, const Error& error);
   void report_failure(GangAttemptId attempt_id, const GangFailure& failure);
-  void end_session(Attempt& attempt) const;
+  // Returns the tasks that it abandons.
+  TaskQueue stop_attempt(GangAttemptId attempt_id);
+  static void remove_outputs(const boost::asio::any_io_executor& file_executor, TaskQueue tasks);
 
   const GangServices services_;
   GangMemberHost& member_host_;
   const Handlers handlers_;
+  std::map<GangId, CoordinatorProcess> coordinators_;
   std::map<GangAttemptId, Attempt> attempts_;
 };
 

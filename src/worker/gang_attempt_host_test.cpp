@@ -288,7 +288,7 @@ TEST_F(GangAttemptTest, PausedMemberEndsTheAttemptAndCannotDisturbTheNext) {
   expect_unsplit_results();
 }
 
-TEST_F(GangAttemptTest, MemberCutOffFromTheCollectorIsNamed) {
+TEST_F(GangAttemptTest, MemberCutOffFromTheCoordinatorIsNamed) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   relay_connections(add_node(2));
   add_node(1);
@@ -311,9 +311,9 @@ TEST_F(GangAttemptTest, PhaseLongerThanTheFailureTimeoutIsNoFailure) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   create_job();
   job_.mutable_problem()->set_step_count(2 * kSliceCount);
-  job_.set_step_cost_us(24.0 * (kShortHeartbeatInterval / 1.0us));
+  job_.set_step_cost_us(16.0 * (kShortHeartbeatInterval / 1.0us));
   add_node(1);
-  options_.cost_scale = 1.0 / 3;  // This member computes for 4 intervals, and then waits for 8.
+  options_.cost_scale = 0;  // This member waits for 8 intervals in each step.
   add_node(1);
   solve_first_slice();
 }
@@ -327,13 +327,18 @@ TEST_F(GangAttemptTest, BusyTimeOfAnEarlierAttemptIsNoFailure) {
   solve_first_slice();
 }
 
-TEST_F(GangAttemptTest, HangingMemberIsNamedWithoutASolveTimeout) {
+TEST_F(GangAttemptTest, HangingMemberCountsAsBusyAndNotAsSilent) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   create_job("hang");
-  add_node(3);
+  const GangTestNode& node = add_node(3);
   start_attempt();
   submit_tasks(1);
-  expect_failure(Cause::kSlowMember, 1, "hangs");
+  ASSERT_TRUE(run_until([&] {
+    if (node.activities.empty()) return false;
+    const auto& times = node.activities.back().busy_times;
+    return times[1] > std::max(times[0], times[2]) + 10 * kShortHeartbeatInterval;
+  }));
+  EXPECT_TRUE(node.failures.empty());
 }
 
 TEST_F(GangAttemptTest, EachMemberIsReadyOnceWithoutAnAttempt) {
@@ -357,17 +362,6 @@ TEST_F(GangAttemptTest, ActivityCoversOnlyTheCurrentAttempt) {
   ASSERT_TRUE(run_until([&] { return activities.size() >= 3; }));
   EXPECT_EQ(activities.back().exchange_count, 0);
   EXPECT_THAT(activities.back().busy_times, ElementsAre(0us, 0us));
-}
-
-TEST_F(GangAttemptTest, VerySlowMemberIsNamed) {
-  options_.heartbeat_interval = kShortHeartbeatInterval;
-  set_slice_cost(600ms);
-  add_node(2);
-  options_.cost_scale = 30;
-  add_node(1);
-  start_attempt();
-  submit_tasks(1);
-  expect_failure(Cause::kSlowMember, 2, "slower");
 }
 
 TEST_F(GangAttemptTest, UnknownMemberIsNamed) {
@@ -435,6 +429,17 @@ TEST_F(GangAttemptTest, SplitCheckFindsADifferenceFromTheUnsplitSolve) {
   start_attempt();
   submit_tasks(1, pb::TASK_KIND_FINE, /*must_check_split=*/true);
   expect_failure(Cause::kSplitMismatch, -1, "slice_index=0");
+}
+
+TEST_F(GangAttemptTest, LaterLayoutIsCheckedWithoutARequest) {
+  create_job("bias");
+  add_node(1);
+  solve_first_slice();
+  add_node(3);
+  start_attempt();
+  submit_tasks(1);
+  expect_failure(Cause::kSplitMismatch, -1, "slice_index=0");
+  EXPECT_TRUE(get_leader().results.empty());
 }
 
 TEST_F(GangAttemptTest, CorruptInputIsTheLeadersFaultAndIsDiscarded) {
@@ -505,7 +510,6 @@ TEST_F(GangAttemptTest, SlowMemberGetsASmallerTile) {
   start_attempt();
   submit_tasks(8);
   expect_unsplit_results();
-  EXPECT_EQ(get_leader().timings.front().members[1].cost_share, 0.5);
   EXPECT_LT(get_leader().timings.back().members[1].cost_share, 0.35);
   solve_first_slice();
   EXPECT_LT(get_leader().timings.back().members[1].cost_share, 0.35) << "in the next attempt";

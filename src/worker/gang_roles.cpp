@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "gang/gang_collector.h"
+#include "gang/coordinator_worker.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -55,12 +55,12 @@ Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>
   return {};
 }
 
-Result<void> GangRoles::serve_collector(const pb::GangCollectorSettings& settings) {
+Result<void> GangRoles::serve_coordinator(const pb::GangCoordinatorSettings& settings) {
   const auto session_socket = receive_descriptor();
   RETURN_IF_ERROR(session_socket);
   const auto options = load_link_options(settings.links());
   RETURN_IF_ERROR(options);
-  collect_attempt(settings, session_socket->get(), *options);
+  coordinate_gang(settings.problem(), session_socket->get(), *options);
   malloc_trim(0);
   return {};
 }

@@ -1,4 +1,4 @@
-// A worker's side of the requests that make it a member or a collector.
+// A worker's side of the requests that make it a member or a coordinator.
 #pragma once
 
 #include <memory>
@@ -14,7 +14,7 @@ class GangRoles {
   // Both return when the daemon ends the session.
   Result<void> serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
                             const pb::Problem& problem);
-  Result<void> serve_collector(const pb::GangCollectorSettings& settings);
+  Result<void> serve_coordinator(const pb::GangCoordinatorSettings& settings);
 
  private:
   Result<std::unique_ptr<GangMember>> create_member(const pb::GangMemberSettings& settings);

@@ -1,4 +1,4 @@
-// The daemon's handle on a worker while it is a member or a collector.
+// The daemon's handle on a worker while it is a member or a coordinator.
 #pragma once
 
 #include <deque>

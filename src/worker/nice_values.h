@@ -6,7 +6,8 @@
 
 namespace parareal {
 
-// Blob transfers and collectors run in a member's waits, and get 17% of the core while it computes.
+// Blob transfers and coordinators run in a member's waits, and get 17% of the core while it
+// computes.
 inline constexpr int kBulkNiceIncrement = 7;
 // Other solves get 10% of the core beside bulk work.
 inline constexpr int kSolveNiceIncrement = kBulkNiceIncrement + 10;

@@ -165,8 +165,8 @@ class WorkerServer {
         return {};
       case pb::WorkerRequest::kServeMember:
         return gang_roles_.serve_member(model_, problem_);
-      case pb::WorkerRequest::kCollectAttempt:
-        return gang_roles_.serve_collector(request.collect_attempt());
+      case pb::WorkerRequest::kCoordinateGang:
+        return gang_roles_.serve_coordinator(request.coordinate_gang());
       case pb::WorkerRequest::REQUEST_NOT_SET:
         break;
     }
@@ -271,9 +271,9 @@ void install_terminate_handler() {
 // A nice value cannot be lowered again, so the pool keeps each worker in its first role.
 int get_nice_increment(const pb::WorkerRequest& first_request) {
   if (first_request.has_start_member()) return 0;
-  const bool is_collector =
+  const bool is_coordinator =
       first_request.has_create_model() && !first_request.create_model().problem().has_model();
-  return is_collector ? kBulkNiceIncrement : kSolveNiceIncrement;
+  return is_coordinator ? kBulkNiceIncrement : kSolveNiceIncrement;
 }
 
 // The daemon must outlive its workers when memory runs out.

@@ -46,6 +46,8 @@ struct GangActivity {
   std::vector<std::chrono::microseconds> busy_times;
   // Grows whenever any member finishes an exchange or a solve.
   int64_t exchange_count = 0;
+  // Member 0 computes alone: a task that cannot be split, or the reference of a split check.
+  bool is_solving_unsplit = false;
 };
 
 struct GangFailure {
@@ -54,7 +56,6 @@ struct GangFailure {
     kSolve,          // The solve gave an error or an invalid value, or timed out. Rerun it unsplit.
     kLeader,         // The leader's fault, such as a full disk or a corrupt input.
     kSplitMismatch,  // Two layouts gave different outputs or work.
-    kSlowMember,     // A member hangs, or is so slow that all the others wait for it.
   };
   Cause cause = Cause::kMember;
   int member_index = -1;  // -1 if no member is known to be at fault.
@@ -86,8 +87,9 @@ class GangEnvironment {
   // Queues a fine or coarse solve. Its input is in the store; without one, it continues from the
   // previous task's output, which the members keep. Node::handle_gang_task_finished follows for
   // each task in order, with the output in the store and the result that execute_task gives, never
-  // a failed value. With `must_check_split`, the task is solved on two different layouts, which
-  // must agree.
+  // a failed value. Unless has_proved_model, a short probe of each layout and solver must first
+  // equal the unsplit one. With `must_check_split`, the whole task is also solved on two different
+  // layouts, which must agree.
   virtual void submit_task(GangAttemptId attempt_id, const pb::Task& task,
                            bool must_check_split) = 0;
   // Abandons the queued tasks. No event follows.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/core/task_properties.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -93,7 +94,7 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
 
 // A submitted check precedes every later result, so it stands for them too.
 bool Gang::must_check_split(const pb::Task& task) {
-  if (members_.size() == 1 || run_.get_problem().model().name() == "ocean-heat") return false;
+  if (members_.size() == 1 || has_proved_model(run_.get_problem())) return false;
   const int period = run_.get_problem().slice_count() / kSplitCheckCount + 1;
   const int first_index = (begin_index_ + period - 1) / period * period;
   const int next_index =

@@ -47,44 +47,6 @@ struct AxisLimits {
   int64_t min_aligned_size;
 };
 
-// A summed-area table of the column costs.
-class CostTable {
- public:
-  explicit CostTable(const PararealTiling& tiling)
-      : width_(tiling.shape[2]), column_count_(tiling.shape[1] * width_) {
-    if (tiling.column_costs == nullptr) return;
-    sums_.resize(column_count_);
-    for (int64_t y = 0; y < tiling.shape[1]; ++y) {
-      double row_sum = 0;
-      for (int64_t x = 0; x < width_; ++x) {
-        row_sum += tiling.column_costs[y * width_ + x];
-        sums_[y * width_ + x] = get_sum(y, x + 1) + row_sum;
-      }
-    }
-    if (sums_.back() == 0) sums_.clear();
-  }
-
-  // Positive, so that a region without cost is divided by its area.
-  double get_share(const PararealTile& tile) const {
-    constexpr double kAreaWeight = 1e-6;
-    const double area_share =
-        static_cast<double>(get_column_count(tile)) / static_cast<double>(column_count_);
-    if (sums_.empty()) return area_share;
-    const double cost = get_sum(tile.end[0], tile.end[1]) - get_sum(tile.begin[0], tile.end[1]) -
-                        get_sum(tile.end[0], tile.begin[1]) + get_sum(tile.begin[0], tile.begin[1]);
-    return (1 - kAreaWeight) * std::max(cost, 0.0) / sums_.back() + kAreaWeight * area_share;
-  }
-
- private:
-  double get_sum(int64_t end_y, int64_t end_x) const {
-    return end_y == 0 || end_x == 0 ? 0 : sums_[(end_y - 1) * width_ + end_x - 1];
-  }
-
-  int64_t width_;
-  int64_t column_count_;
-  std::vector<double> sums_;  // Empty if the costs are equal.
-};
-
 // A region and the consecutive members that share it.
 struct Group {
   PararealTile region;
@@ -216,6 +178,30 @@ class LayoutSearch {
 };
 
 }  // namespace
+
+CostTable::CostTable(const PararealTiling& tiling)
+    : width_(tiling.shape[2]), column_count_(tiling.shape[1] * width_) {
+  if (tiling.column_costs == nullptr) return;
+  sums_.resize(column_count_);
+  for (int64_t y = 0; y < tiling.shape[1]; ++y) {
+    double row_sum = 0;
+    for (int64_t x = 0; x < width_; ++x) {
+      row_sum += tiling.column_costs[y * width_ + x];
+      sums_[y * width_ + x] = get_sum(y, x + 1) + row_sum;
+    }
+  }
+  if (sums_.back() == 0) sums_.clear();
+}
+
+double CostTable::get_share(const PararealTile& tile) const {
+  constexpr double kAreaWeight = 1e-6;
+  const double area_share =
+      static_cast<double>(get_column_count(tile)) / static_cast<double>(column_count_);
+  if (sums_.empty()) return area_share;
+  const double cost = get_sum(tile.end[0], tile.end[1]) - get_sum(tile.begin[0], tile.end[1]) -
+                      get_sum(tile.end[0], tile.begin[1]) + get_sum(tile.begin[0], tile.begin[1]);
+  return (1 - kAreaWeight) * std::max(cost, 0.0) / sums_.back() + kAreaWeight * area_share;
+}
 
 int get_max_tile_count(const PararealTiling& tiling) {
   if (tiling.shape[0] == 0) return 0;

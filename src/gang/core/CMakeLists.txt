@@ -1,0 +1,1 @@
+parareal_add_component(gang_core DEPENDS parareal_protocol)
