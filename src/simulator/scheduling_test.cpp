@@ -86,23 +86,26 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
   for (int index = 0; index < kNodeCount; ++index) cluster.add_node();
   cluster.wait_until_formed();
 
-  std::map<int, double> urgent_end_times_s;
-  int preemption_count = 0;
+  // Each of the urgent run's fine solves ends on time, unless a task of its own run preempts it.
+  std::map<int, TaskId> latest_urgent_task_ids;  // By node index.
+  int solve_count = 0;
+  int delayed_count = 0;
   cluster.set_task_observer([&](const TaskStart& start) {
-    const double time_s = to_seconds(cluster.get_loop().get_time());
-    if (start.run_id != urgent_id) {
-      // Vector arithmetic takes milliseconds, and preempts everything.
-      const bool is_solve = !start.task.is_chain() || start.task.kind() == pb::TASK_KIND_COARSE ||
-                            start.task.kind() == pb::TASK_KIND_FINE;
-      preemption_count += is_solve && time_s < urgent_end_times_s[start.node_index];
-    } else if (start.task.kind() == pb::TASK_KIND_FINE) {
-      urgent_end_times_s[start.node_index] = time_s + start.work_s;
-    }
+    if (start.run_id != urgent_id || start.work_s == 0) return;
+    latest_urgent_task_ids[start.node_index] = start.task_id;
+    if (start.task.kind() != pb::TASK_KIND_FINE) return;
+    const auto check_solve = [&, index = start.node_index, task_id = start.task_id] {
+      if (latest_urgent_task_ids[index] != task_id) return;
+      ++solve_count;
+      delayed_count += cluster.get_nodes()[index].get_processor().has_task(task_id);
+    };
+    cluster.get_loop().schedule(from_seconds(1.001 * start.work_s), check_solve);
   });
   cluster.execute_request(make_submit_request("normal", normal_job));
   cluster.execute_request(make_submit_request("urgent", urgent_job));
   ASSERT_EQ(cluster.wait_for_outcome(urgent_id, 1h).run().state(), pb::RUN_STATE_COMPLETE);
-  EXPECT_EQ(preemption_count, 0);
+  EXPECT_GE(solve_count, urgent_job.problem().slice_count() / 2);
+  EXPECT_EQ(delayed_count, 0);
 }
 
 // Records when the tasks of slice 0 start.

@@ -53,6 +53,8 @@ int run_night_command(const NightOptions& options) {
              statistics.stolen_task_total, statistics.hedged_task_total,
              statistics.preemption_total, statistics.takeover_total,
              statistics.repaired_copy_total);
+  fmt::print("gang attempts {}, gang failures {}\n", statistics.gang_attempt_total,
+             statistics.gang_failure_total);
   fmt::print("{} messages of {} MB, {} blob transfers, {} events\n", night->network.message_count,
              night->network.message_bytes / 1'000'000, night->network.blob_count,
              night->event_count);

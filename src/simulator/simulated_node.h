@@ -21,6 +21,7 @@ struct TaskStart {
   const std::string& run_id;
   const pb::Task& task;
   double work_s;
+  TaskId task_id = 0;  // 0 for a gang's tile.
 };
 
 using SplitFaultInjector = std::function<std::optional<GangFailure>(

@@ -1,0 +1,140 @@
+// What late, hung and waiting work costs, and who is blamed for it, in simulated time.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/run_id.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kSliceCount = 24;
+constexpr auto kSolveDuration = 40s;
+
+ScenarioOptions make_options(bool is_split, uint64_t seed = 1) {
+  return {.node_count = 4,
+          .problem = {.step_count = 100 * kSliceCount, .slice_count = kSliceCount, .tolerance = 0},
+          .max_tile_count = is_split ? 64 : 0,
+          .solve_duration = kSolveDuration,
+          .seed = seed};
+}
+
+Duration get_duration(const pb::RunStatus& status) {
+  EXPECT_EQ(status.state(), pb::RUN_STATE_COMPLETE);
+  return std::chrono::milliseconds(status.finished_at_ms() - status.submitted_at_ms());
+}
+
+struct Observation {
+  Duration duration;
+  std::set<std::string> blamed_names;
+};
+
+// No run of these tests may be reported as stalled.
+Observation observe_run(Scenario& scenario) {
+  std::set<std::string> blamed_names;
+  scenario.submit_job();
+  while (scenario.get_status().state() == pb::RUN_STATE_RUNNING &&
+         scenario.get_loop().get_time() < 10h) {
+    EXPECT_EQ(scenario.get_status().stall_cause(), "");
+    const pb::ClientResponse response =
+        scenario.get_cluster().execute_request(make_cluster_request());
+    for (const pb::MemberStatus& member : response.cluster().members()) {
+      if (!member.model_faults().empty()) blamed_names.insert(member.name());
+    }
+    scenario.get_loop().run_for(10s);
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+  return {get_duration(scenario.get_status()), blamed_names};
+}
+
+// Whether the job is split, and the slice at which a node starts to hang.
+using HungNodeTest = testing::TestWithParam<std::tuple<bool, int>>;
+
+TEST_P(HungNodeTest, HungSolveCostsItsDeadlineAndTwoSolves) {
+  const bool is_split = std::get<bool>(GetParam());
+  const int slice_index = std::get<int>(GetParam());
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Scenario scenario(make_options(is_split, seed));
+    std::optional<Instant> hung_at;
+    scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+      if (start.task.kind() != pb::TASK_KIND_FINE || start.task.slice_index() != slice_index ||
+          hung_at) {
+        return;
+      }
+      hung_at = scenario.get_loop().get_time();
+      scenario.get_node(start.node_index).set_worker_defect(WorkerDefect::kHangs);
+    });
+    scenario.submit_job();
+    scenario.wait_until_accepted(slice_index + 1);
+    const Duration deadline = slice_index == 0 ? 60s : 2 * kSolveDuration / (is_split ? 4 : 1);
+    const Duration solve_time = kSolveDuration / (is_split ? 3 : 1);
+    EXPECT_LT(scenario.get_loop().get_time() - hung_at.value(), deadline + 2 * solve_time + 5s)
+        << "seed=" << seed;
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SplitAndTiming, HungNodeTest,
+                         testing::Combine(testing::Bool(), testing::Values(0, 3)));
+
+TEST(BlameTest, OnlyTheHungNodeIsBlamed) {
+  for (const bool is_split : {false, true}) {
+    ScenarioOptions options = make_options(is_split);
+    options.problem = {.step_count = 9600, .slice_count = 96, .tolerance = 0};
+    options.solve_duration = 10s;
+    Scenario scenario(options);
+    scenario.get_node(2).set_worker_defect(WorkerDefect::kHangs);
+    EXPECT_THAT(observe_run(scenario).blamed_names, testing::ElementsAre("n2"))
+        << "is_split=" << is_split;
+  }
+}
+
+TEST(BlameTest, FirstSolveThatOutlastsSeveralDeadlinesIsNeitherKilledNorBlamed) {
+  ScenarioOptions options = make_options(/*is_split=*/false);
+  options.problem = {.step_count = 200, .slice_count = 2, .tolerance = 0};
+  options.solve_duration = 400s;
+  Scenario scenario(options);
+  const Observation observation = observe_run(scenario);
+  EXPECT_THAT(observation.blamed_names, testing::IsEmpty());
+  EXPECT_LT(observation.duration, 1.01 * 2 * options.solve_duration);
+}
+
+TEST(WaitingTest, UrgentUnsplitRunGetsASlotOfALowPriorityGangAtOnce) {
+  Scenario scenario(make_options(/*is_split=*/true));
+  scenario.submit_job();
+  scenario.get_loop().run_for(45s);
+  pb::Job job =
+      make_job(scenario.add_problem({.step_count = 400, .slice_count = 4, .tolerance = 0}), 500ms);
+  job.set_priority(pb::PRIORITY_URGENT);
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.execute_request(make_submit_request("urgent", job));
+  EXPECT_LT(get_duration(cluster.wait_for_outcome(compute_run_id("urgent"), 1h).run()),
+            1.3 * 2s + 3s);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::gang_failure_total), 0);
+}
+
+TEST(WaitingTest, RunWithoutAGrantIsShownAsQueuedBehindTheUrgentRun) {
+  Scenario scenario(make_options(/*is_split=*/true));
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  pb::Job job = make_job(scenario.get_job().problem(), /*solve_duration=*/4min);
+  job.set_priority(pb::PRIORITY_URGENT);
+  scenario.get_cluster().execute_request(make_submit_request("urgent", job));
+  pb::ClientRequest request;
+  request.mutable_get_run()->set_run_id(scenario.get_run_id());
+  request.mutable_get_run()->set_include_activity(true);
+  for (int count = 0; count < 20; ++count) {
+    scenario.get_loop().run_for(1min);
+    const pb::RunStatus status = scenario.get_cluster().execute_request(request).run();
+    ASSERT_EQ(status.stall_cause(), "");
+    ASSERT_EQ(status.activity().at(0).phase(), pb::SliceActivity::PHASE_QUEUED);
+    ASSERT_EQ(status.activity(0).blocking_run_id(), compute_run_id("urgent"));
+  }
+}
+
+}  // namespace
+}  // namespace parareal::simulator
