@@ -287,6 +287,12 @@ void GangLeader::update_demand() {
     progress_.saved_count = run_->get_progress().saved_count();
     estimate_remaining_work(*run_->get_job(), progress_, demand_);
     if (is_busy) demand_.clear_is_chain_unsplit();
+    // Work that fell in whole slices would move slots back and forth at each result.
+    if (queue_.get_current_task() && latest_task_.kind() == pb::TASK_KIND_FINE) {
+      const double finished_work =
+          latest_task_.slice_index() - progress_.head_index + gang_.estimate_task_progress();
+      demand_.set_gang_work(std::max(demand_.gang_work() - finished_work, 0.0));
+    }
   } else {
     const double ratio =
         latest_task_.kind() == pb::TASK_KIND_COARSE && progress_.coarse_solve_ratio > 0
