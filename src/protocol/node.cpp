@@ -77,7 +77,7 @@ struct Node::Components {
     handover.handle_tick();
     ledger.handle_tick();
     leaders.handle_tick();
-    scheduler.handle_tick();
+    scheduler.handle_tick(pause);
     delegator.handle_tick();
     copies.handle_tick();
     self_tester.handle_tick();

@@ -4,6 +4,7 @@
 
 #include "common/run_id.h"
 #include "protocol/core/hashing.h"
+#include "protocol/core/task_properties.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -86,26 +87,46 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
   for (int index = 0; index < kNodeCount; ++index) cluster.add_node();
   cluster.wait_until_formed();
 
-  // Each of the urgent run's fine solves ends on time, unless a task of its own run preempts it.
-  std::map<int, TaskId> latest_urgent_task_ids;  // By node index.
-  int solve_count = 0;
-  int delayed_count = 0;
+  // By node index, of the urgent run's latest solve.
+  std::map<int, double> urgent_end_times_s;
+  std::map<int, TaskId> urgent_task_ids;
+  int preemption_count = 0;
   cluster.set_task_observer([&](const TaskStart& start) {
-    if (start.run_id != urgent_id || start.work_s == 0) return;
-    latest_urgent_task_ids[start.node_index] = start.task_id;
-    if (start.task.kind() != pb::TASK_KIND_FINE) return;
-    const auto check_solve = [&, index = start.node_index, task_id = start.task_id] {
-      if (latest_urgent_task_ids[index] != task_id) return;
-      ++solve_count;
-      delayed_count += cluster.get_nodes()[index].get_processor().has_task(task_id);
-    };
-    cluster.get_loop().schedule(from_seconds(1.001 * start.work_s), check_solve);
+    const double time_s = to_seconds(cluster.get_loop().get_time());
+    if (start.run_id != urgent_id) {
+      // Vector arithmetic may start, but only beside the urgent solve.
+      const SimulatedProcessor& processor = cluster.get_nodes()[start.node_index].get_processor();
+      preemption_count +=
+          processor.is_task_suspended(urgent_task_ids[start.node_index]) ||
+          (!is_arithmetic(start.task) && time_s < urgent_end_times_s[start.node_index]);
+    } else if (!is_arithmetic(start.task)) {
+      urgent_task_ids[start.node_index] = start.task_id;
+      if (start.task.kind() == pb::TASK_KIND_FINE)
+        urgent_end_times_s[start.node_index] = time_s + start.work_s;
+    }
   });
   cluster.execute_request(make_submit_request("normal", normal_job));
   cluster.execute_request(make_submit_request("urgent", urgent_job));
   ASSERT_EQ(cluster.wait_for_outcome(urgent_id, 1h).run().state(), pb::RUN_STATE_COMPLETE);
-  EXPECT_GE(solve_count, urgent_job.problem().slice_count() / 2);
-  EXPECT_EQ(delayed_count, 0);
+  EXPECT_EQ(preemption_count, 0);
+}
+
+TEST(SchedulingTest, NodeRunsOneArithmeticTaskPerSlot) {
+  Scenario scenario({.node_count = 2});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.set_worker_defect(WorkerDefect::kHangs);
+  std::map<int, std::vector<TaskId>> task_ids;  // By node index.
+  scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+    if (!is_arithmetic(start.task)) return;
+    for (const TaskId task_id : task_ids[start.node_index])
+      EXPECT_FALSE(scenario.get_node(start.node_index).get_processor().has_task(task_id));
+    task_ids[start.node_index].push_back(start.task_id);
+  });
+  for (int index = 0; index < 8; ++index)
+    scenario.get_cluster().execute_request(
+        make_submit_request(std::to_string(index), scenario.get_job()));
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::running_task_count), 2);
 }
 
 // Records when the tasks of slice 0 start.

@@ -36,6 +36,8 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
     work_s += output.size_bytes() * properties_.blob_byte_cost_s;
   }
   Random& random = loop_.get_random();
+  // A worker can also hang in a task that counts no work.
+  if (worker_defect_ == WorkerDefect::kHangs) work_s = std::max(work_s, 1e-3);
   work_s *= get_worker_slowdown();
   if (draw_worker_death(task)) {
     return processor_.start_task(task_id, work_s * random.draw_fraction(), [=, this] {

@@ -22,6 +22,9 @@ class SimulatedProcessor {
   // Takes `work_s` from the running tasks, as hashing and encryption do on a busy machine.
   void add_overhead(double work_s);
 
+  bool is_task_suspended(TaskId task_id) const {
+    return has_task(task_id) && tasks_.at(task_id).is_suspended;
+  }
   bool has_task(TaskId task_id) const { return tasks_.contains(task_id); }
   size_t get_task_count() const { return tasks_.size(); }
   // The work done so far, cancelled tasks included.

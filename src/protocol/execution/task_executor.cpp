@@ -45,9 +45,10 @@ void TaskExecution::advance(const TaskConditions& conditions) {
     // A plain task that has started gives way only to a gang that is at work and should be faster.
     const bool is_overtaken =
         answer_.result || (is_advancing() && (answer_.gang_size > 1 || !task->has_started()));
-    if (is_overtaken || (task->is_hedge && !has_gang_)) {
+    if (is_overtaken) {
       scheduler.cancel(std::exchange(task_id_, 0));
     } else {
+      if (task->is_hedge && !has_gang_) scheduler.promote_hedge(task_id_);
       scheduler.set_repair(task_id_, conditions.is_repair);
     }
   }
@@ -72,6 +73,7 @@ std::optional<TaskSequence> TaskExecution::choose_gang_sequence(
     }
     return TaskSequence{std::nullopt, requested->end_index - kUnsplitTailCount};
   }
+  if (!requested && task.kind() != pb::TASK_KIND_FINE) return std::nullopt;
   const TaskSequence sequence = requested.value_or(TaskSequence{index, index + 1});
   if (!sequence.segment_begin_index ||
       executor_.ledger.find(GangKey(run.get_id(), get_gang_role(sequence)))) {
@@ -140,7 +142,9 @@ void TaskExecution::describe_phase(Activity& activity) const {
   const ScheduledTask* task = executor_.scheduler.find_task(task_id_);
   if (!has_gang_ && !task) return;
   activity.set_gang_size(answer_.gang_size);
-  if (has_gang_ ? answer_.state == Reply::STATE_QUEUED : task->is_waiting_for_slot()) {
+  const bool is_gang_queued = answer_.state == Reply::STATE_QUEUED;
+  if (is_gang_queued && !executor_.blobs.contains(request_.task.inputs(0).digest())) return;
+  if (task ? task->is_waiting_for_slot() && answer_.gang_size == 0 : is_gang_queued) {
     activity.set_phase(Activity::PHASE_QUEUED);
     activity.set_blocking_run_id(executor_.ledger.find_blocking_run(
         request_.run->get_id(), request_.run->get_job()->priority()));

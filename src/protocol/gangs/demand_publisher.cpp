@@ -7,6 +7,7 @@ namespace parareal {
 namespace {
 
 constexpr double kMaxRelativeWorkError = 0.1;
+constexpr int kMaxSavedCountError = 8;
 // A release of this share of the cluster's slots is announced at once.
 constexpr double kLargeReleaseShare = 0.02;
 
@@ -43,8 +44,10 @@ void DemandPublisher::publish_changes() {
       (demand_.fine_solve_us() > 0) != (published_.fine_solve_us() > 0) ||
       (demand_.open_task_count() > 0) != (published_.open_task_count() > 0) ||
       !std::ranges::equal(demand_.member_node_hashes(), published_.member_node_hashes());
-  const bool is_work_stale = std::abs(demand_.gang_work() - published_.gang_work()) >
-                             kMaxRelativeWorkError * published_.gang_work();
+  const bool is_work_stale =
+      demand_.saved_count() >= published_.saved_count() + kMaxSavedCountError ||
+      std::abs(demand_.gang_work() - published_.gang_work()) >
+          kMaxRelativeWorkError * published_.gang_work();
   if (!is_urgent && !has_changed &&
       !runtime_.has_elapsed(published_at_,
                             is_work_stale ? kRetryPeriod : ledger_.get_publication_period())) {
@@ -60,10 +63,12 @@ void DemandPublisher::publish_changes() {
 bool DemandPublisher::must_spread_at_once() {
   const int released_count =
       published_.member_node_hashes_size() - demand_.member_node_hashes_size();
-  return published_at_ == kDistantPast || demand_.has_failure() != published_.has_failure() ||
+  return (published_at_ == kDistantPast && key_.is_chain()) ||
+         demand_.has_failure() != published_.has_failure() ||
          demand_.unsplit_end_index() != published_.unsplit_end_index() ||
          (demand_.max_gang_size() > published_.max_gang_size() &&
-          (demand_.priority() == pb::PRIORITY_URGENT || !demand_.has_gang_usage())) ||
+          (demand_.priority() == pb::PRIORITY_URGENT || !demand_.has_gang_usage() ||
+           demand_.sequence() <= 1)) ||
          (released_count > 0 && (released_count >= kLargeReleaseShare * ledger_.get_slot_count() ||
                                  ledger_.has_priority_above(demand_.priority())));
 }

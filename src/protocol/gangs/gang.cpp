@@ -17,6 +17,14 @@ constexpr double kMinResizeFactor = 1.04;
 constexpr int kSplitCheckCount = 3;
 // A task whose members keep exchanging halos is hedged only at this many times its deadline.
 constexpr int kEndlessTaskExpiryCount = 7;
+// A tile that hangs on this many more nodes is the cause itself.
+constexpr int kMaxRetryCount = 2;
+
+// 0 for a solver beyond the width of RunProgress.split_check_mask.
+uint64_t get_split_check_bit(const pb::Task& task) {
+  const uint32_t index = task.kind() == pb::TASK_KIND_FINE ? 0 : 1U + task.solver_index();
+  return index < 64 ? uint64_t{1} << index : 0;
+}
 
 }  // namespace
 
@@ -96,10 +104,10 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
 bool Gang::must_check_split(const pb::Task& task) {
   if (members_.size() == 1 || has_proved_model(run_.get_problem())) return false;
   const int period = run_.get_problem().slice_count() / kSplitCheckCount + 1;
-  const int first_index = (begin_index_ + period - 1) / period * period;
-  const int next_index =
-      next_check_indexes_.try_emplace({task.kind(), task.solver_index()}, first_index)
-          .first->second;
+  const bool is_checked = run_.get_progress().split_check_mask() & get_split_check_bit(task);
+  int next_index = is_checked ? (begin_index_ + period - 1) / period * period : 0;
+  const auto entry = next_check_indexes_.find({task.kind(), task.solver_index()});
+  if (entry != next_check_indexes_.end()) next_index = entry->second;
   const bool follows_check = task.inputs().empty() && std::ranges::count(split_checks_, true) > 0;
   return task.slice_index() >= next_index && !follows_check;
 }
@@ -109,6 +117,9 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   if (split_checks_.front()) {
     next_check_indexes_[{task.kind(), task.solver_index()}] =
         task.slice_index() + 1 + run_.get_problem().slice_count() / kSplitCheckCount;
+    pb::RunProgress progress;
+    progress.set_split_check_mask(get_split_check_bit(task));
+    run_.merge_progress(progress);
   }
   split_checks_.pop_front();
   monitor_.record_task_start(task_started_at_ = context_.runtime.get_time());
@@ -163,7 +174,7 @@ bool Gang::has_recent_progress() const {
 void Gang::retry_without_awaited_member() {
   if (!queue_.get_current_task() || !is_task_late()) return;
   const bool has_unsplit_reference = split_checks_.front() && get_size() == 2;
-  if (has_unsplit_reference || (retry_count_ > 0 && has_recent_progress())) return;
+  if (has_unsplit_reference || retry_count_ >= (has_recent_progress() ? 1 : kMaxRetryCount)) return;
   const std::optional<int> index = monitor_.find_awaited_member(
       std::max(context_.runtime.get_duration(kFailureTimeout), get_elapsed_time() / 4));
   if (!index) return;
@@ -183,8 +194,7 @@ void Gang::retry_without_awaited_member() {
 bool Gang::should_hedge() const {
   if (!queue_.get_current_task()) return false;
   // Members on several nodes show by their progress that the cost is the task's own.
-  const bool is_costly =
-      members_.front().node_address != members_.back().node_address && has_recent_progress();
+  const bool is_costly = !is_on_one_node() && has_recent_progress();
   return is_task_late(is_costly ? kEndlessTaskExpiryCount : 0) &&
          context_.runtime.has_elapsed(task_started_at_, kFailureTimeout);
 }
@@ -197,6 +207,15 @@ void Gang::end_attempt(int failed_member_index) {
   members_.clear();
   split_checks_.clear();
   queue_.abandon_submitted_tasks();
+}
+
+void Gang::replace_overtaken_members() {
+  std::optional<int> index;
+  if (attempt_id_) index = is_on_one_node() ? 0 : monitor_.find_awaited_member(Duration(1));
+  if (index) recruiter_.suspect_node(members_[*index].member_id);
+  end_attempt();
+  recruiter_.resize(0, {});
+  retry_count_ = 0;
 }
 
 void Gang::stop_coordinator() {

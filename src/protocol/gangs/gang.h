@@ -50,6 +50,8 @@ class Gang {
 
   // `failed_member_index` is -1 unless that member's node is to be avoided.
   void end_attempt(int failed_member_index = -1);
+  // Also ends the attempt. The members may be hung, and the one that was awaited is suspected.
+  void replace_overtaken_members();
   // Also ends the attempt. The next one gets a new coordinator.
   void stop_coordinator();
 
@@ -64,6 +66,9 @@ class Gang {
   Duration estimate_task_time() const;
   bool is_task_late(int extra_expiry_count = 0) const;
   bool has_recent_progress() const;
+  bool is_on_one_node() const {
+    return members_.front().node_address == members_.back().node_address;
+  }
   void retry_without_awaited_member();
   bool should_restart(const std::vector<GangMemberAddress>& ready_members,
                       bool must_shrink_now) const;

@@ -167,7 +167,7 @@ void GangLeader::advance_gang() {
     handle_failure(*failure);
   maintain_sweeps();
   const SweepQueue::Limits limits = get_limits();
-  if (queue_.get_current_task() || queue_.has_unfinished_request() || queue_.has_next_task(limits))
+  if (queue_.get_current_task() || has_request_with_input() || queue_.has_next_task(limits))
     busy_at_ = runtime.get_time();
   update_demand();
   SlotLedger& ledger = services_.ledger;
@@ -175,7 +175,7 @@ void GangLeader::advance_gang() {
   const bool must_shrink_now =
       gang_.get_size() > 0 && ledger.has_priority_above(demand_.priority());
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
-  if (slot_count == 0 || queue_.get_current_task() || !queue_.has_unfinished_request())
+  if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input())
     unblocked_at_ = runtime.get_time();
   meter_.set_slot_counts(gang_.get_size(), key_.is_chain() ? ledger.get_task_share(key_.run_id) : 0,
                          runtime.get_time());
@@ -187,10 +187,18 @@ void GangLeader::advance_gang() {
 
 // No owner needs the attempt's tasks any more. If they were late, a hedge has overtaken them.
 void GangLeader::abandon_attempt() {
+  if (std::exchange(state_, Reply::STATE_QUEUED) == Reply::STATE_LATE)
+    return gang_.replace_overtaken_members();
   gang_.end_attempt();
-  if (std::exchange(state_, Reply::STATE_QUEUED) != Reply::STATE_LATE) return;
-  for (const GangMemberId member_id : recruiter_.list_member_ids())
-    recruiter_.suspect_node(member_id);
+}
+
+// Another gang may need this one's slots to recompute a lost input.
+bool GangLeader::has_request_with_input() const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    const pb::SweepRequest& request = entry.second.request;
+    return request.has_input() && queue_.contains(request.task()) &&
+           !queue_.find_result(request.task());
+  });
 }
 
 void GangLeader::maintain_sweeps() {

@@ -54,6 +54,7 @@ class GangLeader {
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();
   void abandon_attempt();
+  bool has_request_with_input() const;
   void maintain_sweeps();
   pb::SweepReply::State get_state() const;
   void answer_requests();

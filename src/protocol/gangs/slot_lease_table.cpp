@@ -151,7 +151,7 @@ void SlotLeaseTable::handle_recruit_request(const pb::Envelope& message) {
       context_.runtime.get_environment().get_gang_environment() &&
       (leases_.contains(member_id) ||
        (std::ssize(leases_) < context_.runtime.get_config().solve_slot_count &&
-        !scheduler_.is_testing_node()))) {
+        !scheduler_.is_testing_node(runs_.get_run(message.run_id()).get())))) {
     Lease& lease = leases_[member_id];
     lease.run = runs_.get_run(message.run_id());
     lease.run->merge_progress(message.progress());

@@ -81,6 +81,7 @@ void Run::record_task_time(const pb::Task& task, double work, Duration slot_time
   if (task.kind() == pb::TASK_KIND_FINE) {
     progress.set_recent_solve_us(time_us);
     progress.set_recent_saved_count(progress_.saved_count());
+    if (task.slice_index() == 0) progress.set_first_solve_us(time_us);
     if (!is_split) progress.set_fastest_solve_us(time_us);
   }
   if (is_arithmetic(task)) {
@@ -133,6 +134,9 @@ void Run::merge_progress(const pb::RunProgress& progress) {
       get_least_positive(progress_.fastest_solve_us(), progress.fastest_solve_us()));
   progress_.set_derived_solve_us(
       get_least_positive(progress_.derived_solve_us(), progress.derived_solve_us()));
+  progress_.set_first_solve_us(
+      get_least_positive(progress_.first_solve_us(), progress.first_solve_us()));
+  progress_.set_split_check_mask(progress_.split_check_mask() | progress.split_check_mask());
   progress_.set_startup_us(std::max(progress_.startup_us(), progress.startup_us()));
   if (std::pair(progress.recent_saved_count(), progress.recent_solve_us()) >
       std::pair(progress_.recent_saved_count(), progress_.recent_solve_us())) {

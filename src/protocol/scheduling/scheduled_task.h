@@ -37,8 +37,7 @@ struct ScheduledTask {
   bool can_be_hedged = false;
   bool is_hedge = false;    // It needs an idle slot.
   bool goes_first = false;  // Within its class.
-  // The task only tests this node, which takes no new work from others meanwhile.
-  bool is_node_test = false;
+  bool is_self_test = false;
   // Recomputes a lost copy, for which neither a client nor a run's progress waits.
   bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.

@@ -63,8 +63,13 @@ void Scheduler::handle_overtaken(TaskId task_id, Duration other_time) {
     return cancel(task_id);
   task.handler = [](const TaskOutcome&) {};
   task.is_stealable = task.can_be_hedged = false;
-  task.is_node_test = true;
   task.probe_end_time = active_time + get_probe_timeout(runtime, *task.run, other_time);
+}
+
+void Scheduler::promote_hedge(TaskId task_id) {
+  ScheduledTask& task = tasks_.at(task_id);
+  task.is_hedge = false;
+  task.is_stealable = true;
 }
 
 void Scheduler::set_delegated(TaskId task_id, bool is_delegated) {
@@ -91,9 +96,10 @@ int Scheduler::get_busy_slot_count() const {
   return slot_count;
 }
 
-bool Scheduler::is_testing_node() const {
-  return std::ranges::any_of(tasks_, [](const auto& entry) {
-    return entry.second.is_node_test && !entry.second.is_waiting_for_slot();
+bool Scheduler::is_testing_node(const Run* run) const {
+  return std::ranges::any_of(tasks_, [&](const auto& entry) {
+    const ScheduledTask& task = entry.second;
+    return task.probe_end_time || (task.is_self_test && task.run.get() == run);
   });
 }
 
@@ -190,11 +196,12 @@ void Scheduler::handle_failed(TaskId task_id, TaskFailure failure, const std::st
   finish(task_id, {.result = {}, .thief_name = {}, .failure = failure, .message = message});
 }
 
-void Scheduler::handle_tick() {
+void Scheduler::handle_tick(Duration pause) {
   const Instant now = context_.runtime.get_time();
   std::vector<TaskId> ended_probe_ids;
   for (auto& [task_id, task] : tasks_) {
     for (const pb::Blob& input : task.task.inputs()) blobs_.touch(input.digest());
+    task.resumed_at = std::min(task.resumed_at + pause, now);
     const Duration active_time = task.get_active_time(now);
     // It may also be merely long, so it gets half the time while others wait.
     task.must_yield = may_be_hung(task) && 2 * active_time > now - task.started_at;
@@ -238,8 +245,8 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
                            (is_frontier || stalled_counts[{task.run.get(), task.is_chain()}] <
                                                context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;
-    snapshot.push_back(
-        {task_id, get_key(task), task.get_slot_count(), task.state == State::kRunning});
+    snapshot.push_back({task_id, get_key(task), std::max(task.get_slot_count(), 1),
+                        task.state == State::kRunning});
   }
   return snapshot;
 }

@@ -30,6 +30,8 @@ class Scheduler {
   void set_repair(TaskId task_id, bool is_repair) { tasks_.at(task_id).is_repair = is_repair; }
   void forbid_stealing(TaskId task_id) { tasks_.at(task_id).is_stealable = false; }
   void count_push(TaskId task_id) { ++tasks_.at(task_id).push_count; }
+  // No gang computes the task any more.
+  void promote_hedge(TaskId task_id);
   void count_hedge(TaskId task_id) { ++tasks_.at(task_id).hedge_count; }
   void set_waiting_on_thief(TaskId task_id, bool is_waiting) {
     tasks_.at(task_id).is_waiting_on_thief = is_waiting;
@@ -39,7 +41,8 @@ class Scheduler {
   const ScheduledTask* find_task(TaskId task_id) const;
   int get_running_count() const;
   int get_busy_slot_count() const;
-  bool is_testing_node() const;
+  // Whether an overtaken task, or a self-test with `run`, has yet to show that this node works.
+  bool is_testing_node(const Run* run = nullptr) const;
   // The slots that no gang member holds or waits for.
   int get_unreserved_slot_count() const;
   // This node's time for a fine solve, relative to the fastest node's.
@@ -58,7 +61,8 @@ class Scheduler {
 
   void handle_finished(TaskId task_id, const pb::TaskResult& result);
   void handle_failed(TaskId task_id, TaskFailure failure, const std::string& message);
-  void handle_tick();
+  // The process has not run for `pause`.
+  void handle_tick(Duration pause);
 
  private:
   void finish(TaskId task_id, const TaskOutcome& outcome);

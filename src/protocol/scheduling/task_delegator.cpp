@@ -307,6 +307,9 @@ void TaskDelegator::handle_steal_request(const pb::Envelope& message) {
       context_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
       !has_declined_slice(context_.membership, message.sender().name(),
                           *scheduler_.find_task(candidate.task_id)) &&
+      std::ranges::count(
+          list_copies(candidate.task_id, *scheduler_.find_task(candidate.task_id)).node_names,
+          message.sender().name()) == 0 &&
       (!is_hedge ||
        kHedgeMargin * request.solve_time_ratio() < candidate.offer.remaining_ratio())) {
     reply = grant_solve(candidate.task_id, candidate.offer, message.sender().name(),

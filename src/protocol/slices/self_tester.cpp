@@ -38,7 +38,9 @@ void SelfTester::handle_tick() {
   for (const auto& [model_id, test] : std::map(tests_)) {
     if (const ScheduledTask* task = scheduler_.find_task(test.task_id)) {
       const Duration active_time = task->get_active_time(context_.runtime.get_time());
-      if (active_time > get_stall_timeout(context_.runtime, *test.run))
+      const Duration first_time = limit_estimate(test.run->get_progress().first_solve_us());
+      if (active_time > std::max(get_stall_timeout(context_.runtime, *test.run),
+                                 get_probe_timeout(context_.runtime, *test.run, first_time)))
         end_test(model_id, /*has_passed=*/false);
     } else if (test.run->fetch_job({}, advance_call_)) {
       submit_task(model_id, make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}));
@@ -53,10 +55,11 @@ void SelfTester::submit_task(const std::string& model_id, const pb::Task& task) 
   scheduled.task = task;
   scheduled.is_stealable = false;
   scheduled.goes_first = true;
-  scheduled.is_node_test = test.is_suspicion;
+  scheduled.is_self_test = true;
   scheduled.handler = [this, model_id, kind = task.kind()](const TaskOutcome& outcome) {
     if (kind == pb::TASK_KIND_FINE || !outcome.result || outcome.result->outputs().empty()) {
-      return end_test(model_id, outcome.result.has_value());
+      // NodeHealth counts the deaths of a suspected node's workers by itself.
+      return end_test(model_id, outcome.result || tests_.at(model_id).is_suspicion);
     }
     submit_task(model_id, make_fine_task(0, outcome.result->outputs(0)));
   };

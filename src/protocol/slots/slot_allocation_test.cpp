@@ -71,6 +71,7 @@ TEST(SlotAllocationTest, ChainUsesTheSlotsOfItsRunsSolvesUntilTheseExist) {
   RunRequests iterated = make_sequential_run(1000);
   iterated.tasks.work = 5000;
   EXPECT_EQ(allocate_two_runs(iterated, make_sequential_run(4000))[0].chain_slot_count, 24);
+  EXPECT_EQ(allocate_two_runs(iterated, make_sequential_run(4000))[1].chain_slot_count, 16);
   iterated.tasks.max_count = 100;
   const auto grants = allocate_two_runs(iterated, make_sequential_run(4000));
   EXPECT_NEAR(grants[0].share.task_slot_count, 20, 0.1);
@@ -118,6 +119,9 @@ TEST(SlotAllocationTest, GrantsRespectEveryLimitAndLeaveNoUsableSlotIdle) {
     int granted_count = 0;
     for (size_t index = 0; index < runs.size(); ++index) {
       ASSERT_LE(grants[index].chain_slot_count, runs[index].chain.max_count);
+      for (size_t position = 0; position < runs[index].segments.size(); ++position)
+        ASSERT_LE(grants[index].segment_slot_counts.at(position),
+                  runs[index].segments[position].max_count);
       granted_count += count_gang_slots(grants[index]);
     }
     ASSERT_EQ(granted_count, std::min(slot_count, usable_count)) << "trial_index=" << trial_index;
