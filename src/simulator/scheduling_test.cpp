@@ -87,9 +87,9 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
   for (int index = 0; index < kNodeCount; ++index) cluster.add_node();
   cluster.wait_until_formed();
 
-  // By node index, of the urgent run's latest solve.
+  // By node index.
   std::map<int, double> urgent_end_times_s;
-  std::map<int, TaskId> urgent_task_ids;
+  std::map<int, std::vector<TaskId>> urgent_solve_ids;
   int preemption_count = 0;
   cluster.set_task_observer([&](const TaskStart& start) {
     const double time_s = to_seconds(cluster.get_loop().get_time());

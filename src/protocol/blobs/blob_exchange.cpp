@@ -65,13 +65,14 @@ FetchState BlobExchange::fetch_and_time(const pb::Blob& blob, const std::string&
 }
 
 bool BlobExchange::fetch_from_slice(const Digest& digest, const std::string& run_id,
-                                    int slice_index, const std::string& owner_name, bool is_repair,
-                                    DeferredCall& call) {
+                                    int slice_index, const std::string& owner_name, bool is_replay,
+                                    bool is_repair, DeferredCall& call) {
   Fetch* fetch = renew_fetch(digest, call);
   if (!fetch) return true;
   pb::Envelope request = make_envelope(run_id, slice_index);
   request.mutable_blob_request()->set_digest(digest);
   request.mutable_blob_request()->set_must_regenerate(true);
+  request.mutable_blob_request()->set_is_replay(is_replay);
   request.mutable_blob_request()->set_is_repair(is_repair);
   request_blob(*fetch, owner_name, std::move(request));
   return false;

@@ -34,7 +34,8 @@ class BlobExchange {
                             DeferredCall& call);
   // Asks the owner of a slice, which regenerates the blob if necessary. Returns whether it is here.
   bool fetch_from_slice(const Digest& digest, const std::string& run_id, int slice_index,
-                        const std::string& owner_name, bool is_repair, DeferredCall& call);
+                        const std::string& owner_name, bool is_replay, bool is_repair,
+                        DeferredCall& call);
 
   void send_blob(const std::string& address, const Digest& digest);
   // `handler` gets each request that this node's slice must regenerate a blob for.

@@ -42,12 +42,6 @@ bool SweepQueue::contains(const pb::Task& task) const {
                              [&](const Sweep& sweep) { return contains_task(sweep, task); });
 }
 
-bool SweepQueue::has_unfinished_request() const {
-  return std::ranges::any_of(sweeps_, [](const Sweep& sweep) {
-    return sweep.task.slice_index() <= sweep.requested_index;
-  });
-}
-
 bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
   const int slice_index = task.slice_index();
   auto sweep =

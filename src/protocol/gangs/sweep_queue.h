@@ -35,7 +35,6 @@ class SweepQueue {
   const std::list<Sweep>& get_sweeps() const { return sweeps_; }
   const pb::TaskResult* find_result(const pb::Task& task) const;
   bool contains(const pb::Task& task) const;
-  bool has_unfinished_request() const;
   size_t get_submitted_count() const { return submitted_.size(); }
   // The task that the gang is solving; null if it is idle.
   const pb::Task* get_current_task() const {

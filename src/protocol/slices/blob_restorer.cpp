@@ -104,8 +104,8 @@ class BlobRestorer::Attempt {
       task_id_ = maker_.scheduler_.submit(std::move(task));
     } else if (start_state == FetchState::kExhausted) {
       maker_.exchange_.fetch_from_slice(request_.digest(), run_id_, slice_index,
-                                        run_->get_owner_name(slice_index), is_repair(),
-                                        advance_call_);
+                                        run_->get_owner_name(slice_index), /*is_replay=*/true,
+                                        is_repair(), advance_call_);
     }
   }
 

@@ -21,15 +21,17 @@ size_t find_first_retained_index(size_t message_count, size_t consumed_count) {
   return std::min(consumed_count, message_count - std::min(message_count, kRetainedMessageCount));
 }
 
+bool is_replay(const pb::Envelope& message) {
+  return message.slice_pull().is_replay() || message.blob_request().is_replay();
+}
+
 }  // namespace
 
 bool is_demand(const pb::Envelope& message, const Run& run) {
-  if (!message.has_slice_pull())
-    return message.has_resume_slice_request() || message.has_blob_request();
+  if (!message.slice_pull().is_waiting() && !message.has_blob_request())
+    return message.has_resume_slice_request();
   // A successor that does not know yet that it is retired must not start a replay.
-  const pb::SlicePull& pull = message.slice_pull();
-  return pull.is_waiting() &&
-         (pull.is_replay() || !run.is_slice_retired(message.slice_index() + 1));
+  return is_replay(message) || !run.is_slice_retired(message.slice_index() + 1);
 }
 
 Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::StoredSlice stored)
@@ -52,8 +54,7 @@ void Slice::handle_message(const pb::Envelope& message) {
   if (is_demand(message, *run_) && is_repair) {
     repair_demanded_at_ = now;
   } else if (is_demand(message, *run_)) {
-    const bool is_regeneration = message.has_blob_request() || message.slice_pull().is_replay();
-    (is_regeneration ? regeneration_demanded_at_ : progress_demanded_at_) = now;
+    (is_replay(message) ? regeneration_demanded_at_ : progress_demanded_at_) = now;
   }
   switch (message.body_case()) {
     case pb::Envelope::kSlicePush:
