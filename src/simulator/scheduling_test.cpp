@@ -96,11 +96,15 @@ TEST(SchedulingTest, OtherChainsDoNotPreemptAnUrgentLatencyRun) {
     if (start.run_id != urgent_id) {
       // Vector arithmetic may start, but only beside the urgent solve.
       const SimulatedProcessor& processor = cluster.get_nodes()[start.node_index].get_processor();
-      preemption_count +=
-          processor.is_task_suspended(urgent_task_ids[start.node_index]) ||
-          (!is_arithmetic(start.task) && time_s < urgent_end_times_s[start.node_index]);
+      std::vector<TaskId>& ids = urgent_solve_ids[start.node_index];
+      std::erase_if(ids, [&](TaskId id) { return !processor.has_task(id); });
+      const bool is_suspended = !ids.empty() && std::ranges::all_of(ids, [&](TaskId id) {
+        return processor.is_task_suspended(id);
+      });
+      preemption_count += is_suspended || (!is_arithmetic(start.task) &&
+                                           time_s < urgent_end_times_s[start.node_index]);
     } else if (!is_arithmetic(start.task)) {
-      urgent_task_ids[start.node_index] = start.task_id;
+      urgent_solve_ids[start.node_index].push_back(start.task_id);
       if (start.task.kind() == pb::TASK_KIND_FINE)
         urgent_end_times_s[start.node_index] = time_s + start.work_s;
     }

@@ -116,7 +116,7 @@ bool SlotLedger::has_slots_to_split_tasks(const std::string& run_id) {
   View& view = get_view();
   const RunView& run = view.runs[run_id];
   return run.share.segment_slot_count + run.share.task_slot_count + view.idle_slot_count >=
-         2 * std::max(run.open_task_count, 1);
+         std::max(std::min<double>(run.open_task_count, run.task_work / kTailSolveCount), 1.0);
 }
 
 bool SlotLedger::has_priority_above(pb::Priority priority) const {
@@ -208,8 +208,10 @@ SlotLedger::View& SlotLedger::get_view() {
   auto entry = entries_.begin();
   for (size_t index = 0; index < runs.size(); ++index) {
     const std::string& run_id = entry->first.run_id;
-    view.runs[run_id] = {grants[index].share, runs[index].tasks.max_count +
-                                                  static_cast<int>(runs[index].segments.size())};
+    view.runs[run_id] = {
+        grants[index].share,
+        runs[index].tasks.max_count + static_cast<int>(runs[index].segments.size()),
+        std::max(runs[index].tasks.work, get_segment_work(runs[index]))};
     view.idle_slot_count -= grants[index].share.get_total();
     auto segment_count = grants[index].segment_slot_counts.begin();
     for (; entry != entries_.end() && entry->first.run_id == run_id; ++entry) {

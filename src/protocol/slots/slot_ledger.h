@@ -41,7 +41,7 @@ class SlotLedger {
   // The gang has an entry.
   int get_grant(const GangKey& key);
   double get_task_share(const std::string& run_id);
-  // Whether each of the run's open tasks could have two slots.
+  // Whether each of the run's open tasks could have a slot, or a plain task would end last.
   bool has_slots_to_split_tasks(const std::string& run_id);
   int get_slot_count() { return get_view().slot_count; }
   // The time in which the cluster could do all remaining work.
@@ -67,7 +67,9 @@ class SlotLedger {
   };
   struct RunView {
     SlotShare share;
-    int open_task_count = 0;  // With and without gangs.
+    // With and without gangs.
+    int open_task_count = 0;
+    double task_work = 0;
   };
   struct View {
     std::unordered_map<std::string, RunView> runs;

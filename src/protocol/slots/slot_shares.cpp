@@ -9,8 +9,6 @@
 namespace parareal {
 namespace {
 
-// A chain ends this many plain solves before its run: the last solves are queued, and then run.
-constexpr double kTailSolveCount = 2.5;
 // Plain solves cannot be divided, so they end this many solves early, and gangs fill the gaps.
 constexpr double kTaskMarginSolveCount = 1;
 // A run's plain tasks get their full share once this many are open per slot. Until then its chain

@@ -8,6 +8,9 @@
 
 namespace parareal {
 
+// A chain ends this many plain solves before its run: the last solves are queued, and then run.
+inline constexpr double kTailSolveCount = 2.5;
+
 struct SlotShare {
   double chain_slot_count = 0;
   double segment_slot_count = 0;
