@@ -156,9 +156,12 @@ pb::Envelope Run::make_envelope(int slice_index) const {
   return envelope;
 }
 
+bool Run::is_slice_saved(int slice_index) const {
+  return slice_index < progress_.saved_count() || context_.catalog.has_ended(run_id_);
+}
+
 bool Run::is_slice_retired(int slice_index) const {
-  return slice_index + kRetirementDistance <= progress_.saved_count() ||
-         context_.catalog.has_ended(run_id_);
+  return is_slice_saved(slice_index + kRetirementDistance - 1);
 }
 
 void Run::poll_progress(Intervals period) {

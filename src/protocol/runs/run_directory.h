@@ -59,6 +59,8 @@ class Run {
   bool is_duplicate() const { return is_duplicate_; }
   // An envelope that carries the run's ID and progress.
   pb::Envelope make_envelope(int slice_index) const;
+  // Also true once the run has ended.
+  bool is_slice_saved(int slice_index) const;
   // Whether nothing needs the slice unless something else is lost.
   bool is_slice_retired(int slice_index) const;
 

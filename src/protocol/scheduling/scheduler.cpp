@@ -152,8 +152,6 @@ Duration Scheduler::estimate_queue_delay(const ScheduledTask& task) const {
 
 void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_better_solve) {
   const int slot_count = context_.runtime.get_config().solve_slot_count;
-  // Arithmetic runs beside the solves, in as many workers again.
-  apply_actions(choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count));
   SlotActions actions = choose_actions(take_snapshot(/*of_arithmetic=*/false), slot_count);
   if (!actions.started_ids.empty() && actions.suspended_ids.empty() &&
       actions.free_slot_count == 0) {
@@ -163,6 +161,8 @@ void Scheduler::schedule(const std::function<bool(const ScheduledTask&)>& has_be
     }
   }
   apply_actions(actions);
+  // Arithmetic runs beside the solves, in as many workers again.
+  apply_actions(choose_actions(take_snapshot(/*of_arithmetic=*/true), slot_count));
 }
 
 void Scheduler::apply_actions(const SlotActions& actions) {

@@ -30,8 +30,8 @@ bool is_replay(const pb::Envelope& message) {
 bool is_demand(const pb::Envelope& message, const Run& run) {
   if (!message.slice_pull().is_waiting() && !message.has_blob_request())
     return message.has_resume_slice_request();
-  // A successor that does not know yet that it is retired must not start a replay.
-  return is_replay(message) || !run.is_slice_retired(message.slice_index() + 1);
+  // A successor that does not know yet that it is saved must not start a replay.
+  return is_replay(message) || !run.is_slice_saved(message.slice_index() + 1);
 }
 
 Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::StoredSlice stored)
@@ -184,12 +184,13 @@ bool Slice::is_awaited() const {
   const Runtime& runtime = context_.runtime;
   return !runtime.has_elapsed(regeneration_demanded_at_, kRequestLifetime) ||
          (!runtime.has_elapsed(progress_demanded_at_, kRequestLifetime) &&
+          !run_->is_slice_saved(slice_index_ + 1)) ||
+         (!runtime.has_elapsed(prompted_at_, kRequestLifetime) &&
           !context_.catalog.has_ended(run_->get_id()));
 }
 
 bool Slice::is_saved() const {
-  return slice_index_ < run_->get_progress().saved_count() || recorded_at_ != kDistantPast ||
-         context_.catalog.has_ended(run_->get_id());
+  return run_->is_slice_saved(slice_index_) || recorded_at_ != kDistantPast;
 }
 
 void Slice::detect_stall() {

@@ -56,7 +56,7 @@ bool SliceComputation::require_blob(const Digest& digest) {
   if (!task) {
     return services_.exchange.fetch_from_slice(
         digest, run_->get_id(), slice_index_ - 1, run_->get_owner_name(slice_index_ - 1),
-        run_->is_slice_retired(slice_index_), is_repair_, advance_call_);
+        run_->is_slice_saved(slice_index_), is_repair_, advance_call_);
   }
   if (services_.exchange.fetch(digest, source_names_, advance_call_) == FetchState::kExhausted) {
     regenerated_digests_.insert(digest);

@@ -47,7 +47,7 @@ void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
   pull.set_consumed_count(consumed_count);
   pull.set_is_waiting(is_waiting);
   pull.set_is_repair(is_repair);
-  pull.set_is_replay(run_.is_slice_retired(slice_index));
+  pull.set_is_replay(run_.is_slice_saved(slice_index));
   context_.messenger.send(peer_.get_name(), std::move(message));
 }
 
