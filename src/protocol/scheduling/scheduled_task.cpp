@@ -45,7 +45,7 @@ double ScheduledTask::get_chain_cost_ratio() const {
 
 double ScheduledTask::get_cost_ratio() const {
   if (!is_chain()) return 1;
-  return is_chain_solve() ? get_chain_cost_ratio() : 0;
+  return is_arithmetic(task) ? 0 : get_chain_cost_ratio();
 }
 
 Duration ScheduledTask::estimate_time() const {
