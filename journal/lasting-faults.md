@@ -28,6 +28,65 @@ What the first version got wrong, all found in the simulator:
 - A source counted as slow if the relay merely received the state first. On a uniformly slow network
   that made 298 transfers instead of 214. The relay must now deliver in half the time.
 
+## A node without good links
+
+No relay helps a node whose links are all bad, and a gang's halos are never relayed. Such a node now leaves
+the work, by a flag in its own roster entry. Seconds from the fault to the end of a 160-slice gang run, on
+eight processes behind TCP proxies with default settings; one run each:
+
+| Fault of one node | Before | After | Excluded after |
+|---|---|---|---|
+| The leader is killed | 118 | 130 | 6 |
+| A member has 10 kB/s links | 259 | 130 | 22 |
+| The leader has 10 kB/s links | not run | 135 | 22 |
+| The leader sends but cannot receive | stuck at slice 8 after 300 | 118 | 11 |
+| The leader reaches two of seven peers | 199 | 127 | 15 |
+
+"After" includes the slot ledger, and ran at a higher load. In the simulator, with each of eight nodes in turn
+and with and without a gang, these faults cost -8 to +38 s more than that node's loss.
+
+- **The bulk probe** is 512 KiB each way on a new connection, within 2 s. Padding on the message connection was
+  rejected untried: it would hold up heartbeats for 50 s at 10 kB/s, and misses a link that refuses connections.
+  Probing all 16 neighbours every 30 s would send 0.5 MB/s per node. Any one link reveals such a node, so
+  one is probed every 15 s, and all only after a change.
+- **Blobs had their own relay search**, which raced an overdue transfer against a relay and blamed the link
+  for 5 minutes, also if the source had only been paused. An overdue transfer now just causes a probe, in a
+  second instance of the messages' route table. The cost: a link above 0.5 MB/s is never relayed, and neither
+  is one stuck connection on a link whose probes pass.
+- **A node that only sends** sees exactly what a partitioned one sees, so it cannot diagnose itself. Its
+  heartbeats now say that it counts the recipient as dead, and then prove nothing. The first version still read
+  their work offers: idle nodes kept trying to steal from it, and a simulated 176 s run took 1,123 s.
+- **Overload.** With 24 nodes and 100 busy loops on one core for 70 s, the flag was set 23 times. Samples
+  about 5 s apart showed at most three nodes excluded, and none in the last ten.
+
+## Outages
+
+After three complete runs on 24 processes; one run each:
+
+| Fault | Tasks before | After | Nodes with blamed links before | After |
+|---|---|---|---|---|
+| 18 paused for 25 s | 280 | 0 | 0 | 0 |
+| 16 killed for 40 s | 424 | 0 | 1 | 0 |
+| Under load, one killed and one paused for 40 s | | | 1 | 0 |
+
+Delaying all repairs was rejected: a state with one copy left must be copied at once. Only recomputation
+waits, and only for 10 minutes, since a roster may keep a dead majority for good.
+
+That wait alone did not protect running runs, which the simulator still replayed from slice 0 (181 tasks for
+20 saved slices). There were three more causes. A node that was paused for over 10 s dropped all its slices'
+logs, as if it had lost their ownership. A substitute kept pulling input for a slice that was saved meanwhile.
+A record holder that resumed prompted the frontier from before its pause.
+
+Verifying all unsaved states at the start gains little, against the guess that their serial discovery
+dominated. Simulated seconds for 48 slices on 12 nodes that all stop after slice 8; means of four seeds:
+
+| Fine solve | Nothing torn | Power loss: lazy, at the start | Every unsaved state torn: lazy, at the start |
+|---|---|---|---|
+| 2 s | 29.0 | 30.0, 29.1 | 33.4, 31.3 |
+| 20 s | 268.8 | 275.5, 272.2 | 337.7, 330.5 |
+
+With real processes and 1 s solves, both took 10 to 12 s in three runs, and 10 s without the fault.
+
 ## Faulty nodes: two strengths
 
 A node cannot tell whether it or the job is at fault. If every death excluded it, one bad job would empty

@@ -196,6 +196,7 @@ def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
     server.nodes[0]["disk_full"] = True
     server.nodes[1]["free_disk_bytes"] = 0
     server.nodes[2]["model_faults"] = [{"model": "ocean-heat@1", "message": "signal 9"}]
+    server.nodes[2]["bad_links"] = True
     server.nodes[3]["relayed_peers"] = ["node-12"]
     server.runs = [dict(run) for run in healthy_runs]
     server.runs[0]["stall_cause"] = "slice 9 has no result"
@@ -206,12 +207,13 @@ def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
         "Down (16 nodes): " + ", ".join(f"node-{index}" for index in range(14, 30)),
         "Disk full or failing (2 nodes): node-8, node-9",
         "Workers fail for ocean-heat@1 (1 node): node-10",
+        "Most links broken or slow (1 node): node-10",
         "Broken links (1 node): node-11 to node-12",
         "Stalled: slice 9 has no result (1 run): basin-0",
         "No slice saved for over 8 min (1 run): basin-1",
         "Saved slices have fewer than two copies (1 run): basin-2",
     ]
-    assert browser.title == "7 warnings · parareal"
+    assert browser.title == "8 warnings · parareal"
     assert "of 3 solve slots" in browser.get_text("#summary")
     assert "unknown" in browser.get_texts("#summary strong")
     assert "ocean-heat@1: signal 9" in browser.get_text("#node-rows")
