@@ -6,6 +6,8 @@
 namespace parareal::simulator {
 namespace {
 
+constexpr Duration kSlowTransferRepeatDelay = std::chrono::seconds(60);
+
 bool is_relay_request(const std::string& bytes) {
   pb::Envelope message;
   return message.ParseFromString(bytes) &&
@@ -87,7 +89,8 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
               is_lost ? "LOST " : "", ShortDigest{blob.digest()});
     if (!is_lost) links_[destination_index].endpoint->receive_blob(blob);
   });
-  return duration;
+  // A real transfer speeds up once its link is repaired. Here a repetition overtakes it.
+  return duration - fault.blob_delay + std::min(fault.blob_delay, kSlowTransferRepeatDelay);
 }
 
 bool SimulatedNetwork::are_linked(int first_index, int second_index) const {

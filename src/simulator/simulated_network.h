@@ -61,7 +61,8 @@ class SimulatedNetwork {
   // A bulk probe is subject to the link's faults for blobs.
   void send_message(int source_index, const std::string& address, std::string bytes,
                     bool is_bulk_probe = false);
-  // Returns the duration of the transfer. It is lost if `is_sender_alive` is false at its end.
+  // Returns the time after which the transfer may be repeated. It is lost if `is_sender_alive` is
+  // false at its end.
   Duration send_blob(int source_index, const std::string& address, const pb::Blob& blob,
                      std::function<bool()> is_sender_alive);
   // Delivers `message` now, unless its direction is blocked.
