@@ -154,7 +154,8 @@ class Daemon {
     worker_directories_.emplace(get_temporary_root(), get_node_key(config_),
                                 transfer_loop_.get_executor());
     WorkerPoolOptions options{.command = {.model_directory = config_.model_directory,
-                                          .directories = &*worker_directories_}};
+                                          .directories = &*worker_directories_,
+                                          .heartbeat_interval = config_.node.heartbeat_interval}};
     options.max_idle_count *= config_.node.solve_slot_count;
     options.max_resident_size_bytes *= config_.node.solve_slot_count;
     worker_pool_.emplace(event_loop_.get_executor(), *store_, options);

@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
+#include <iterator>
 
 #include "scheme/model/task_execution.h"
 #include "scheme/selection/problem_completion.h"
@@ -260,6 +262,30 @@ TEST_F(GangAttemptTest, StoppedWorkersReturnToThePool) {
   node.members->start_member(members_[1].member_id = 7, job_);
   solve_first_slice();
   EXPECT_EQ(node.pool.get_statistics().started_process_total, 3);
+}
+
+TEST_F(GangAttemptTest, PausedIdleWorkerLeavesThePool) {
+  options_.command.heartbeat_interval = 10ms;
+  GangTestNode& node = add_node(2);
+  solve_first_slice();
+  node.members->stop_member(1);
+  run_for(300ms);
+  kill(wait_for_process_id(1), SIGSTOP);
+  EXPECT_TRUE(run_until([&] { return node.pool.get_statistics().process_count == 2; }));
+}
+
+TEST_F(GangAttemptTest, EndOfAGangFreesItsPausedCoordinator) {
+  options_.command.heartbeat_interval = 1h;
+  GangTestNode& node = add_node(2);
+  solve_first_slice();
+  std::ifstream children("/proc/thread-self/children");
+  const std::vector<pid_t> process_ids(std::istream_iterator<pid_t>(children), {});
+  ASSERT_EQ(process_ids.size(), 3);  // In the order of their start.
+  kill(process_ids.back(), SIGSTOP);
+  submit_tasks(1);
+  node.attempts->end_gang(kGangId);
+  solve_first_slice();
+  EXPECT_TRUE(run_until([&] { return kill(process_ids.back(), 0) != 0; }));
 }
 
 TEST_F(GangAttemptTest, KilledMemberEndsTheAttemptAndTheOthersServeTheNext) {

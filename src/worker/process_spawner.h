@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 
 #include "common/file.h"
@@ -16,6 +17,7 @@ struct WorkerCommand {
   std::filesystem::path executable = "/proc/self/exe";
   // Outlives the workers. If it is null, they share this process's TMPDIR.
   const WorkerDirectories* directories = nullptr;
+  std::chrono::microseconds heartbeat_interval = std::chrono::seconds(1);
 };
 
 // A child that leads its own process group. The caller reaps it.

@@ -24,7 +24,9 @@ bool is_valid_task_response(const pb::WorkerResponse& response) {
 
 TaskFailure classify_error(const Error& error) {
   const bool is_local = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kDataLoss ||
-                        error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted;
+                        error.code == ErrorCode::kIo ||
+                        error.code == ErrorCode::kResourceExhausted ||
+                        error.code == ErrorCode::kUnavailable;
   return is_local ? TaskFailure::kLocal : TaskFailure::kWorkerDied;
 }
 
@@ -179,7 +181,7 @@ void TaskRunner::charge_cost(const TaskPointer& task, const pb::WorkerResponse& 
   request.mutable_pay_cost()->set_cost_s(cost.count() - response.cpu_time_s());
   request.mutable_pay_cost()->set_must_spin(task->job->cost_mode() == pb::COST_MODE_SPIN);
   task->worker->send_request(request, [this, task](const Result<pb::WorkerResponse>& outcome) {
-    if (!outcome) return fail_task(task, TaskFailure::kWorkerDied, outcome.error().message);
+    if (!outcome) return fail_task(task, classify_error(outcome.error()), outcome.error().message);
     release_worker(*task);
     complete_stage(task);
   });

@@ -24,6 +24,7 @@ using testing::HasSubstr;
 using Clock = std::chrono::steady_clock;
 
 constexpr int kStepCount = 10;
+constexpr auto kHeartbeatInterval = 10ms;
 
 // Returns the state letter of proc(5), or 'Z' if the process is gone.
 char get_process_state(pid_t process_id) {
@@ -45,7 +46,8 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
   ~TaskRunnerTest() override { file_thread_.stop_thread(); }
 
   void configure_runner(WorkerPoolOptions options, double cost_scale = 1) {
-    options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE, &worker_directories_};
+    options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE, &worker_directories_,
+                       kHeartbeatInterval};
     pool_.emplace(loop_.get_executor(), *store, options);
     runner_.emplace(
         loop_.get_executor(), file_thread_.loop.get_executor(), *store, *pool_, cost_scale,
@@ -268,6 +270,20 @@ TEST_F(TaskRunnerTest, SuspensionAndCancellationReachGrandchildren) {
   EXPECT_TRUE(run_until([&] { return get_process_state(grandchild_id) == 'Z'; }));
   expect_result(start_task(make_job()));
   EXPECT_TRUE(failures_.empty());
+}
+
+TEST_F(TaskRunnerTest, OnlyAWorkerThatAnotherProgramStopsIsReplaced) {
+  const TaskId task_id = start_task(make_job("fork"));
+  const pid_t worker_id = getpgid(wait_for_grandchild());
+  const TaskId suspended_task_id = start_task(make_job());
+  runner_->suspend_task(suspended_task_id);
+  run_for(20 * kHeartbeatInterval);
+  EXPECT_TRUE(failures_.empty());
+  ASSERT_GT(worker_id, 0);
+  ASSERT_EQ(kill(worker_id, SIGSTOP), 0);
+  expect_failure(task_id, TaskFailure::kLocal, "paused by a signal");
+  runner_->resume_task(suspended_task_id);
+  expect_result(suspended_task_id);
 }
 
 TEST_F(TaskRunnerTest, GrandchildThatMissesTheResumptionContinues) {

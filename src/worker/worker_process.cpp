@@ -13,6 +13,7 @@
 
 #include "gang/mesh/session_socket.h"
 #include "protocol/core/environment.h"
+#include "protocol/core/timing.h"
 #include "transport/connection.h"
 #include "worker/worker_channel.h"
 
@@ -46,6 +47,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
   worker->wait_for_exit([directories = command.directories, temporary_directory] {
     if (directories != nullptr) directories->request_removal(temporary_directory);
   });
+  worker->watch_for_stop(command.heartbeat_interval, 0);
   return worker;
 }
 
@@ -55,7 +57,8 @@ WorkerProcess::WorkerProcess(const asio::any_io_executor& executor, SpawnedProce
       process_descriptor_(executor, process.process_descriptor.release()),
       descriptor_socket_(std::move(process.descriptor_socket)),
       kill_pipe_(std::move(process.kill_pipe)),
-      continue_timer_(executor) {}
+      continue_timer_(executor),
+      stop_timer_(executor) {}
 
 WorkerProcess::~WorkerProcess() {
   if (!is_reaped_) reap_process();
@@ -133,8 +136,9 @@ void WorkerProcess::wait_for_exit(const std::function<void()>& handle_reaped) {
 void WorkerProcess::handle_exit() {
   const int status = reap_process();
   channel_.close();
+  stop_timer_.cancel();
   const Error error =
-      make_error(ErrorCode::kModelFailure, "the model {}",
+      make_error(exit_error_code_, "the model {}",
                  termination_reason_.empty() ? describe_wait_status(status) : termination_reason_);
   for (const ResponseHandler& handle_response : std::exchange(response_handlers_, {})) {
     handle_response(error);
@@ -160,6 +164,29 @@ void WorkerProcess::suspend() {
 
 void WorkerProcess::resume() {
   if (std::exchange(is_suspended_, false)) continue_until_idle();
+}
+
+// Unlike a heartbeat thread, the kernel's state cannot mistake a worker that waits for a core, or
+// is still being loaded, for a silent one.
+bool WorkerProcess::is_stopped() const {
+  siginfo_t status{};
+  return waitid(P_PID, process_id_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
+         status.si_pid != 0;
+}
+
+void WorkerProcess::watch_for_stop(std::chrono::microseconds interval, int stopped_interval_count) {
+  if (stopped_interval_count >= kFailureTimeout.count) {
+    exit_error_code_ = ErrorCode::kUnavailable;
+    return terminate(
+        fmt::format("was paused by a signal for {} heartbeat intervals", stopped_interval_count));
+  }
+  stop_timer_.expires_after(interval);
+  stop_timer_.async_wait([=, weak_self = weak_from_this()](boost::system::error_code) {
+    const auto self = weak_self.lock();
+    if (!self || !self->is_running()) return;
+    const bool is_silent = !self->is_suspended_ && self->is_stopped();
+    self->watch_for_stop(interval, is_silent ? stopped_interval_count + 1 : 0);
+  });
 }
 
 // A child that the model forks around a suspension can get the SIGSTOP and miss the SIGCONT.

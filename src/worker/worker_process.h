@@ -17,8 +17,9 @@ namespace parareal {
 // Lives until its process is reaped, so end it with `terminate`. Use it on `executor` only.
 class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
  public:
-  // Gets the worker's error, or kModelFailure if the process has ended. Never called from within a
-  // member function.
+  // Gets the worker's error, kUnavailable if another program kept the process stopped for the
+  // failure timeout, or kModelFailure if it has ended otherwise. Never called from within a member
+  // function.
   using ResponseHandler = std::function<void(Result<pb::WorkerResponse>)>;
 
   static Result<std::shared_ptr<WorkerProcess>> start(const boost::asio::any_io_executor& executor,
@@ -49,6 +50,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void handle_exit();
   // Returns the wait status.
   int reap_process();
+  void watch_for_stop(std::chrono::microseconds interval, int stopped_interval_count);
+  bool is_stopped() const;
   void continue_until_idle();
   void send_signal(int signal_number) const;
 
@@ -58,9 +61,11 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   FileDescriptor descriptor_socket_;
   const FileDescriptor kill_pipe_;
   boost::asio::steady_timer continue_timer_;
+  boost::asio::steady_timer stop_timer_;
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
   std::string termination_reason_;
+  ErrorCode exit_error_code_ = ErrorCode::kModelFailure;
   int64_t resident_size_bytes_ = 0;
   bool is_writing_ = false;
   bool is_suspended_ = false;
