@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/cpu_time.h"
+#include "common/steady_time.h"
 
 namespace parareal {
 namespace {
@@ -29,8 +30,7 @@ Result<double> measure_sleep(double duration_s, const CostTimer& timer) {
 }  // namespace
 
 CostTimer make_steady_cost_timer() {
-  return {[] { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); },
-          [](double duration_s) -> Result<void> {
+  return {get_steady_time_s, [](double duration_s) -> Result<void> {
             std::this_thread::sleep_for(Seconds(duration_s));
             return {};
           }};

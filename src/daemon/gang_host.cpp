@@ -26,22 +26,6 @@ void GangHost::start_member(GangMemberId member_id, const std::string& run_id,
   member_host_.start_member(member_id, *job);
 }
 
-void GangHost::suspend_member(GangMemberId member_id) {
-  if (const auto entry = members_.find(member_id); entry != members_.end()) {
-    entry->second.is_suspended = true;
-    trace_.record_suspension(entry->second.trace_id);
-    member_host_.suspend_member(member_id);
-  }
-}
-
-void GangHost::resume_member(GangMemberId member_id) {
-  if (const auto entry = members_.find(member_id); entry != members_.end()) {
-    entry->second.is_suspended = false;
-    trace_.record_resumption(entry->second.trace_id);
-    member_host_.resume_member(member_id);
-  }
-}
-
 void GangHost::stop_member(GangMemberId member_id) {
   if (const auto entry = members_.extract(member_id)) {
     trace_.record_end(entry.mapped().trace_id, "cancelled");
@@ -59,7 +43,6 @@ void GangHost::handle_tile_started(GangMemberId member_id, const pb::Task& task)
   pb::Task tile_task = task;
   tile_task.clear_inputs();  // The collector's span has the digests and the work.
   trace_.record_start(member.trace_id, member.run_id, tile_task, api::SpanRole::kMember);
-  if (member.is_suspended) trace_.record_suspension(member.trace_id);
 }
 
 void GangHost::handle_tile_ended(GangMemberId member_id,

@@ -22,8 +22,6 @@ class GangHost final : public GangEnvironment {
 
   void start_member(GangMemberId member_id, const std::string& run_id,
                     const std::shared_ptr<const pb::Job>& job) override;
-  void suspend_member(GangMemberId member_id) override;
-  void resume_member(GangMemberId member_id) override;
   void stop_member(GangMemberId member_id) override;
   void start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                      const std::shared_ptr<const pb::Job>& job,
@@ -36,7 +34,6 @@ class GangHost final : public GangEnvironment {
   struct TracedMember {
     TaskId trace_id;
     std::string run_id;
-    bool is_suspended = false;
   };
   struct TracedAttempt {
     GangId gang_id;

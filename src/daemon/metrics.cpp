@@ -31,7 +31,7 @@ std::vector<api::Metric> collect_metrics(const NodeServices& services,
              "Time that gang members spent on tiles that they did not finish.");
   const GangMemberStatistics gangs = host.get_gang_statistics();
   add_metric("gang_member_seconds_total", gangs.reserved_seconds_total,
-             "Time that gang members existed and were not suspended.");
+             "Time that gang members existed.");
   add_metric("gang_busy_seconds_total", gangs.busy_seconds_total,
              "Time that gang members computed tiles that they finished.");
   add_metric("gang_communication_seconds_total", gangs.communication_seconds_total,

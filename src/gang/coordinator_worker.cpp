@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/steady_time.h"
 #include "gang/coordinator_links.h"
 #include "gang/core/coordinator.h"
 #include "gang/gathered_solve.h"
@@ -15,10 +16,6 @@ namespace parareal {
 namespace {
 
 using Submission = pb::GangSessionMessage::Submission;
-
-double get_time_s() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
 
 // Executes the decisions of a Coordinator.
 class CoordinatorWorker {
@@ -206,7 +203,7 @@ class CoordinatorWorker {
 
   Result<void> start_solves() {
     while (!attempt_->failure) {
-      const auto solve = coordinator_.start_next_solve(get_time_s());
+      const auto solve = coordinator_.start_next_solve(get_steady_time_s());
       RETURN_IF_ERROR(solve);
       if (!*solve) break;
       const Result<std::span<const double>> input = load_input((*solve)->input);
@@ -295,7 +292,7 @@ class CoordinatorWorker {
     std::ranges::transform(measurements, tile_times.begin(), [](const auto& measurement) {
       return TileTimes{measurement.busy_time_s(), measurement.communication_time_s()};
     });
-    return coordinator_.finish_solve(tile_times, get_time_s());
+    return coordinator_.finish_solve(tile_times, get_steady_time_s());
   }
 
   Result<void> write_output(const pb::TaskResult& result, std::span<const double> diagnostics,

@@ -227,9 +227,9 @@ class AttemptSolver final : private GangChannel {
 }  // namespace
 
 GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor session_socket,
-                       MemberClock clock, const GangLinkOptions& options)
+                       const GangLinkOptions& options)
     : session_socket_(std::move(session_socket)),
-      meter_(settings, std::move(clock)),
+      meter_(settings),
       network_(settings.member_id(), session_socket_.get(), options, meter_) {}
 
 void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {

@@ -10,7 +10,7 @@ class GangMember {
  public:
   // Answers its peers from now on, so the model may take any time to be created.
   GangMember(const pb::GangMemberSettings& settings, FileDescriptor session_socket,
-             MemberClock clock, const GangLinkOptions& options);
+             const GangLinkOptions& options);
 
   // Solves the commands of one attempt after another, until the daemon closes the session socket.
   void serve_attempts(ModelInstance& model, const pb::Problem& problem);

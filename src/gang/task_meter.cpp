@@ -15,7 +15,7 @@ double get_solver_cpu_time_s() { return get_thread_cpu_time_s() + get_cpu_time_s
 
 void TaskMeter::start_task() {
   measurement_.Clear();
-  start_time_s_ = clock_.get_time_s();
+  start_time_s_ = get_steady_time_s();
   start_phase(start_time_s_);
   paid_cost_s_ = last_busy_time_s_ = 0;
   last_cpu_time_s_ = get_solver_cpu_time_s();
@@ -24,7 +24,7 @@ void TaskMeter::start_task() {
 
 pb::TileMeasurement TaskMeter::finish_task() {
   deadline_s_ = kNoDeadline;
-  finish_phase(clock_.get_time_s());
+  finish_phase(get_steady_time_s());
   count_exchange();
   return get_measurement();
 }
@@ -36,7 +36,7 @@ pb::TileMeasurement TaskMeter::get_measurement() const {
 }
 
 double TaskMeter::get_busy_time_s() const {
-  return clock_.get_time_s() - start_time_s_ - measurement_.communication_time_s();
+  return get_steady_time_s() - start_time_s_ - measurement_.communication_time_s();
 }
 
 void TaskMeter::start_phase(double time_s) {
@@ -60,18 +60,18 @@ pb::GangControl::Activity TaskMeter::get_activity() const {
   const std::lock_guard lock(mutex_);
   pb::GangControl::Activity activity = activity_;
   if (phase_start_time_s_) {
-    activity.set_busy_time_s(activity.busy_time_s() + clock_.get_time_s() - *phase_start_time_s_);
+    activity.set_busy_time_s(activity.busy_time_s() + get_steady_time_s() - *phase_start_time_s_);
   }
   return activity;
 }
 
 void TaskMeter::start_communication() {
-  communication_start_time_s_ = clock_.get_time_s();
+  communication_start_time_s_ = get_steady_time_s();
   finish_phase(communication_start_time_s_);
 }
 
 void TaskMeter::finish_communication() {
-  const double duration_s = clock_.get_time_s() - communication_start_time_s_;
+  const double duration_s = get_steady_time_s() - communication_start_time_s_;
   measurement_.set_communication_time_s(measurement_.communication_time_s() + duration_s);
   deadline_s_ += duration_s;
   start_phase(communication_start_time_s_ + duration_s);
@@ -104,14 +104,14 @@ Result<void> TaskMeter::charge_work(double work, const SleepFunction& sleep_for)
   const double cost_s = measurement_.charged_work() * settings_.step_cost_s();
   if (cost_s > 0) paid_cost_s_ += take_computation_time_s();
   if (cost_s <= paid_cost_s_) return sleep_for(0);
-  const double remaining_timeout_s = deadline_s_.exchange(kNoDeadline) - clock_.get_time_s();
+  const double remaining_timeout_s = deadline_s_.exchange(kNoDeadline) - get_steady_time_s();
   const Result<double> paid_s =
       pay_artificial_cost(cost_s - paid_cost_s_, settings_.cost_mode() == pb::COST_MODE_SPIN,
-                          {[this] { return clock_.get_time_s(); }, sleep_for});
+                          {get_steady_time_s, sleep_for});
   RETURN_IF_ERROR(paid_s);
   // A spin appears in both values.
   paid_cost_s_ += std::max(*paid_s, take_computation_time_s());
-  deadline_s_ = clock_.get_time_s() + remaining_timeout_s;
+  deadline_s_ = get_steady_time_s() + remaining_timeout_s;
   return {};
 }
 

@@ -7,8 +7,9 @@
 #include <mutex>
 #include <optional>
 
+#include "common/result.h"
+#include "common/steady_time.h"
 #include "gang/gang.pb.h"
-#include "gang/member_clock.h"
 
 namespace parareal {
 
@@ -18,8 +19,7 @@ class TaskMeter {
   // Sleeps for at most `duration_s`, which may be 0. Fails once the attempt has ended.
   using SleepFunction = std::function<Result<void>(double duration_s)>;
 
-  TaskMeter(pb::GangMemberSettings settings, MemberClock clock)
-      : settings_(std::move(settings)), clock_(std::move(clock)) {}
+  explicit TaskMeter(pb::GangMemberSettings settings) : settings_(std::move(settings)) {}
 
   void start_task();
   pb::TileMeasurement get_measurement() const;
@@ -36,7 +36,7 @@ class TaskMeter {
 
   // Whether the computation and the current wait, if any, have exceeded solve_timeout_s. The wait
   // counts so that members which wait for each other time out too.
-  bool is_overdue() const { return clock_.get_time_s() > deadline_s_; }
+  bool is_overdue() const { return get_steady_time_s() > deadline_s_; }
   pb::GangControl::Activity get_activity() const;
 
  private:
@@ -51,7 +51,6 @@ class TaskMeter {
   double take_computation_time_s();
 
   const pb::GangMemberSettings settings_;
-  const MemberClock clock_;
   std::atomic<double> deadline_s_ = kNoDeadline;
   pb::TileMeasurement measurement_;
   double start_time_s_ = 0;

@@ -19,8 +19,6 @@ class SimulatedGangs final : public GangEnvironment {
 
   void start_member(GangMemberId member_id, const std::string& run_id,
                     const std::shared_ptr<const pb::Job>& job) override;
-  void suspend_member(GangMemberId member_id) override { set_suspended(member_id, true); }
-  void resume_member(GangMemberId member_id) override { set_suspended(member_id, false); }
   void stop_member(GangMemberId member_id) override;
   void start_attempt(GangId gang_id, GangAttemptId attempt_id, const std::string& run_id,
                      const std::shared_ptr<const pb::Job>& job,

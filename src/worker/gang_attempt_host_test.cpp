@@ -478,24 +478,6 @@ TEST_F(GangAttemptTest, CorruptInputIsTheLeadersFaultAndIsDiscarded) {
   EXPECT_THAT(get_leader().losses.get_values(), ElementsAre(digest));
 }
 
-TEST_F(GangAttemptTest, ArtificialCostDoesNotElapseWhileSuspended) {
-  create_job();
-  job_.mutable_problem()->set_step_count(kSliceCount);
-  job_.set_step_cost_us(1e6);  // One phase of 500 ms on each member.
-  GangTestNode& node = add_node(2);
-  const auto start_time = Clock::now();
-  start_attempt();
-  submit_tasks(1);
-  wait_for_process_id(1);
-  node.members->suspend_member(1);
-  run_for(500ms);
-  node.members->resume_member(1);
-  expect_unsplit_results();
-  const auto busy_time = node.timings[0].members[1].busy_time;
-  EXPECT_GE(busy_time, 500ms);
-  EXPECT_GE(Clock::now() - start_time, busy_time + 500ms);
-}
-
 TEST_F(GangAttemptTest, FirstSolveOfEachAttemptHasHints) {
   create_job("needs-hints");
   job_.mutable_problem()->set_step_count(20 * kSliceCount);

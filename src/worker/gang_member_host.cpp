@@ -2,10 +2,12 @@
 
 #include <boost/asio/post.hpp>
 
+#include "common/steady_time.h"
+
 namespace parareal {
 
 double GangMemberHost::Member::get_reserved_time_s() const {
-  return session ? suspension_time_s.value_or(clock.get_time_s()) - start_time_s : 0;
+  return session ? get_steady_time_s() - start_time_s : 0;
 }
 
 GangMemberHost::~GangMemberHost() {
@@ -23,12 +25,7 @@ void GangMemberHost::start_member(GangMemberId member_id, const pb::Job& job) {
 
 Result<void> GangMemberHost::start_session(GangMemberId member_id, const pb::Job& job,
                                            Member& member) {
-  auto clock_memory = MemberClock::create_memory();
-  RETURN_IF_ERROR(clock_memory);
-  const auto clock = MemberClock::map(*clock_memory);
-  RETURN_IF_ERROR(clock);
-  member.clock = *clock;
-  member.start_time_s = clock->get_time_s();
+  member.start_time_s = get_steady_time_s();
   auto inputs = find_problem_inputs(services_.store, job.problem());
   RETURN_IF_ERROR(inputs);
   member.inputs = *std::move(inputs);
@@ -42,7 +39,6 @@ Result<void> GangMemberHost::start_session(GangMemberId member_id, const pb::Job
   settings.set_solve_timeout_s(job.solve_timeout_s());
   const auto worker = services_.pool.acquire_worker(job.problem(), &request);
   RETURN_IF_ERROR(worker);
-  (*worker)->pass_descriptor(*std::move(clock_memory));
 
   request.mutable_serve_member();
   const auto session =
@@ -57,20 +53,6 @@ Result<void> GangMemberHost::start_session(GangMemberId member_id, const pb::Job
 GangMemberHost::Member* GangMemberHost::find_running_member(GangMemberId member_id) {
   const auto entry = members_.find(member_id);
   return entry != members_.end() && entry->second.session ? &entry->second : nullptr;
-}
-
-void GangMemberHost::suspend_member(GangMemberId member_id) {
-  Member* member = find_running_member(member_id);
-  if (member == nullptr || member->suspension_time_s) return;
-  member->session->get_worker().suspend();
-  member->suspension_time_s = member->clock.get_time_s();
-}
-
-void GangMemberHost::resume_member(GangMemberId member_id) {
-  Member* member = find_running_member(member_id);
-  if (member == nullptr || !member->suspension_time_s) return;
-  member->clock.set_time(*std::exchange(member->suspension_time_s, std::nullopt));
-  member->session->get_worker().resume();
 }
 
 void GangMemberHost::stop_member(GangMemberId member_id) {
@@ -116,7 +98,7 @@ void GangMemberHost::accept_connection(GangMemberId member_id, FileDescriptor so
 }
 
 void GangMemberHost::pass_connection(GangMemberId member_id, FileDescriptor socket, bool is_local) {
-  // Bounds the descriptors that unauthenticated peers can queue for a suspended member.
+  // Bounds the descriptors that unauthenticated peers can queue for a paused member.
   constexpr size_t kMaxQueuedConnectionCount = 1024;
   const Member* member = find_running_member(member_id);
   if (member == nullptr ||

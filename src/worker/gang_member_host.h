@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 
-#include "gang/member_clock.h"
 #include "protocol/core/gang_environment.h"
 #include "transport/transport.h"
 #include "worker/gang_session.h"
@@ -22,7 +21,6 @@ struct GangServices {
   double cost_scale = 1;
 };
 
-// Suspensions count in none of these.
 struct GangMemberStatistics {
   double reserved_seconds_total = 0;
   // These cover finished tasks only.
@@ -49,8 +47,6 @@ class GangMemberHost {
 
   // See GangEnvironment.
   void start_member(GangMemberId member_id, const pb::Job& job);
-  void suspend_member(GangMemberId member_id);
-  void resume_member(GangMemberId member_id);
   void stop_member(GangMemberId member_id);
 
   // Passes a connection from another node to its member, or closes it.
@@ -65,9 +61,7 @@ class GangMemberHost {
   struct Member {
     std::shared_ptr<GangSession> session;  // Null if it could not be started.
     std::vector<BlobHandle> inputs;
-    MemberClock clock;
     double start_time_s = 0;
-    std::optional<double> suspension_time_s;
 
     double get_reserved_time_s() const;
   };

@@ -35,15 +35,11 @@ Result<GangLinkOptions> GangRoles::load_link_options(const pb::GangLinkSettings&
 
 Result<std::unique_ptr<GangMember>> GangRoles::create_member(
     const pb::GangMemberSettings& settings) {
-  const auto clock_memory = receive_descriptor();
-  RETURN_IF_ERROR(clock_memory);
   auto session_socket = receive_descriptor();
   RETURN_IF_ERROR(session_socket);
-  const auto clock = MemberClock::map(*clock_memory);
-  RETURN_IF_ERROR(clock);
   const auto options = load_link_options(settings.links());
   RETURN_IF_ERROR(options);
-  return std::make_unique<GangMember>(settings, *std::move(session_socket), *clock, *options);
+  return std::make_unique<GangMember>(settings, *std::move(session_socket), *options);
 }
 
 Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>>& model,

@@ -73,9 +73,6 @@ class GangEnvironment {
   // model is created, and Node::handle_gang_member_failed if it dies.
   virtual void start_member(GangMemberId member_id, const std::string& run_id,
                             const std::shared_ptr<const pb::Job>& job) = 0;
-  // A suspended member uses no CPU, and its artificial cost does not elapse.
-  virtual void suspend_member(GangMemberId member_id) = 0;
-  virtual void resume_member(GangMemberId member_id) = 0;
   virtual void stop_member(GangMemberId member_id) = 0;
 
   // Every member has been started, and the job's inputs are in the store. A model that cannot be
