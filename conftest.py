@@ -16,6 +16,7 @@ def open_cluster(directory, node_count, *options, environment=None):
         yield cluster
     finally:
         cluster.stop_nodes()
+        (directory / "cluster.json").unlink()  # Releases the ports.
         for data_directory in directory.glob("*/data"):  # The logs stay.
             shutil.rmtree(data_directory)
 

@@ -11,17 +11,17 @@ from harness import Client, format_toml, start_daemon, wait_until
 HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+def reserve_port(stack):
+    """Listens on 127.0.0.1, which is not in HOSTS, so the kernel assigns the port only once."""
+    return stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
 
 
 class HostCluster(Client):
     """The nodes that `cluster init` configures, each on a loopback address of its own."""
 
     def __init__(self, directory, stack):
-        options = ["--port", find_free_port(), "--api-port", find_free_port(), "--listen-on-host"]
-        options += ["--directory", directory, "--data-directory", "data"]
+        options = ["--port", reserve_port(stack), "--api-port", reserve_port(stack)]
+        options += ["--directory", directory, "--data-directory", "data", "--listen-on-host"]
         document = Client().read_json("cluster", "init", *HOSTS, *options)
         super().__init__(document["client_config"])
         self.directory = directory

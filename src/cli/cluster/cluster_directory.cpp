@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "cli/client/client_config.h"
+#include "cli/cluster/cluster_registry.h"
 #include "cli/cluster/port_allocation.h"
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
@@ -18,7 +21,38 @@ namespace fs = std::filesystem;
 
 constexpr const char* kManifestFileName = "cluster.json";
 constexpr int kManifestVersion = 1;
-constexpr size_t kMaxManifestSizeBytes = size_t{1} << 20;
+constexpr size_t kMaxFileSizeBytes = size_t{1} << 20;
+
+Result<std::vector<LocalNode>> read_manifest(const fs::path& directory) {
+  const fs::path path = directory / kManifestFileName;
+  const Result<std::string> text = read_file(path, kMaxFileSizeBytes);
+  RETURN_IF_ERROR(text);
+  const Error format_error =
+      make_error(ErrorCode::kInvalidArgument, "{} is not a cluster manifest of version {}",
+                 path.string(), kManifestVersion);
+  try {
+    const nlohmann::json manifest = nlohmann::json::parse(*text);
+    if (manifest.at("version") != kManifestVersion) return format_error;
+    std::vector<LocalNode> nodes;
+    for (const nlohmann::json& node : manifest.at("nodes")) {
+      const std::string name = node.at("name");
+      nodes.push_back({name, directory / name, node.at("port"), node.at("api_port")});
+    }
+    return nodes;
+  } catch (const nlohmann::json::exception&) {
+    return format_error;
+  }
+}
+
+std::set<int> list_assigned_ports(const ClusterRegistry& registry) {
+  std::set<int> ports;
+  for (const fs::path& directory : registry.directories) {
+    const Result<std::vector<LocalNode>> nodes = read_manifest(directory);
+    if (!nodes) continue;
+    for (const LocalNode& node : *nodes) ports.insert({node.port, node.api_port});
+  }
+  return ports;
+}
 
 }  // namespace
 
@@ -27,7 +61,10 @@ Result<ClusterDirectory> ClusterDirectory::open(const fs::path& path) {
   RETURN_IF_ERROR(lock);
   if (flock(lock->get(), LOCK_EX) != 0) return make_errno_error("lock", path);
   ClusterDirectory directory(fs::canonical(path), *std::move(lock));
-  if (fs::exists(path / kManifestFileName)) RETURN_IF_ERROR(directory.read_manifest());
+  if (!fs::exists(path / kManifestFileName)) return directory;
+  Result<std::vector<LocalNode>> nodes = read_manifest(directory.path_);
+  RETURN_IF_ERROR(nodes);
+  directory.nodes_ = *std::move(nodes);
   return directory;
 }
 
@@ -35,18 +72,13 @@ fs::path ClusterDirectory::get_client_config_path() const { return path_ / kClie
 
 Result<void> ClusterDirectory::extend(int node_count, const NodeSettings& settings) {
   if (!fs::exists(path_ / kCertificateFileName)) RETURN_IF_ERROR(generate_credentials(path_));
-  if (node_count > std::ssize(nodes_)) {
-    RETURN_IF_ERROR(allocate_nodes(node_count));
-    RETURN_IF_ERROR(write_manifest());
-  }
-  std::vector<std::string> api_urls;
+  RETURN_IF_ERROR(allocate_nodes(node_count));
   for (int index = 0; index < std::ssize(nodes_); ++index) {
-    api_urls.push_back(nodes_[index].get_api_url());
     if (fs::exists(nodes_[index].get_config_path())) continue;
     fs::create_directories(nodes_[index].directory);
     RETURN_IF_ERROR(write_node_config(index, settings, /*is_founding=*/false));
   }
-  return write_client_config(path_, api_urls);
+  return write_api_urls();
 }
 
 Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSettings& settings,
@@ -81,20 +113,31 @@ Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSetti
   return replace_file(node.get_config_path(), format_toml(config));
 }
 
-Result<void> ClusterDirectory::read_manifest() {
-  const fs::path path = path_ / kManifestFileName;
-  const Result<std::string> text = read_file(path, kMaxManifestSizeBytes);
-  RETURN_IF_ERROR(text);
-  const nlohmann::json manifest = nlohmann::json::parse(*text, nullptr, false);
-  if (!manifest.is_object() || manifest.value("version", 0) != kManifestVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not a cluster manifest of version {}",
-                      path.string(), kManifestVersion);
+Result<int> ClusterDirectory::replace_port(int port) {
+  const ClusterRegistry registry = register_cluster(path_);
+  const Result<std::vector<int>> ports = find_free_ports(1, list_assigned_ports(registry));
+  RETURN_IF_ERROR(ports);
+  const int new_port = ports->front();
+  // Replacing the text keeps an operator's edits and comments.
+  const std::regex old_address(fmt::format(R"(127\.0\.0\.1:{}\b)", port));
+  for (LocalNode& node : nodes_) {
+    if (node.port == port) node.port = new_port;
+    if (node.api_port == port) node.api_port = new_port;
+    const Result<std::string> text = read_file(node.get_config_path(), kMaxFileSizeBytes);
+    RETURN_IF_ERROR(text);
+    const std::string new_text =
+        std::regex_replace(*text, old_address, fmt::format("127.0.0.1:{}", new_port));
+    if (new_text != *text) RETURN_IF_ERROR(replace_file(node.get_config_path(), new_text));
   }
-  for (const nlohmann::json& node : manifest.at("nodes")) {
-    const std::string name = node.at("name");
-    nodes_.push_back({name, path_ / name, node.at("port"), node.at("api_port")});
-  }
-  return {};
+  RETURN_IF_ERROR(write_manifest());
+  RETURN_IF_ERROR(write_api_urls());
+  return new_port;
+}
+
+Result<void> ClusterDirectory::write_api_urls() const {
+  std::vector<std::string> api_urls(nodes_.size());
+  std::ranges::transform(nodes_, api_urls.begin(), &LocalNode::get_api_url);
+  return write_client_config(path_, api_urls);
 }
 
 Result<void> ClusterDirectory::write_manifest() const {
@@ -107,16 +150,17 @@ Result<void> ClusterDirectory::write_manifest() const {
 }
 
 Result<void> ClusterDirectory::allocate_nodes(int node_count) {
-  std::set<int> used_ports;
-  for (const LocalNode& node : nodes_) used_ports.insert({node.port, node.api_port});
+  const ClusterRegistry registry = register_cluster(path_);
   const int added_count = node_count - static_cast<int>(nodes_.size());
-  const Result<std::vector<int>> ports = find_free_ports(2 * added_count, used_ports);
+  if (added_count <= 0) return {};
+  const Result<std::vector<int>> ports =
+      find_free_ports(2 * added_count, list_assigned_ports(registry));
   RETURN_IF_ERROR(ports);
   for (size_t index = 0; index < ports->size(); index += 2) {
     const std::string name = fmt::format("node-{}", nodes_.size());
     nodes_.push_back({name, path_ / name, (*ports)[index], (*ports)[index + 1]});
   }
-  return {};
+  return write_manifest();
 }
 
 }  // namespace parareal::cli

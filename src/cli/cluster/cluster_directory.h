@@ -53,6 +53,9 @@ class ClusterDirectory {
   // Adds nodes until there are `node_count`, and writes every missing file.
   Result<void> extend(int node_count, const NodeSettings& settings);
 
+  // Gives the node that has `port` a free one instead, in every file of the cluster.
+  Result<int> replace_port(int port);
+
   // With `is_founding`, the node has no seed but itself, so it founds a cluster at once.
   Result<void> write_node_config(int node_index, const NodeSettings& settings,
                                  bool is_founding) const;
@@ -61,8 +64,8 @@ class ClusterDirectory {
   ClusterDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
-  Result<void> read_manifest();
   Result<void> write_manifest() const;
+  Result<void> write_api_urls() const;
   Result<void> allocate_nodes(int node_count);
 
   std::filesystem::path path_;

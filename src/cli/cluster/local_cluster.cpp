@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cli/cluster/node_startup.h"
+#include "cli/cluster/port_conflicts.h"
 #include "cli/support/console.h"
 #include "cli/support/stopwatch.h"
 
@@ -15,18 +16,28 @@ using namespace std::chrono_literals;
 
 constexpr auto kPollInterval = 25ms;
 constexpr double kTerminationTimeoutS = 10;
+constexpr int kMaxStartAttemptCount = 3;
 
-Result<void> start_nodes(const ClusterDirectory& directory, const std::vector<LocalNode>& nodes,
-                         ProcessLifetime lifetime) {
-  Result<ClientConfig> config = read_client_config(directory.get_client_config_path());
-  RETURN_IF_ERROR(config);
-  return start_nodes_until_ready(nodes, *std::move(config), lifetime);
+// Starts the first `node_count` nodes.
+Result<void> start_nodes(ClusterDirectory& directory, int node_count, ProcessLifetime lifetime) {
+  RETURN_IF_ERROR(replace_occupied_ports(directory));
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<ClientConfig> config = read_client_config(directory.get_client_config_path());
+    RETURN_IF_ERROR(config);
+    const auto first_node = directory.get_nodes().begin();
+    Result<void> started = start_nodes_until_ready({first_node, first_node + node_count},
+                                                   *std::move(config), lifetime);
+    if (started || attempt_count == kMaxStartAttemptCount) return started;
+    // Another program may have bound a port before the node did.
+    const Result<int> replaced_count = replace_occupied_ports(directory);
+    if (!replaced_count || *replaced_count == 0) return started;
+  }
 }
 
 // Afterwards node 0 gets the usual seeds, so that it rejoins if it loses its disk.
-Result<void> found_cluster(const ClusterDirectory& directory, const LocalClusterOptions& options) {
+Result<void> found_cluster(ClusterDirectory& directory, const LocalClusterOptions& options) {
   RETURN_IF_ERROR(directory.write_node_config(0, options.node_settings, /*is_founding=*/true));
-  Result<void> started = start_nodes(directory, {directory.get_nodes()[0]}, options.lifetime);
+  Result<void> started = start_nodes(directory, /*node_count=*/1, options.lifetime);
   RETURN_IF_ERROR(directory.write_node_config(0, options.node_settings, /*is_founding=*/false));
   return started;
 }
@@ -74,7 +85,7 @@ Result<LocalCluster> start_local_cluster(const LocalClusterOptions& options) {
   RETURN_IF_ERROR(directory->extend(node_count, options.node_settings));
 
   Result<void> started = is_new ? found_cluster(*directory, options) : Result<void>{};
-  if (started) started = start_nodes(*directory, directory->get_nodes(), options.lifetime);
+  if (started) started = start_nodes(*directory, node_count, options.lifetime);
   if (!started && is_new) RETURN_IF_ERROR(stop_nodes(directory->get_nodes()));
   RETURN_IF_ERROR(started);
   return LocalCluster{directory->get_client_config_path(), directory->get_nodes()};

@@ -15,8 +15,11 @@ namespace {
 constexpr int kFirstPort = 10000;
 constexpr int kLastPort = 65535;
 
-bool can_bind(int port, int socket_type) {
-  const FileDescriptor descriptor(socket(AF_INET, socket_type | SOCK_CLOEXEC, 0));
+// With `reuses_address`, as a node binds, closing connections do not occupy the port.
+bool can_bind(int port, bool reuses_address) {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int option = reuses_address ? 1 : 0;
+  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &option, sizeof(option));
   sockaddr_in address{};
   address.sin_family = AF_INET;
   address.sin_port = htons(port);
@@ -46,12 +49,13 @@ std::vector<int> list_candidate_ports() {
 
 }  // namespace
 
+bool is_port_in_use(int port) { return !can_bind(port, /*reuses_address=*/true); }
+
 Result<std::vector<int>> find_free_ports(int count, const std::set<int>& excluded_ports) {
   std::vector<int> ports;
   for (const int port : list_candidate_ports()) {
     if (std::ssize(ports) == count) break;
-    if (!excluded_ports.contains(port) && can_bind(port, SOCK_STREAM) &&
-        can_bind(port, SOCK_DGRAM)) {
+    if (!excluded_ports.contains(port) && can_bind(port, /*reuses_address=*/false)) {
       ports.push_back(port);
     }
   }
