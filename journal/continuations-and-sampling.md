@@ -24,6 +24,22 @@ Only the last option was built.
 A continuation that was stored without the value keeps its status and certificates. Its files get the bound
 from its predecessors while they exist; otherwise their `certificate` says that it holds from the given state.
 
+## State files and tolerances
+
+A state file at first counted as exact, which omitted the inherited error again. So did an HTTP job whose
+predecessor was deleted or not complete.
+
+| Option for a file's bound | Consequence |
+|---|---|
+| Always require `inherited_error_bound` | Stops every job that continues a file. |
+| Another file in the `--raw` directory | Changes the listing that programs read. |
+| An extended attribute, and a refusal without it (chosen) | A plain `cp` loses it, which costs one key and never a wrong bound. |
+
+The node refuses, not the client, so a stored request ID still finds its run.
+
+A continuation without `tolerance` had a true bound, but could be much looser than its study: the estuary's salinity
+fell from 1e-5 to 1e-3. Inheriting any `tolerance` would loosen the documented default, so only a stricter one is inherited.
+
 ## Default sampling
 
 Sampling every step is always right. With `weather` on 100 x 100 x 25 cells, 2,880 steps of `parareal serial` took
@@ -45,7 +61,8 @@ A dimension `slice` whose length differs between files makes cdo refuse them, an
 
 Three refusals on the owner of slice 0 failed a queued run, and a lack of memory there repeated forever. The owner
 now declines the slice, so the rule for dying workers decides. At submission, a signal's number does not tell a model's
-crash from a kill; a second worker without the job does.
+crash from a kill; a second worker without the job does. That still gave status 400 on a node that kills only large
+workers, so SIGKILL and SIGTERM now give 503 while another node is alive.
 
 The first version of `fetch --chain --every` forked each run's solvers after describing its model, which an OpenMP run
 time does not survive. All pools now fork first, and create their models at their first request.

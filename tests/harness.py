@@ -8,6 +8,8 @@ import os
 import signal
 import subprocess
 import time
+import urllib.request
+import uuid
 from pathlib import Path
 
 import pytest
@@ -178,6 +180,14 @@ class Cluster(Client):
 
     def get_token(self):
         return (self.directory / "token").read_text().strip()
+
+    def submit_by_http(self, job, request_id=None):
+        """Posts the job to node 0, and returns the run ID."""
+        body = json.dumps({"request_id": request_id or str(uuid.uuid4()), "job": job}).encode()
+        headers = {"Authorization": f"Bearer {self.get_token()}"}
+        request = urllib.request.Request(f"{self.nodes[0]['api_url']}/v1/runs", body, headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return json.load(response)["run_id"]
 
     def signal_node(self, node_index, signal_number):
         os.kill(self.nodes[node_index]["pid"], signal_number)

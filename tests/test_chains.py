@@ -1,9 +1,6 @@
 """A chain of continuations against one uninterrupted serial solve."""
 
-import json
 import subprocess
-import urllib.request
-import uuid
 
 import numpy as np
 import parareal
@@ -24,14 +21,6 @@ LATER_STEP_COUNTS = [10, 3 * DAY_STEP_COUNT, 20 * DAY_STEP_COUNT, 11 * DAY_STEP_
 
 def make_continuation(run_id, **keys):
     return {"continue_from": run_id, "slices": 3, "tolerance": 0, "model": {}} | keys
-
-
-def submit_by_http(cluster, job):
-    body = json.dumps({"request_id": str(uuid.uuid4()), "job": job}).encode()
-    headers = {"Authorization": f"Bearer {cluster.get_token()}"}
-    request = urllib.request.Request(f"{cluster.nodes[0]['api_url']}/v1/runs", body, headers)
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-        return json.load(response)["run_id"]
 
 
 @pytest.fixture(scope="module")
@@ -99,7 +88,7 @@ def test_every_bound_includes_the_inherited_error(cluster, make_job, read_result
             keys["model"] = SMALL_JOB["model"] | {"inputs": {"initial_state": state}}
             # Uploads the state to node 0.
             cluster.make_client(0).run("plan", make_job(**make_continuation(first_id)))
-        run_id = submit_by_http(cluster, SMALL_JOB | keys | {"awaits_predecessor": is_queued})
+        run_id = cluster.submit_by_http(SMALL_JOB | keys | {"awaits_predecessor": is_queued})
     status = cluster.read_json("wait", run_id)
     first_bound = cluster.read_json("status", first_id)["error_bound"]
     cluster.run("delete", first_id)
@@ -136,6 +125,14 @@ def test_parts_with_other_step_durations_are_weighted_by_time(cluster, make_job,
     assert chain.sample_count == 7 * DAY_STEP_COUNT
     expected = 0.25 * first.temperature.values + 0.75 * second.temperature.values
     np.testing.assert_allclose(chain.temperature, expected, rtol=1e-14)
+
+
+def test_chain_states_no_sampling_that_only_one_run_has(cluster, make_job, read_result):
+    first_id = cluster.complete_run(make_job(steps=DAY_STEP_COUNT, output={"means": "month"}))
+    job = make_continuation(first_id, steps=DAY_STEP_COUNT, model={"weather": True})
+    chain = read_result("fetch", cluster.complete_run(make_job(**job)), "--chain")
+    assert chain.sample_count == 1 + DAY_STEP_COUNT
+    assert "sampling differs" in chain.temperature.cell_methods
 
 
 def test_output_is_inherited_overridden_or_disabled(cluster, run_ids, make_job, read_result):

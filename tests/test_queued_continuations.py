@@ -23,7 +23,7 @@ class Model:
     def __init__(self, config):
         config.add_variable("count", {"x": 1})
         state = config.get_input("initial_state")
-        if os.environ["NODE_FAULT"] == "crash":
+        if os.environ["NODE_FAULT"] == "crash" or (state is not None and state[0] == 14):
             os.kill(os.getpid(), 9)
         if os.environ["NODE_FAULT"] == "refusal" or (state is not None and state[0] == 13):
             raise ValueError("the counter cannot start")
@@ -135,7 +135,7 @@ def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_p
     cluster = start_cluster(3, environment=environment | {"NODE_FAULT": ""})
     client = parareal.Client(cluster.make_client(0).config_path)
     job = {"steps": 1, "slices": 1, "model": {"name": "counter"}}
-    first_runs = {count: client.submit_job(job | {"steps": count}) for count in (12, 13)}
+    first_runs = {count: client.submit_job(job | {"steps": count}) for count in (12, 13, 14)}
     for run in first_runs.values():
         run.wait_until_complete(timeout_s=120)
     for node_index, fault in ((1, "crash"), (2, "refusal")):
@@ -143,11 +143,16 @@ def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_p
         cluster.environment["NODE_FAULT"] = fault
         cluster.start_nodes()
 
+    faulty_client = parareal.Client(cluster.make_client(1).config_path, retry_timeout_s=0)
+    with pytest.raises(parareal.ClusterUnavailableError, match=r"node-1 cannot .* signal 9"):
+        faulty_client.submit_job(job)
+
     def queue_run(step_index):
         keys = {"predecessor_run_id": first_runs[step_index].run_id, "first_step": step_index}
         return client.submit_job(job | keys | {"awaits_predecessor": True})
 
     for run in [queue_run(12) for _ in range(6)]:
         run.wait_until_complete(timeout_s=120)
-    with pytest.raises(parareal.RunFailedError, match="invalid_continuation"):
-        queue_run(13).wait_until_complete(timeout_s=120)
+    for run in (queue_run(13), queue_run(14)):
+        with pytest.raises(parareal.RunFailedError, match="invalid_continuation"):
+            run.wait_until_complete(timeout_s=120)

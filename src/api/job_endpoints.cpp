@@ -88,13 +88,12 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
                             respond](const std::vector<pb::Job>& jobs) {
     submit_complete_job(service, request_id, model, jobs.front(), respond);
   };
-  const auto handle_bound = [&service, job = *job, respond, handle_jobs](double inherited_bound) {
-    pb::Job bounded_job = job;
-    if (!job.predecessor_run_id().empty()) bounded_job.set_inherited_error_bound(inherited_bound);
+  const auto handle_job = [&service, respond, handle_jobs](const pb::Job& bounded_job) {
     service.validator.complete_jobs({bounded_job},
                                     forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
   };
-  read_inherited_error_bound(service.backend, *job, forward_errors<double>(respond, handle_bound));
+  set_inherited_error_bound(service.backend, request_id, *job,
+                            forward_errors<pb::Job>(respond, handle_job));
   return {};
 }
 

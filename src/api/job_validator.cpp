@@ -1,6 +1,8 @@
 #include "api/job_validator.h"
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 
 #include "api/limits.h"
 #include "api/node_client.h"
@@ -31,18 +33,16 @@ Error attribute_validation_error(const Error& error, const std::string& model_na
       std::ranges::find(cluster.members(), cluster.answering_node_name(), &pb::MemberStatus::name);
   if (self == cluster.members().end()) return error;
   const bool is_exhausted = error.code == ErrorCode::kResourceExhausted;
-  // The kernel enforces a cgroup's memory limit with SIGKILL.
-  const bool may_need_memory =
-      is_exhausted || error.message.find("died of signal 9 ") != std::string::npos;
   const auto has_model = [&](const pb::MemberStatus& member) {
     return std::ranges::any_of(member.models(), [&](const std::string& model_id) {
       return model_id.starts_with(model_name + '@');
     });
   };
   const auto is_better = [&](const pb::MemberStatus& member) {
-    return member.is_alive() && member.model_faults().empty() &&
+    return &member != &*self && member.is_alive() && member.model_faults().empty() &&
            (!self->model_faults().empty() || (has_model(member) && !has_model(*self)) ||
-            (may_need_memory && member.memory_bytes() > 1.1 * self->memory_bytes()));
+            is_worker_killed(error) ||
+            (is_exhausted && member.memory_bytes() > 1.1 * self->memory_bytes()));
   };
   if (std::ranges::any_of(cluster.members(), is_better)) {
     return make_error(ErrorCode::kUnavailable, "node {} cannot validate the job: {}", self->name(),
@@ -108,6 +108,13 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch, Result<pb:
     }
   }
   start_validations();
+}
+
+bool is_worker_killed(const Error& error) {
+  return std::ranges::any_of(std::array{SIGKILL, SIGTERM}, [&](int signal_number) {
+    return error.message.find(fmt::format("died of signal {} ", signal_number)) !=
+           std::string::npos;
+  });
 }
 
 Error add_job_index(const Error& error, size_t job_index, size_t job_count) {

@@ -34,6 +34,9 @@ class JobValidator {
   size_t running_count_ = 0;
 };
 
+// Whether the validation worker died of a signal that usually comes from outside the job.
+bool is_worker_killed(const Error& error);
+
 // Prefixes the message with the job's index if there are several jobs.
 Error add_job_index(const Error& error, size_t job_index, size_t job_count);
 

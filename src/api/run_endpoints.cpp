@@ -65,12 +65,13 @@ json format_run_list(const pb::ClientResponse& list, const WorkloadForecast& for
 // Derives the inherited error of a continuation that was stored without it.
 void describe_job(Backend& backend, const pb::Job& job, const Callback<json>& callback) {
   if (job.has_inherited_error_bound()) return callback(format_job_details(job));
-  read_inherited_error_bound(backend, job,
-                             [job = job, callback](const Result<double>& bound) mutable {
-                               if (!bound) return callback(bound.error());
-                               if (*bound > 0) job.set_inherited_error_bound(*bound);
-                               callback(format_job_details(job));
-                             });
+  read_inherited_error_bound(
+      backend, job, [job = job, callback](const Result<std::optional<double>>& bound) mutable {
+        if (!bound) return callback(bound.error());
+        if (const double value = bound->value_or(0); value > 0)
+          job.set_inherited_error_bound(value);
+        callback(format_job_details(job));
+      });
 }
 
 struct SlicePoll {

@@ -106,10 +106,11 @@ void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
   if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
   const Result<pb::Job> job = resolve_initial_state(run.job(), predecessor);
   if (!job) return fail_run(run.run_id(), "invalid_continuation", job.error().message);
-  const auto handle_bound = [this, run_id = run.run_id(), job = *job](const Result<double>& bound) {
+  const auto handle_bound = [this, run_id = run.run_id(),
+                             job = *job](const Result<std::optional<double>>& bound) {
     if (!bound) return end_attempt(run_id);
     pb::Job bounded_job = job;
-    bounded_job.set_inherited_error_bound(*bound);
+    bounded_job.set_inherited_error_bound(bound->value_or(0));
     fetch_inputs(run_id, bounded_job, /*input_index=*/0);
   };
   api::read_inherited_error_bound(backend_, *job, handle_bound);
@@ -149,7 +150,9 @@ void ContinuationStarter::handle_validation(const std::string& run_id,
 
 void ContinuationStarter::decline_run(const std::string& run_id, const Error& error) {
   pb::ClientRequest request;
-  if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted) {
+  // A job whose workers are killed on every node must not stay queued.
+  if (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kResourceExhausted ||
+      api::is_worker_killed(error)) {
     request.mutable_dequeue_run()->set_refusal(error.message);
   } else {
     request.mutable_dequeue_run()->set_node_fault(error.message);

@@ -33,7 +33,6 @@ constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);
 // Parameters are stored as doubles, which hold every integer up to this one.
 constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
 constexpr int kMaxSlotCount = 1'000'000;
-constexpr double kDefaultTolerance = 1e-3;
 constexpr double kMinVariableTolerance = 1e-30;
 constexpr double kMaxTolerance = 1e30;
 constexpr double kMinRetentionDays = 1e-6;

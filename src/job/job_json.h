@@ -10,6 +10,8 @@
 
 namespace parareal {
 
+inline constexpr double kDefaultTolerance = 1e-3;
+
 // Applies the defaults. The problem is not yet complete: the model has not seen its keys. Fails
 // with kInvalidArgument and a message that names the key, its value and the allowed range.
 Result<pb::Job> parse_job(const nlohmann::json& document);

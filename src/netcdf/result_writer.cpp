@@ -77,6 +77,10 @@ std::string format_cell_methods(const ResultDescription& description) {
   if (description.series != Series::kMeans)
     return description.series == Series::kStates ? "" : "time: point";
   const pb::OutputInterval& sampling = description.problem.output_request().sampling();
+  for (const EarlierRun& run : description.earlier_runs) {
+    if (format_interval(run.problem.output_request().sampling()) != format_interval(sampling))
+      return "time: mean (sampling differs between the runs)";
+  }
   // UDUNITS has no step, and its month and year are not those of the calendar.
   const bool has_cf_unit = sampling.unit() == pb::OutputInterval::UNIT_HOUR ||
                            sampling.unit() == pb::OutputInterval::UNIT_DAY;

@@ -39,6 +39,7 @@ Result<Continuation> read_state_file(const json& source,
   }
   Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}, {}};
   std::memcpy(start.state.data(), bytes->data(), bytes->size());
+  start.bound = read_state_bound({path, step_index, compute_digest(start.state)});
   return start;
 }
 
@@ -67,8 +68,30 @@ Result<Continuation> download_final_state(const RemoteRun& run) {
       compute_total_error_bounds(problem, earlier_job->job.inherited_error_bound(),
                                  list_certificates(*slices))
           .back();
+  StateBound bound{error_bound, problem};
   return Continuation{step_index, *std::move(state), *std::move(earlier_job), run.get_id(),
-                      error_bound};
+                      std::move(bound)};
+}
+
+// Loosens neither the default of `tolerance` nor a value that `document` gives.
+void inherit_tolerances(const pb::Problem& earlier, json& document) {
+  if (!document.contains("tolerances")) {
+    const json given_tolerance = document.value("tolerance", json());
+    for (const pb::VariableTolerance& variable : earlier.variable_tolerances()) {
+      if (!given_tolerance.is_number() || variable.tolerance() < given_tolerance.get<double>())
+        document["tolerances"][variable.name()] = variable.tolerance();
+    }
+  }
+  document.emplace("tolerance", std::min(earlier.tolerance(), kDefaultTolerance));
+}
+
+Result<void> inherit_error_bound(const StateBound& bound, json& document) {
+  const Result<pb::Job> job = parse_job(document);
+  RETURN_IF_ERROR(job);
+  document["inherited_error_bound"] =
+      std::max(job->inherited_error_bound(),
+               convert_error_bound(bound.error_bound, bound.problem, job->problem()));
+  return {};
 }
 
 // A table with `means` or `snapshots` is complete. Any other overrides single keys.
@@ -125,17 +148,13 @@ Result<void> apply_continuation(Continuation continuation, json& document, Loade
     document["model"]["inputs"][kInitialStateInputName] =
         job.add_array(shape, std::move(continuation.state));
   }
-  if (!continuation.earlier_job) return {};
-  document["predecessor_run_id"] = continuation.run_id;
-  inherit_output(continuation.earlier_job->job, document);
-  RETURN_IF_ERROR(inherit_model(*continuation.earlier_job, document, job));
-  const Result<pb::Job> later_job = parse_job(document);
-  RETURN_IF_ERROR(later_job);
-  document["inherited_error_bound"] =
-      std::max(later_job->inherited_error_bound(),
-               convert_error_bound(continuation.error_bound,
-                                   continuation.earlier_job->get_problem(), later_job->problem()));
-  return {};
+  if (continuation.earlier_job) {
+    document["predecessor_run_id"] = continuation.run_id;
+    inherit_tolerances(continuation.earlier_job->get_problem(), document);
+    inherit_output(continuation.earlier_job->job, document);
+    RETURN_IF_ERROR(inherit_model(*std::move(continuation.earlier_job), document, job));
+  }
+  return continuation.bound ? inherit_error_bound(*continuation.bound, document) : Result<void>();
 }
 
 Result<void> require_initial_state(const LoadedJob& job, std::string_view operation) {

@@ -6,6 +6,7 @@
 
 #include "cli/client/connection.h"
 #include "cli/jobs/loaded_job.h"
+#include "cli/jobs/state_file_bound.h"
 
 namespace parareal::cli {
 
@@ -14,7 +15,7 @@ struct Continuation {
   std::vector<double> state;             // Empty if the earlier run is still active.
   std::optional<LoadedJob> earlier_job;  // Absent for a state file.
   std::string run_id;                    // Empty for a state file.
-  double error_bound = 0;                // Of `state`, in the earlier job's norm.
+  std::optional<StateBound> bound{};     // Of `state`, if it is known.
 };
 
 // Empty if `document` has no `continue_from`. A path is relative to `job_directory`. Adds the
@@ -24,9 +25,9 @@ Result<std::optional<Continuation>> read_continuation(nlohmann::json& document,
                                                       Connection& connection);
 
 // Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model]
-// keys, inputs and [output] of the earlier job that `document` lacks. The values of the inputs go
-// to `job`. Without a state, the job inherits the earlier job's initial state until the cluster
-// replaces it.
+// keys, inputs, tolerances and [output] of the earlier job that `document` lacks. The values of the
+// inputs go to `job`. Without a state, the job inherits the earlier job's initial state until the
+// cluster replaces it.
 Result<void> apply_continuation(Continuation continuation, nlohmann::json& document,
                                 LoadedJob& job);
 

@@ -7,6 +7,7 @@
 #include <limits>
 #include <random>
 
+#include "job/initial_error.h"
 #include "job/job_json.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
@@ -80,7 +81,12 @@ std::vector<double> add_noise(const Perturbation& perturbation, std::span<const 
 void widen_inherited_bound(const pb::Problem& problem, std::span<const double> state,
                            pb::Job& job) {
   const double bound = job.inherited_error_bound();
-  if (bound == 0) return;
+  if (bound == 0) {
+    // The perturbed state is exact if the unperturbed one is.
+    if (problem.first_step_index() > 0 && require_inherited_error_bound(job))
+      job.set_inherited_error_bound(0);
+    return;
+  }
   using Limits = std::numeric_limits<double>;
   const double norm = compute_weighted_distance(problem, state, std::vector<double>(state.size()));
   job.set_inherited_error_bound(

@@ -6,6 +6,7 @@
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "job/certificate_json.h"
+#include "job/initial_error.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
@@ -128,6 +129,8 @@ Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& op
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
+  if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
+    return job.attribute_error(checked.error());
   Result<std::unique_ptr<ModelInstance>> instance = create_model(job);
   RETURN_IF_ERROR(instance);
   const pb::Problem& problem = job.get_problem();

@@ -57,7 +57,7 @@ RawDirectory::~RawDirectory() {
 
 Result<void> RawDirectory::write_file(const std::string& name,
                                       std::span<const double> values) const {
-  return write_uncached_file(staging_path_ / name, std::as_bytes(values));
+  return write_uncached_file(get_staged_path(name), std::as_bytes(values));
 }
 
 Result<void> RawDirectory::commit(const std::string& partial_label) {

@@ -24,6 +24,10 @@ class RawDirectory {
 
   // Thread-safe. The file is fsynced.
   Result<void> write_file(const std::string& name, std::span<const double> values) const;
+  // Valid until `commit`.
+  std::filesystem::path get_staged_path(const std::string& name) const {
+    return staging_path_ / name;
+  }
   // A `partial_label` that is not empty is stored as the file PARTIAL.
   Result<void> commit(const std::string& partial_label);
 

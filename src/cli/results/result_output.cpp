@@ -152,10 +152,11 @@ Result<void> ResultOutput::append(const PreparedState& state) {
   last_slice_index_ = state.slice_index;
   summary_["step_index"] = state.step_index;
   summary_["sha256"] = format_hex(state.digest);
-  if (raw_directory_ && options_.steps.step_index) {
-    summary_["path"] =
-        fs::path(options_.raw_directory) / get_file_name(state.slice_index, state.step_index);
-  }
+  if (!raw_directory_) return {};
+  const std::string name = get_file_name(state.slice_index, state.step_index);
+  raw_files_.emplace(state.slice_index, StateFile{raw_directory_->get_staged_path(name),
+                                                  state.step_index, state.digest});
+  if (options_.steps.step_index) summary_["path"] = fs::path(options_.raw_directory) / name;
   return {};
 }
 
@@ -178,6 +179,9 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
   progress_.reset();
   RETURN_IF_ERROR(finish_netcdf_files(slices));
   if (raw_directory_) {
+    for (const auto& [slice_index, file] : raw_files_) {
+      write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound, raw_problem_);
+    }
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
   }
@@ -192,6 +196,7 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
 }
 
 Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
+  raw_problem_ = source.job.get_problem();
   std::set<std::string> file_names;
   const auto steps_by_slice = list_steps_by_slice(options_.steps, source);
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
+#include "cli/jobs/state_file_bound.h"
 #include "cli/results/raw_directory.h"
 #include "cli/results/series_file.h"
 #include "cli/results/step_selection.h"
@@ -91,6 +92,8 @@ class ResultOutput {
 
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
+  pb::Problem raw_problem_;
+  std::multimap<int, StateFile> raw_files_;  // By slice index.
   std::map<netcdf::Series, SeriesFile> netcdf_files_;
   std::optional<ChainAssembler> assembler_;
   int slice_count_ = 0;

@@ -1,0 +1,42 @@
+#include "cli/jobs/state_file_bound.h"
+
+#include <linux/limits.h>
+#include <sys/xattr.h>
+
+#include "protocol/job.pb.h"
+
+namespace parareal::cli {
+namespace {
+
+constexpr const char* kAttributeName = "user.parareal.error_bound";
+
+}  // namespace
+
+void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem) {
+  pb::Job record;
+  record.set_inherited_error_bound(error_bound);
+  pb::Problem& summary = *record.mutable_problem();
+  summary.set_first_step_index(file.step_index);
+  summary.mutable_model()->add_inputs()->mutable_blob()->set_digest(file.digest);
+  summary.set_tolerance(problem.tolerance());
+  *summary.mutable_variable_tolerances() = problem.variable_tolerances();
+  *summary.mutable_state_variables() = problem.state_variables();
+  const std::string bytes = record.SerializeAsString();
+  setxattr(file.path.c_str(), kAttributeName, bytes.data(), bytes.size(), 0);
+}
+
+std::optional<StateBound> read_state_bound(const StateFile& file) {
+  std::string bytes(XATTR_SIZE_MAX, '\0');
+  const ssize_t size_bytes =
+      getxattr(file.path.c_str(), kAttributeName, bytes.data(), bytes.size());
+  pb::Job record;
+  if (size_bytes < 0 || !record.ParseFromString(bytes.substr(0, size_bytes))) return std::nullopt;
+  const auto& inputs = record.problem().model().inputs();
+  if (record.problem().first_step_index() != file.step_index || inputs.empty() ||
+      inputs[0].blob().digest() != file.digest) {
+    return std::nullopt;
+  }
+  return StateBound{record.inherited_error_bound(), record.problem()};
+}
+
+}  // namespace parareal::cli
