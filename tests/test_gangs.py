@@ -81,16 +81,13 @@ def get_largest_gang_size(cluster, run_id, trace_path):
     return math.ceil(max(sizes, default=1))
 
 
-def find_member_pid(cluster, excluded_pids):
-    """Returns a worker of the cluster that has a member's network thread, or None."""
-    for node in cluster.nodes:
-        for pid in Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text().split():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                thread_names = [
-                    path.read_text() for path in Path(f"/proc/{pid}").glob("task/*/comm")
-                ]
-                if "gang-network\n" in thread_names and int(pid) not in excluded_pids:
-                    return int(pid)
+def find_member_pid(node):
+    """Returns a worker of the node that has a member's network thread, or None."""
+    for pid in Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text().split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            thread_names = [path.read_text() for path in Path(f"/proc/{pid}").glob("task/*/comm")]
+            if "gang-network\n" in thread_names:
+                return int(pid)
     return None
 
 
@@ -118,12 +115,11 @@ def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, 
     cluster = start_cluster(3, "--solve-slots", 2, "--heartbeat-interval-ms", 250)
     job_path = make_job(**GANG_JOB, cost=make_cost(15))
     run_id = cluster.submit(job_path)
-    signalled_pids = []  # A paused member outlives its gang by a second.
-    for slice_count in [2, 8]:
+    # A replacement worker may not be solving yet, so each fault is on its own node.
+    for slice_count, node in zip([2, 8], cluster.nodes, strict=False):
         cluster.wait_for_slices(run_id, slice_count)
         attempt_count = sum_metric(cluster, "gang_attempts_total")
-        signalled_pids.append(wait_until(lambda: find_member_pid(cluster, signalled_pids)))
-        os.kill(signalled_pids[-1], signal_number)
+        os.kill(wait_until(lambda node=node: find_member_pid(node)), signal_number)
         wait_until(lambda count=attempt_count: sum_metric(cluster, "gang_attempts_total") > count)
     assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
 
