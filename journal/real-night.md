@@ -38,7 +38,8 @@ it. In one trace, 8 of its 15 points were the 60 s tasks of the shrunk gangs, wh
 run ended after 23 s; finishing them would have idled 12 slots. We therefore made the urgent run as long as one such
 task. Another 4 points were a defect: at each slice boundary the shares moved briefly from 8 and 8 to 7 and 9, or 6
 and 10, which restarted both gangs. The slot ledger's traces no longer show that. It discards up to half a task
-when a gang grows, so the margin is still small.
+when a gang grows, so the margin is still small. At a9af99d the test failed four of five trials, with 9.4 to 11.5%:
+the urgent run discarded a task after about 13 of its 15 s, which alone is 8 points.
 
 92bf6c0 had turned splitting off in the end-to-end tests' common job, which is otherwise sequential. Reverting it
 would have made every bound 0 again. The tests of the guarantees and of restarts now run both ways, and one more
