@@ -7,7 +7,7 @@ module parareal_model
   public :: parareal_get_tile, parareal_report_work, parareal_reduce_integers
   public :: parareal_exchange_halo, parareal_start_halo_exchange, parareal_finish_halo_exchange
 
-  integer(c_int32_t), parameter, public :: parareal_model_abi_version = 2
+  integer(c_int32_t), parameter, public :: parareal_model_abi_version = 3
   integer, parameter, public :: parareal_max_coarse_solver_count = 8
   integer(c_int32_t), parameter, public :: parareal_fine_solver_index = -1
   integer(c_int), parameter, public :: parareal_reduce_max = 0
@@ -76,7 +76,7 @@ module parareal_model
     type(c_ptr) :: tiles
     real(c_double) :: step_time_s, exchange_latency_s, byte_time_s
     type(c_funptr) :: report_work, start_halo_exchange, finish_halo_exchange
-    type(c_funptr) :: reduce_integers, send_message, receive_message
+    type(c_funptr) :: reduce_integers, send_message, receive_message, poll_halo_exchange
   end type
 
   ! PararealModel.

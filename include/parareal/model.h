@@ -13,8 +13,8 @@
 extern "C" {
 #endif
 
-/* Version 2 appends members to the structures of version 1. The service loads both. */
-#define PARAREAL_MODEL_ABI_VERSION 2
+/* Each version appends members to the structures of the last one. The service loads all. */
+#define PARAREAL_MODEL_ABI_VERSION 3
 #define PARAREAL_MAX_RANK 4
 #define PARAREAL_MAX_COARSE_SOLVER_COUNT 8
 #define PARAREAL_MAX_ACCURACY_LEVEL_COUNT 16
@@ -225,6 +225,10 @@ typedef struct PararealGang {
   int32_t (*send_message)(void* host, int32_t member_index, const void* data, int64_t size_bytes);
   /* Waits for that member's next message, which must have `size_bytes`. */
   int32_t (*receive_message)(void* host, int32_t member_index, void* data, int64_t size_bytes);
+
+  /* Since version 3. Sets `has_arrived` to whether `finish_halo_exchange` would now return without
+   * waiting. The answer depends on timing, and must not affect the result. */
+  int32_t (*poll_halo_exchange)(void* host, const PararealHalo* halo, int32_t* has_arrived);
 } PararealGang;
 
 typedef struct PararealModel {

@@ -6,8 +6,10 @@
 #include <numeric>
 
 #include "gang/hint_estimation.h"
+#include "gang/step_chunker.h"
 #include "gang/tiling_description.h"
 #include "scheme/model/task_execution.h"
+#include "scheme/problem/problem.h"
 #include "scheme/tiling/tile_task_execution.h"
 
 namespace parareal {
@@ -23,8 +25,9 @@ constexpr int64_t kProbeStepCount = 2;
 // A shorter slice would gain less from a deep halo than the calibration costs.
 constexpr int64_t kMinCalibratedStepCount = 16;
 
-// What a member tells the coordinator of its next attempt.
+// What a member has measured in its attempts so far.
 struct MemberHistory {
+  StepChunker chunker;
   GangHints hints;
   double work_per_second = 0;
 
@@ -35,10 +38,15 @@ struct MemberHistory {
   }
 };
 
-pb::Problem make_probe_problem(pb::Problem problem) {
-  problem.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
-  problem.clear_output_plan();
-  return problem;
+// Its slice `slice_index` has the first steps of that slice of `problem`.
+pb::Problem make_probe_problem(const pb::Problem& problem, int slice_index) {
+  pb::Problem probe = problem;
+  probe.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
+  probe.set_first_step_index(problem.first_step_index() +
+                             get_step_range(problem, slice_index).first_step_index -
+                             get_step_range(probe, slice_index).first_step_index);
+  probe.clear_output_plan();
+  return probe;
 }
 
 // Holds the member's tile during one attempt.
@@ -48,7 +56,6 @@ class AttemptSolver final : private GangChannel {
                 TaskMeter& meter, MemberHistory& history, int session_socket)
       : model_(model),
         problem_(problem),
-        probe_problem_(make_probe_problem(problem)),
         attempt_(attempt),
         meter_(meter),
         history_(history),
@@ -102,8 +109,9 @@ class AttemptSolver final : private GangChannel {
     return send_output();
   }
 
-  const pb::Problem& get_problem(const pb::GangControl::Command& command) const {
-    return command.is_probe() ? probe_problem_ : problem_;
+  pb::Problem get_problem(const pb::GangControl::Command& command) const {
+    return command.is_probe() ? make_probe_problem(problem_, command.task().slice_index())
+                              : problem_;
   }
 
   Result<void> set_layout(const pb::GangControl::Command& command) {
@@ -140,7 +148,8 @@ class AttemptSolver final : private GangChannel {
   Result<GangHints> measure_hints(pb::Task task) {
     task.set_kind(pb::TASK_KIND_FINE);
     std::vector<double> state = state_;
-    RETURN_IF_ERROR(execute_tile_task(model_, probe_problem_, task, *gang_, state));
+    RETURN_IF_ERROR(execute_tile_task(model_, make_probe_problem(problem_, task.slice_index()),
+                                      task, *gang_, state));
     return calibrate_hints(*this, member_index_, gang_->get_interface().member_count,
                            meter_.get_measurement());
   }
@@ -160,13 +169,30 @@ class AttemptSolver final : private GangChannel {
                              pb::GangControl::Report& report) {
     const std::span<const double> input = state_;
     TaskOutput output =
-        execute_task(model_, get_problem(command), command.task(), std::span(&input, 1));
+        execute_task(model_, get_problem(command), command.task(), std::span(&input, 1),
+                     std::bind_front(&AttemptSolver::advance_unsplit, this));
     if (output.arrays.empty()) return Error{ErrorCode::kModelFailure, output.result.failure()};
     state_ = std::move(output.arrays[0]);
     if (output.arrays.size() > 1) diagnostics_ = std::move(output.arrays[1]);
     report.set_work(output.result.work());
     for (const pb::Blob& blob : output.result.outputs()) report.add_output_digests(blob.digest());
-    return report_work(output.result.work());
+    return report_work(output.result.work() - meter_.get_measurement().charged_work());
+  }
+
+  // The next attempt may split this solve, and must not wait for its end.
+  Result<void> advance_unsplit(std::span<double> state, int64_t step_index, int64_t step_count) {
+    if (problem_.max_tile_count() <= 1) return model_.advance_fine(state, step_index, step_count);
+    for (const int64_t end_index = step_index + step_count; step_index < end_index;) {
+      const int64_t count = std::min(end_index - step_index, history_.chunker.get_max_step_count());
+      const auto start_time = Clock::now();
+      RETURN_IF_ERROR(model_.advance_fine(state, step_index, count));
+      RETURN_IF_ERROR(report_work(static_cast<double>(count)));
+      history_.chunker.record_call(
+          count, std::chrono::duration<double>(Clock::now() - start_time).count());
+      meter_.count_exchange();
+      step_index += count;
+    }
+    return {};
   }
 
   // The link's copy is the snapshot, so the next command may advance the tile at once.
@@ -203,6 +229,13 @@ class AttemptSolver final : private GangChannel {
     return {};
   }
 
+  Result<bool> has_message(int member_index) override {
+    meter_.start_communication();
+    Result<bool> result = attempt_.has_message(member_index, tag_);
+    meter_.finish_communication();
+    return result;
+  }
+
   Result<void> report_work(double work) override {
     return meter_.charge_work(work,
                               [this](double duration_s) { return attempt_.sleep_for(duration_s); });
@@ -210,7 +243,6 @@ class AttemptSolver final : private GangChannel {
 
   ModelInstance& model_;
   const pb::Problem& problem_;
-  const pb::Problem probe_problem_;
   MemberAttempt& attempt_;
   TaskMeter& meter_;
   MemberHistory& history_;

@@ -25,10 +25,13 @@ class TaskMeter {
   pb::TileMeasurement get_measurement() const;
   pb::TileMeasurement finish_task();
 
-  // The time between `start_communication` and either of the others is not busy time.
+  // The time between `start_communication` and one of the next three is not busy time.
   void start_communication();
+  void finish_communication();
   void finish_send(size_t size_bytes);
   void finish_receive();
+  // Shows progress in the activity.
+  void count_exchange();
 
   // Returns once the cost of all the task's work so far is paid. The CPU time of computation and a
   // timer's overshoot count toward the cost; communication and stalls do not.
@@ -45,8 +48,6 @@ class TaskMeter {
   double get_busy_time_s() const;
   void start_phase(double time_s);
   void finish_phase(double time_s);
-  void finish_communication();
-  void count_exchange();
   // Returns the part of the busy time since the last call in which this thread had the CPU.
   double take_computation_time_s();
 

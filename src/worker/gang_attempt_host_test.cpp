@@ -253,6 +253,21 @@ TEST_F(GangAttemptTest, LaterAttemptReplacesOneInProgress) {
   expect_unsplit_results();
 }
 
+TEST_F(GangAttemptTest, ResizeOpensNoConnectionTwice) {
+  int connection_count = 0;
+  for (const int member_count : {0, 1, 1}) {
+    add_node(member_count).intercept_socket = [&connection_count](FileDescriptor socket) {
+      ++connection_count;
+      return socket;
+    };
+  }
+  for (int index = 0; index < 3; ++index) {
+    solve_first_slice();
+    std::ranges::reverse(members_);
+  }
+  EXPECT_EQ(connection_count, 3);
+}
+
 TEST_F(GangAttemptTest, StoppedWorkersReturnToThePool) {
   GangTestNode& node = add_node(2);
   solve_first_slice();

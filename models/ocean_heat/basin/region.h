@@ -44,4 +44,14 @@ inline Region expand_region(const Region& region, int distance, const Region& bo
           move_begin(region.y_begin, bounds.y_begin), move_end(region.y_end, bounds.y_end)};
 }
 
+// Calls visit(x_begin, x_end) for the parts of a row of `outer` that are not in `inner`. They may
+// be empty.
+template <typename Visitor>
+void visit_row_difference(int y_index, const Region& outer, const Region& inner,
+                          const Visitor& visit) {
+  if (inner.is_empty() || !inner.has_row(y_index)) return visit(outer.x_begin, outer.x_end);
+  visit(outer.x_begin, inner.x_begin);
+  visit(inner.x_end, outer.x_end);
+}
+
 }  // namespace parareal::ocean_heat

@@ -6,6 +6,7 @@
 
 #include "ocean_heat/tiling/boundary_values.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
+#include "ocean_heat/tiling/ring_schedule.h"
 
 namespace parareal::ocean_heat {
 
@@ -41,36 +42,56 @@ template <typename TimeFunction, typename Kernel>
 void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
                            int64_t step_count, double duration_s, const TimeFunction& get_time_s,
                            const Kernel& run_span) {
-  ExchangeCycle cycle = choose_cycle(gang);
+  const ExchangeCycle cycle = choose_cycle(gang);
   const Subdomain& subdomain =
       prepare_subdomain(gang.get_tile(), cycle.step_count, first_step_index);
   const BasinView view = subdomain.get_view();
   subdomain.load_field(tile_state, current_.data());
   const double step_ratio = duration_s / basin_.step_duration_s;
-  static_assert(kMaxHaloDepth <= kRetainedForcingRecordCount / 2);
-  std::array<Step, kMaxHaloDepth> steps;
-  for (int64_t first_index = 0; first_index < step_count && !gang.is_abandoned();
-       first_index += cycle.step_count) {
-    cycle.step_count =
+  const auto get_step_input = [&](int64_t index) {
+    return HaloField{(index % 2 == 0 ? current_ : next_).data(), 0, basin_.grid.nz};
+  };
+  const auto make_step = [&](int64_t index) {
+    return Step{get_step_input(index).values, get_step_input(index + 1).values, duration_s,
+                basin_.forcing.compute_sample(get_time_s(index))};
+  };
+  const auto compute_span = [&](int64_t index, const Step& step, RowSpan span) {
+    const double cost = run_span(view, step, span);
+    write_boundary_values(
+        subdomain, get_step_input(index + 1), span,
+        static_cast<double>(first_step_index) + static_cast<double>(index + 1) * step_ratio);
+    return cost;
+  };
+  const auto compute_spans = [&](int64_t index, std::span<const RowSpan> spans) {
+    const Step step = make_step(index);
+    double cost = 0;
+    for (const RowSpan span : spans) cost += compute_span(index, step, span);
+    return cost;
+  };
+  const auto run_cycle = [&](int64_t first_index) {
+    const int count =
         static_cast<int>(std::min<int64_t>(cycle.step_count, step_count - first_index));
-    const HaloField input{current_.data(), 0, basin_.grid.nz};
-    for (int index = 0; index < cycle.step_count; ++index) {
-      steps[index] = {current_.data(), next_.data(), duration_s,
-                      basin_.forcing.compute_sample(get_time_s(first_index + index))};
-      current_.swap(next_);
+    static_assert(kMaxHaloDepth <= kRetainedForcingRecordCount / 2);
+    std::array<Step, kMaxHaloDepth> steps;
+    for (int index = 0; index < count; ++index) steps[index] = make_step(first_index + index);
+    const HaloField input = get_step_input(first_index);
+    run_exchange_cycle(gang, subdomain, {count, cycle.overlaps_exchange}, {&input, 1},
+                       [&](const CyclePhase& phase) {
+                         double cost = 0;
+                         phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
+                           cost += compute_span(first_index + index, steps[index], span);
+                         });
+                         return cost;
+                       });
+  };
+  if (cycle.prefers_rings) {
+    run_ring_schedule(gang, subdomain, step_count, {get_step_input, compute_spans});
+  } else {
+    for (int64_t index = 0; index < step_count && !gang.is_abandoned(); index += cycle.step_count) {
+      run_cycle(index);
     }
-    run_exchange_cycle(gang, subdomain, cycle, {&input, 1}, [&](const CyclePhase& phase) {
-      double cost = 0;
-      phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
-        cost += run_span(view, steps[index], span);
-        write_boundary_values(subdomain, {steps[index].output, 0, basin_.grid.nz}, span,
-                              static_cast<double>(first_step_index) +
-                                  static_cast<double>(first_index + index + 1) * step_ratio);
-      });
-      return cost;
-    });
   }
-  subdomain.store_field(current_.data(), tile_state);
+  subdomain.store_field(get_step_input(step_count).values, tile_state);
 }
 
 void Integrator::advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,

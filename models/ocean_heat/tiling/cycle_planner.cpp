@@ -13,6 +13,8 @@ constexpr double kLaneTimeS = 1e-9;
 // A tile that exceeds the core's cache is read from memory once per cycle, not once per step.
 constexpr double kCachedCellCount = 30000;
 constexpr double kMemoryTimePerCellS = 0.7e-9;
+// A ring's east and west sides fill one lane of each vector, which only costly cells can afford.
+constexpr double kMinRingCellTimeS = 50 * kLaneTimeS;
 constexpr int kMaxSampledTileCount = 32;
 
 }  // namespace
@@ -86,8 +88,9 @@ ExchangeCycle CyclePlanner::choose_cycle(const PararealGang& gang) const {
   }
   const bool overlaps = std::ranges::min(times.overlapped) <= std::ranges::min(times.sequential);
   const auto& step_times = overlaps ? times.overlapped : times.sequential;
-  return {static_cast<int>(std::ranges::min_element(step_times) - step_times.begin()) + 1,
-          overlaps};
+  const int depth = static_cast<int>(std::ranges::min_element(step_times) - step_times.begin()) + 1;
+  return {depth, overlaps,
+          depth == 1 && gang.step_time_s >= kMinRingCellTimeS * count_wet_cells(bounds_)};
 }
 
 }  // namespace parareal::ocean_heat

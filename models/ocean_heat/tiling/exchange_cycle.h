@@ -54,14 +54,11 @@ class CyclePhase {
       x_end = std::min(x_end, span.x_end);
       if (x_begin < x_end) visit(step_index, RowSpan{span.y_index, x_begin, x_end});
     };
-    const bool has_interior = !interior.is_empty() && interior.has_row(span.y_index);
-    if (part_ == Part::kInterior) {
-      if (has_interior) visit_range(interior.x_begin, interior.x_end);
-    } else if (part_ == Part::kRim && has_interior) {
-      visit_range(outer.x_begin, interior.x_begin);
-      visit_range(interior.x_end, outer.x_end);
-    } else {
-      visit_range(outer.x_begin, outer.x_end);
+    if (part_ != Part::kInterior) {
+      visit_row_difference(span.y_index, outer, part_ == Part::kRim ? interior : Region{},
+                           visit_range);
+    } else if (interior.has_row(span.y_index)) {
+      visit_range(interior.x_begin, interior.x_end);
     }
   }
 
@@ -76,6 +73,8 @@ struct ExchangeCycle {
   int step_count = 1;
   // Whether the interior is computed during the exchange. Members may differ in it.
   bool overlaps_exchange = true;
+  // Whether run_ring_schedule should replace these cycles, which then have one step.
+  bool prefers_rings = false;
 };
 
 // Exchanges the halos of `fields`, the inputs of the cycle's first step, and calls

@@ -23,6 +23,12 @@ void Gang::start_exchange(const PararealHalo& halo) {
   if (is_split()) call_service(&PararealGang::start_halo_exchange, &halo);
 }
 
+bool Gang::poll_exchange(const PararealHalo& halo) {
+  int32_t has_arrived = 1;
+  if (is_split()) call_service(&PararealGang::poll_halo_exchange, &halo, &has_arrived);
+  return has_arrived != 0 || is_abandoned_;
+}
+
 void Gang::finish_exchange(const PararealHalo& halo) {
   if (is_split()) call_service(&PararealGang::finish_halo_exchange, &halo);
 }

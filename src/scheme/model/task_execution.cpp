@@ -24,8 +24,13 @@ State copy_state(std::span<const double> values) { return {values.begin(), value
 class TaskExecution {
  public:
   TaskExecution(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
-                std::span<const std::span<const double>> inputs)
-      : model_(model), problem_(problem), task_(task), inputs_(inputs) {}
+                std::span<const std::span<const double>> inputs, const StepFunction& advance_fine)
+      : model_(model),
+        problem_(problem),
+        task_(task),
+        inputs_(inputs),
+        advance_fine_(advance_fine ? advance_fine
+                                   : std::bind_front(&ModelInstance::advance_fine, &model)) {}
 
   TaskOutput run() && {
     if (const Result<void> status = dispatch(); !status) {
@@ -79,8 +84,7 @@ class TaskExecution {
     State state = copy_state(inputs_[0]);
     add_work(static_cast<double>(steps.step_count));
     Result<State> diagnostics =
-        advance_and_sample(problem_, task_.slice_index(), state,
-                           std::bind_front(&ModelInstance::advance_fine, &model_));
+        advance_and_sample(problem_, task_.slice_index(), state, advance_fine_);
     RETURN_IF_ERROR(diagnostics);
     RETURN_IF_ERROR(add_output(std::move(state), "the output of advance_fine"));
     if (!diagnostics->empty()) output_.arrays.push_back(*std::move(diagnostics));
@@ -253,14 +257,16 @@ class TaskExecution {
   const pb::Problem& problem_;
   const pb::Task& task_;
   std::span<const std::span<const double>> inputs_;
+  const StepFunction advance_fine_;
   TaskOutput output_;
 };
 
 }  // namespace
 
 TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
-                        std::span<const std::span<const double>> inputs) {
-  return TaskExecution(model, problem, task, inputs).run();
+                        std::span<const std::span<const double>> inputs,
+                        const StepFunction& advance_fine) {
+  return TaskExecution(model, problem, task, inputs, advance_fine).run();
 }
 
 Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task) {

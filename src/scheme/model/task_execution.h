@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "scheme/model/model_instance.h"
+#include "scheme/output/sampling.h"
 #include "scheme/problem/task.h"
 #include "scheme/scheme.pb.h"
 
@@ -17,9 +18,10 @@ struct TaskOutput {
 };
 
 // `inputs[i]` holds the values of task.inputs(i). A model error, a non-finite or out-of-range state
-// and a malformed task all give a failed value.
+// and a malformed task all give a failed value. `advance_fine`, if set, replaces the model's.
 TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
-                        std::span<const std::span<const double>> inputs);
+                        std::span<const std::span<const double>> inputs,
+                        const StepFunction& advance_fine = nullptr);
 
 // The checks that a whole solve and a tile's solve share.
 Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task);

@@ -52,21 +52,18 @@ class ThreadChannel final : public GangChannel {
     return {};
   }
 
+  // In modeled time, so that the answer does not depend on the threads' speeds.
+  Result<bool> has_message(int member_index) override {
+    std::unique_lock lock(shared_.mutex);
+    RETURN_IF_ERROR(wait_for_message(member_index, lock));
+    const std::deque<Message>& messages = get_messages(member_index);
+    return messages.empty() || messages.front().arrival_time_s <= counters_.modeled_time_s;
+  }
+
   Result<void> receive(int member_index, std::span<std::byte> data) override {
     std::unique_lock lock(shared_.mutex);
-    Member& receiver = shared_.members[member_index_];
-    std::deque<Message>& messages = receiver.messages_by_sender[member_index];
-    if (messages.empty()) {
-      for (int index = member_index; index >= 0; index = shared_.members[index].awaited_index) {
-        if (index != member_index_) continue;
-        return make_error(ErrorCode::kModelFailure,
-                          "deadlock: members {} and {} wait for each other", member_index_,
-                          member_index);
-      }
-      receiver.awaited_index = member_index;
-    }
-    receiver.changed.wait(
-        lock, [&] { return !messages.empty() || shared_.members[member_index].has_ended; });
+    RETURN_IF_ERROR(wait_for_message(member_index, lock));
+    std::deque<Message>& messages = get_messages(member_index);
     if (messages.empty() || messages.front().data.size() != data.size()) {
       return make_error(ErrorCode::kModelFailure,
                         "member {} expected a message of {} bytes from member {}", member_index_,
@@ -96,6 +93,28 @@ class ThreadChannel final : public GangChannel {
   }
 
  private:
+  std::deque<Message>& get_messages(int sender_index) {
+    return shared_.members[member_index_].messages_by_sender[sender_index];
+  }
+
+  // Also returns once that member has ended.
+  Result<void> wait_for_message(int member_index, std::unique_lock<std::mutex>& lock) {
+    Member& receiver = shared_.members[member_index_];
+    std::deque<Message>& messages = get_messages(member_index);
+    if (messages.empty()) {
+      for (int index = member_index; index >= 0; index = shared_.members[index].awaited_index) {
+        if (index != member_index_) continue;
+        return make_error(ErrorCode::kModelFailure,
+                          "deadlock: members {} and {} wait for each other", member_index_,
+                          member_index);
+      }
+      receiver.awaited_index = member_index;
+    }
+    receiver.changed.wait(
+        lock, [&] { return !messages.empty() || shared_.members[member_index].has_ended; });
+    return {};
+  }
+
   SharedState& shared_;
   int member_index_;
   GangHints hints_;

@@ -18,6 +18,8 @@ class GangChannel {
   virtual Result<void> send(int member_index, std::span<const std::byte> data) = 0;
   // Waits for that member's next message, and fails unless it has the size of `data`.
   virtual Result<void> receive(int member_index, std::span<std::byte> data) = 0;
+  // Whether `receive` would return without waiting. A wrong answer costs only time.
+  virtual Result<bool> has_message(int /*member_index*/) { return true; }
   // The member has just computed `work` >= 0 fine steps of the whole state.
   virtual Result<void> report_work(double work) = 0;
 };

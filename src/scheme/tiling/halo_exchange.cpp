@@ -42,6 +42,12 @@ Result<void> validate_halo(const PararealHalo& halo) {
                     halo.outer_count, halo.inner_count);
 }
 
+Error make_mismatch_error() {
+  return make_error(ErrorCode::kModelFailure,
+                    "the halo of poll_halo_exchange or finish_halo_exchange differs from that of "
+                    "the oldest unfinished start_halo_exchange");
+}
+
 }  // namespace
 
 HaloExchange::HaloExchange(GangChannel& channel, std::span<const PararealTile> tiles,
@@ -71,16 +77,26 @@ Result<void> HaloExchange::start(const PararealHalo& halo) {
   return {};
 }
 
-Result<void> HaloExchange::finish(const PararealHalo& halo) {
+Result<void> HaloExchange::check_oldest_exchange(const PararealHalo& halo) {
   RETURN_IF_ERROR(validate_halo(halo));
-  const auto make_mismatch_error = [] {
-    return make_error(ErrorCode::kModelFailure,
-                      "the halo of finish_halo_exchange differs from that of the oldest "
-                      "unfinished start_halo_exchange");
-  };
-  if (!is_pending() || pending_exchanges_.front().plan != &get_plan(halo)) {
-    return make_mismatch_error();
+  if (is_pending() && pending_exchanges_.front().plan == &get_plan(halo)) return {};
+  return make_mismatch_error();
+}
+
+Result<bool> HaloExchange::has_arrived(const PararealHalo& halo) {
+  RETURN_IF_ERROR(check_oldest_exchange(halo));
+  for (const Transfer& transfer : pending_exchanges_.front().plan->incoming) {
+    if (transfer.peer_index == member_index_) continue;
+    RETURN_IF_ERROR(resize_buffer(halo, transfer));
+    if (buffer_.empty()) continue;
+    Result<bool> has_message = channel_.has_message(transfer.peer_index);
+    if (!has_message || !*has_message) return has_message;
   }
+  return true;
+}
+
+Result<void> HaloExchange::finish(const PararealHalo& halo) {
+  RETURN_IF_ERROR(check_oldest_exchange(halo));
   const PendingExchange exchange = std::move(pending_exchanges_.front());
   pending_exchanges_.pop_front();
   for (const Transfer& transfer : exchange.plan->incoming) {

@@ -21,6 +21,8 @@ class HaloExchange {
 
   Result<void> start(const PararealHalo& halo);
   Result<void> finish(const PararealHalo& halo);
+  // Whether `finish` would return without waiting.
+  Result<bool> has_arrived(const PararealHalo& halo);
   bool is_pending() const { return !pending_exchanges_.empty(); }
 
  private:
@@ -39,6 +41,7 @@ class HaloExchange {
     std::vector<double> own_message;  // Where a periodic halo wraps around to the member's tile.
   };
 
+  Result<void> check_oldest_exchange(const PararealHalo& halo);
   const Plan& get_plan(const PararealHalo& halo);
   Transfer plan_transfer(const PararealHalo& halo, int sender_index, int receiver_index) const;
   Result<void> resize_buffer(const PararealHalo& halo, const Transfer& transfer);

@@ -30,6 +30,7 @@ TileGang::TileGang(GangChannel& channel, std::vector<PararealTile> tiles, int me
   interface_.reduce_integers = call_member<&TileGang::reduce_values>;
   interface_.send_message = call_member<&TileGang::send_message>;
   interface_.receive_message = call_member<&TileGang::receive_message>;
+  interface_.poll_halo_exchange = call_member<&TileGang::poll_halo_exchange>;
 }
 
 void TileGang::set_hints(const GangHints& hints) {
@@ -48,6 +49,13 @@ Result<void> TileGang::report_work(double work) {
   if (std::isfinite(work) && work >= 0) return channel_.report_work(work);
   return make_error(ErrorCode::kModelFailure,
                     "report_work got work={}; expected a finite number >= 0", work);
+}
+
+Result<void> TileGang::poll_halo_exchange(const PararealHalo* halo, int32_t* has_arrived) {
+  const Result<bool> result = halos_.has_arrived(*halo);
+  RETURN_IF_ERROR(result);
+  *has_arrived = *result ? 1 : 0;
+  return {};
 }
 
 Result<void> TileGang::reduce_values(PararealReduction reduction, int64_t* values, int32_t count) {

@@ -41,6 +41,7 @@ class TileGang {
   Result<void> report_work(double work);
   Result<void> start_halo_exchange(const PararealHalo* halo) { return halos_.start(*halo); }
   Result<void> finish_halo_exchange(const PararealHalo* halo) { return halos_.finish(*halo); }
+  Result<void> poll_halo_exchange(const PararealHalo* halo, int32_t* has_arrived);
   Result<void> reduce_values(PararealReduction reduction, int64_t* values, int32_t count);
   Result<void> send_message(int32_t member_index, const void* data, int64_t size_bytes);
   Result<void> receive_message(int32_t member_index, void* data, int64_t size_bytes);
