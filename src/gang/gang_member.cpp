@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "gang/core/split_checker.h"
 #include "gang/hint_estimation.h"
 #include "gang/step_chunker.h"
 #include "gang/tiling_description.h"
@@ -20,8 +21,6 @@ using Clock = std::chrono::steady_clock;
 // The default of 50 us would delay every halo that follows a sleep.
 constexpr unsigned long kTimerSlackNs = 1000;
 
-// The second step uses a halo that the first has changed.
-constexpr int64_t kProbeStepCount = 2;
 // A shorter slice would gain less from a deep halo than the calibration costs.
 constexpr int64_t kMinCalibratedStepCount = 16;
 

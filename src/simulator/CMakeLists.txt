@@ -2,7 +2,7 @@ if(NOT PARAREAL_BUILD_TESTS)
   return()
 endif()
 
-parareal_add_component(simulator DEPENDS parareal_protocol parareal_standard_cases parareal_forecast parareal_ocean_heat
+parareal_add_component(simulator DEPENDS parareal_gang_core parareal_standard_cases parareal_forecast parareal_ocean_heat
                                          protobuf::libprotobuf TEST_SHARD_COUNT 16)
 
 # The protocol's messages have no reflection, so the event log reads their descriptors from a file.

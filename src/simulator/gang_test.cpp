@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "common/run_id.h"
+#include "gang/core/test_costs.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -41,11 +42,47 @@ TEST(GangTest, SequentialRunUsesEveryIdleSlot) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+Duration time_model(const ModelCosts& costs) {
+  Scenario scenario(make_sequential_options());
+  scenario.get_cluster().set_model_costs(scenario.get_job().name(), costs);
+  scenario.submit_job();
+  const Duration duration = get_duration(scenario.wait_until_complete());
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::gang_failure_total), 0);
+  const pb::ClientResponse response =
+      scenario.get_cluster().execute_request(make_cluster_request());
+  for (const pb::MemberStatus& member : response.cluster().members()) {
+    EXPECT_TRUE(member.model_faults().empty()) << member.name();
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+  return duration;
+}
+
+TEST(GangTest, CostlyCornerIsSolvedSixTimesAsFastAsSerially) {
+  EXPECT_LT(time_model({.get_column_cost = get_corner_cost}), kSliceCount * kSolveDuration / 6);
+}
+
+TEST(GangTest, CostThatVariesInSpaceAndTimeAddsLittle) {
+  // From 1 to 10 and back, twice, over its mean.
+  const auto get_slice_factor = [](int index) {
+    return (10 - 9.0 / 8 * std::abs(index % 16 - 8)) / 5.5;
+  };
+  EXPECT_LT(time_model({[](double y, double x) { return 1 + 3 * y * x; }, get_slice_factor}),
+            1.05 * time_model({}));
+}
+
+TEST(GangTest, SlowCreationIsPaidOnceByTheInitialStateAndOnceByTheGang) {
+  const Duration delay = time_model({.create_duration = 20s}) - time_model({});
+  EXPECT_GT(delay, 19s);
+  EXPECT_LT(delay, 45s);
+}
+
 TEST(GangTest, JobLimitsTheSizeOfItsGang) {
   Scenario scenario(make_sequential_options());
   pb::Job job = scenario.get_job();
   job.set_max_gang_size(kNodeCount / 4);
-  EXPECT_NEAR(time_second_job(scenario, job) / (1.0 * kIdealDuration), 4, 0.1);
+  // A gang of two solves the references of its three checks on one slot.
+  const Duration duration = time_second_job(scenario, job) - 3 * kSolveDuration / 2;
+  EXPECT_NEAR(duration / (1.0 * kIdealDuration), 4, 0.1);
   EXPECT_EQ(scenario.get_violation(), "");
 }
 

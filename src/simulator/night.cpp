@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <utility>
 
 #include "forecast/forecast.h"
@@ -19,6 +21,21 @@ constexpr int kTimelineLength = 20;
 constexpr double kSamplesPerSolve = 2;
 // The night fails if no run accepts a slice for this many fine solves plus heartbeat intervals.
 constexpr double kStallTimeout = 100;
+
+ModelCosts make_model_costs(const NightOptions& options) {
+  constexpr double kCyclesPerRun = 4;
+  const auto compute_wave = [](double cycle_count) {
+    return (1 - std::cos(2 * std::numbers::pi * cycle_count)) / 2;
+  };
+  return {[ratio = options.space_cost_ratio](double y, double x) {
+            return std::lerp(1.0, ratio, 4 * y * (1 - y) * x * x);
+          },
+          [=, ratio = options.time_cost_ratio, slice_count = options.slice_count](int slice_index) {
+            return std::lerp(1.0, ratio, compute_wave(kCyclesPerRun * slice_index / slice_count)) /
+                   std::midpoint(1.0, ratio);
+          },
+          from_seconds(options.create_s)};
+}
 
 class Night {
  public:
@@ -71,16 +88,20 @@ class Night {
     }
     for (const double speed : speeds) {
       cluster_.add_node(
-          {.machine = {.speed = speed,
-                       .sync_duration = from_seconds(options_.sync_duration_ms * 1e-3),
-                       .blob_byte_cost_s = options_.state_cpu_cost_ms * 1e-3 /
-                                           jobs_[0].problem().state_size_bytes()}});
+          {.machine = {
+               .speed = speed,
+               .sync_duration = from_seconds(options_.sync_duration_ms * 1e-3),
+               .blob_byte_cost_s =
+                   options_.state_cpu_cost_ms * 1e-3 / jobs_[0].problem().state_size_bytes(),
+               .gang_costs = {from_seconds(options_.exchange_ms * 1e-3), options_.wait_share,
+                              from_seconds(options_.link_ms * 1e-3)}}});
     }
   }
 
   void schedule_submission(size_t index) {
     const pb::Job& job = jobs_[index];
     const double delay_s = std::cmp_equal(index, options_.run_count) ? options_.event_time_s : 0;
+    cluster_.set_model_costs(job.name(), make_model_costs(options_));
     result_.runs.push_back({.name = job.name(), .submission_time_s = delay_s});
     loop_.schedule(from_seconds(delay_s), [this, index, &job] {
       cluster_.retry_request(

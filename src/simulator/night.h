@@ -48,6 +48,14 @@ struct NightOptions {
   double sync_duration_ms = 40;
   // For each state that is sent, received or written by a task.
   double state_cpu_cost_ms = 15;
+  // See GangCosts. The defaults fit gangs of one-core machines (journal/gang-coordinator.md).
+  double exchange_ms = 3.5;
+  double wait_share = 0.06;
+  double link_ms = 23;
+  // Of every model: its costliest column and slice over the cheapest, at equal total work.
+  double space_cost_ratio = 1;
+  double time_cost_ratio = 1;
+  double create_s = 0;
 
   uint64_t seed = 0;
   std::string cache_directory = "build/night-recordings";

@@ -36,6 +36,9 @@ class SimulatedCluster {
   void set_split_fault_injector(SplitFaultInjector injector) {
     context_.split_fault_injector = std::move(injector);
   }
+  void set_model_costs(const std::string& job_name, ModelCosts costs) {
+    context_.model_costs[job_name] = std::move(costs);
+  }
   void set_preparation_observer(std::function<void(int node_index)> observer) {
     context_.preparation_observer = std::move(observer);
   }

@@ -1,7 +1,6 @@
-// The gang members and attempts of a SimulatedNode. Results come from the job's ReferenceRun.
+// The gang members and coordinators of a SimulatedNode.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -9,6 +8,8 @@
 
 namespace parareal::simulator {
 
+class SimulatedAttempt;
+struct SimulatedCoordinator;
 class SimulatedNode;
 
 class SimulatedGangs final : public GangEnvironment {
@@ -28,27 +29,26 @@ class SimulatedGangs final : public GangEnvironment {
   void end_gang(GangId gang_id) override;
 
  private:
-  struct Attempt;
-  using AttemptPointer = std::shared_ptr<Attempt>;
+  friend class SimulatedAttempt;
+
   struct Member {
-    std::weak_ptr<Attempt> attempt;
-    bool is_suspended = false;
+    std::string run_id;
+    bool is_ready = false;
+    std::weak_ptr<SimulatedAttempt> attempt{};
+  };
+  struct Gang {
+    std::shared_ptr<SimulatedCoordinator> coordinator;
+    GangAttemptId last_attempt_id = 0;
   };
 
   void kill_member(GangMemberId member_id);
-  void set_suspended(GangMemberId member_id, bool is_suspended);
-  // A member that is dead, paused, or cut off from the leader or its neighbour; -1 if there is
-  // none.
-  int find_silent_member(const Attempt& attempt) const;
-  void watch_attempt(const AttemptPointer& attempt, int silent_count);
-  void start_next_task(const AttemptPointer& attempt);
-  void gather_output(const AttemptPointer& attempt, const pb::TaskResult& result,
-                     const GangTiming& timing);
-  void fail_attempt(const AttemptPointer& attempt, const GangFailure& failure);
 
   SimulatedNode& node_;
   std::map<GangMemberId, Member> members_;
-  std::map<GangAttemptId, AttemptPointer> attempts_;
+  // By run ID: the pooled workers of former members, which have their model.
+  std::map<std::string, int> idle_worker_counts_;
+  std::map<GangId, Gang> gangs_;
+  std::map<GangAttemptId, std::shared_ptr<SimulatedAttempt>> attempts_;
 };
 
 }  // namespace parareal::simulator

@@ -53,6 +53,7 @@ void SimulatedNode::crash(CrashKind kind) {
     queued_batch_ids_.clear();
     active_transfers_.clear();
     gangs_.handle_crash();
+    model_ready_times_.clear();
     processor_.cancel_all_tasks();
     processor_.set_frozen(false);
     disk_.interrupt_writes(loop_.get_random());

@@ -7,6 +7,7 @@
 
 #include "protocol/node.h"
 #include "simulator/history_checker.h"
+#include "simulator/model_costs.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_gangs.h"
 #include "simulator/simulated_network.h"
@@ -41,6 +42,15 @@ struct NodeContext {
   SplitFaultInjector split_fault_injector{};
   // By address, the nodes that have ever had a gang member.
   std::map<std::string, SimulatedGangs*> gang_hosts{};
+  std::map<std::string, ModelCosts> model_costs{};  // By job name.
+};
+
+// Beyond the network's latency and bandwidth.
+struct GangCosts {
+  Duration exchange_duration{};
+  // The share of the slowest tile's time that the members also wait, because their speeds jitter.
+  double wait_share = 0;
+  Duration link_duration{};  // A coordinator opens its links to other nodes one by one.
 };
 
 struct MachineProperties {
@@ -49,6 +59,7 @@ struct MachineProperties {
   Duration sync_duration = std::chrono::milliseconds(4);
   // The processor time for one byte of a blob that is sent, received or written by a task.
   double blob_byte_cost_s = 0;
+  GangCosts gang_costs{};
 };
 
 // The faults of a running machine. The default is a healthy one.
@@ -138,6 +149,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void stop_node(const std::string& reason) override;
 
  private:
+  friend class SimulatedAttempt;
   friend class SimulatedGangs;
 
   struct PendingRequest {
@@ -157,6 +169,11 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   const StoredBlob* read_blob(const Digest& digest);
   void discard_blob(const Digest& digest);
   bool read_task_inputs(const pb::Job& job, const pb::Task& task);
+  const ModelCosts& get_model_costs(const pb::Job& job) const {
+    return context_.model_costs[job.name()];
+  }
+  // Starts the creation unless it has started, and returns the time that it still needs.
+  Duration create_model(const pb::Job& job);
   bool draw_worker_death(const pb::Task& task);
   double get_worker_slowdown() const;
   void finish_task(TaskId task_id, const pb::TaskResult& result);
@@ -174,6 +191,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   std::vector<std::string> member_addresses_;
   SimulatedProcessor processor_;
   SimulatedGangs gangs_{*this};
+  std::map<std::string, Instant> model_ready_times_;  // By job name.
 
   // The monotonic clock read `clock_value_` at the simulated time `clock_set_time_`.
   Instant clock_value_{0};

@@ -4,8 +4,15 @@
 
 namespace parareal::simulator {
 
-// A simulated worker needs no time to create its model.
-void SimulatedNode::prepare_model(const std::shared_ptr<const pb::Job>& /*job*/) {
+Duration SimulatedNode::create_model(const pb::Job& job) {
+  const Instant now = loop_.get_time();
+  const auto entry =
+      model_ready_times_.try_emplace(job.name(), now + get_model_costs(job).create_duration).first;
+  return std::max(entry->second - now, Duration(0));
+}
+
+void SimulatedNode::prepare_model(const std::shared_ptr<const pb::Job>& job) {
+  create_model(*job);
   if (context_.preparation_observer) context_.preparation_observer(index_);
 }
 
@@ -30,7 +37,8 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
                      get_name(), task.slice_index(), run_id, "that has no reference result")) {
     return;
   }
-  double work_s = result->work() * job->step_cost_us() * 1e-6;
+  double work_s = result->work() * job->step_cost_us() * 1e-6 *
+                  get_model_costs(*job).get_slice_factor(task.slice_index());
   if (context_.task_observer) context_.task_observer({index_, run_id, task, work_s, task_id});
   for (const pb::Blob& output : result->outputs()) {
     work_s += output.size_bytes() * properties_.blob_byte_cost_s;
@@ -39,6 +47,7 @@ void SimulatedNode::start_task(TaskId task_id, const std::string& run_id,
   // A worker can also hang in a task that counts no work.
   if (worker_defect_ == WorkerDefect::kHangs) work_s = std::max(work_s, 1e-3);
   work_s *= get_worker_slowdown();
+  work_s += to_seconds(create_model(*job));
   if (draw_worker_death(task)) {
     return processor_.start_task(task_id, work_s * random.draw_fraction(), [=, this] {
       context_.checker.record_worker_death(run_id, index_);

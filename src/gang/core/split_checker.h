@@ -9,6 +9,9 @@
 
 namespace parareal {
 
+// The second step uses a halo that the first has changed.
+inline constexpr int64_t kProbeStepCount = 2;
+
 // In the order in which the solves of one task run.
 enum class SolvePurpose {
   kUnsplitProbe,  // Two layouts could agree with each other and differ from the unsplit solve.

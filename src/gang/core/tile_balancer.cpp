@@ -15,6 +15,7 @@ constexpr double kMinImmediateGain = 0.08;
 constexpr double kNoiseFactor = 1.5;
 // A candidate takes milliseconds to compute, so short solves share one.
 constexpr double kMaxCandidateAgeS = 0.5;
+constexpr double kNegligibleRise = 0.001;
 // A new layout is expected to save this multiple of what it would have saved so far.
 constexpr double kGainHorizon = 3;
 // Timers, page faults and a model's tables for the new layout dominate a shorter probe.
@@ -130,7 +131,11 @@ void TileBalancer::update_candidate(std::span<const double> measured_loads) {
   const double signal_share = imbalance > load_noise ? 1 - load_noise / imbalance : 0;
   std::vector<double> loads;
   for (const double load : measured_loads) loads.push_back(std::pow(load, signal_share));
-  if (std::exchange(measurements_.has_observation, true)) {
+  const std::vector<double>& previous_loads = measurements_.candidate_loads;
+  const bool has_observation = !previous_loads.empty();
+  if (has_observation && find_largest_rise(previous_loads, loads) < kNegligibleRise) return;
+  measurements_.candidate_loads = loads;
+  if (has_observation) {
     estimator_.replace_last_observation(loads);
   } else {
     estimator_.add_observation(layout_->tiles, loads);

@@ -41,11 +41,11 @@ class TileBalancer {
   };
   // Covers the solves on `layout_`, with more weight on recent ones.
   struct Measurements {
-    bool has_observation = false;
     int solve_count = 0;
     std::vector<double> loads{};  // Busy times over their mean.
     std::vector<double> last_loads{};
     std::optional<Candidate> candidate{};
+    std::vector<double> candidate_loads{};  // From which it was computed.
     double candidate_age_s = 0;
     // The cumulative sum of the candidates' gains above kMinRelativeGain, never below 0.
     double missed_gain = 0;
