@@ -226,7 +226,7 @@ const PararealModel& get_model() {
     table.abi_version = PARAREAL_MODEL_ABI_VERSION;
     table.name = "ocean-heat";
     table.version = "7";
-    table.coarse_version = "8";
+    table.coarse_version = "9";
     table.create = create_instance;
     table.destroy = destroy_instance;
     table.write_initial_state = write_initial_state;

@@ -13,6 +13,7 @@
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/serial.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/segments.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/selection/method.h"
 #include "scheme/selection/problem_completion.h"
@@ -263,7 +264,9 @@ TEST_F(OceanHeatTest, LongRunTakesOneSweepAndItsPredictedWork) {
   ASSERT_EQ(get_method(problem_), Method::kSingleSweep);
   const InProcessRun run = *run_in_process(get_model(), problem_);
   ASSERT_EQ(run.certificates.size(), 256);
-  EXPECT_LT(std::ranges::count(run.certificates, 0.0, &pb::Certificate::jump), 16);
+  EXPECT_LT(problem_.scheme().single_sweep().opening_index(), 16);
+  EXPECT_EQ(256 - std::ranges::count(run.certificates, 0.0, &pb::Certificate::jump),
+            count_segments(problem_, problem_.scheme().single_sweep().opening_index(), 256) - 1);
   const double work_ratio = compute_work_ratio(problem_, run.certificates);
   EXPECT_LT(work_ratio, 1.2);
   EXPECT_NEAR(work_ratio, problem_.scheme().predicted_work_ratio(), 0.05);

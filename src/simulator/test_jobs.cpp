@@ -32,8 +32,10 @@ TestProblemOptions draw_problem_options(Random& random) {
         "failure_step", static_cast<double>(random.draw_integer(0, options.step_count - 1))));
   }
   if (options.schedule == pb::SCHEDULE_THROUGHPUT && random.draw_boolean(0.4)) {
-    options.scheme_options = {make_number_parameter("initial_window", 2),
-                              make_number_parameter("window", 3)};
+    options.scheme_options = {
+        make_number_parameter("initial_window", 2), make_number_parameter("window", 3),
+        make_number_parameter("segment_slices",
+                              options.tolerance < 1e-2 ? 1 + options.slice_count / 4 : 1)};
     if (options.slice_count % 3 == 0) {
       options.scheme_options.push_back(make_text_parameter("method", "single-sweep"));
       options.scheme_options.push_back(make_number_parameter("max_work_ratio", 3));

@@ -86,11 +86,13 @@ MultirateSettings get_level_settings(const Basin& basin, double tolerance_k, int
   const double factor = std::sqrt(std::ldexp(1.0, level_index - 3));
   for (StepLimits* limits : {&settings.mixed_layer, &settings.deep_levels}) {
     limits->max_duration_s *= factor;
-    limits->start_grading /= compute_tolerance_factor(tolerance_k);
+    limits->start_grading /=
+        compute_tolerance_factor(tolerance_k) * std::clamp(factor / 2, 1.0, 3.0);
   }
   settings.mixed_layer.max_courant_number *= std::max(1.0, factor / 2);
   settings.deep_levels.max_courant_number *= factor;
-  settings.end_grading /= factor;
+  // The last steps are a small part of a solve that covers a segment.
+  settings.end_grading /= std::min(factor, 2.0);
   return settings;
 }
 

@@ -59,8 +59,9 @@ GangSolve Coordinator::plan_solve(const QueuedTask& queued_task) const {
     solve.layout = nullptr;
     solve.must_keep_input = checker_.needs_new_probe_state(task);
   }
+  if (is_probe(solve.purpose)) solve.task.clear_extra_slice_count();
   if (is_probe(solve.purpose) && !solve.must_keep_input) {
-    solve.task = checker_.get_probe_task(task);
+    solve.task = checker_.get_probe_task(solve.task);
     solve.input = GangSolve::Input::kProbeState;
   } else if (!task.inputs().empty()) {
     const bool is_last_output =

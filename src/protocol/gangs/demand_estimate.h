@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/gang.pb.h"
+#include "scheme/problem/segments.h"
 
 namespace parareal {
 
@@ -12,10 +13,6 @@ struct ChainProgress {
   // The mean work of the recent coarse solves on the chain, in fine solves; 0 before the first.
   double coarse_solve_ratio = 0;
 };
-
-inline int count_segments(const pb::Problem&, int begin_index, int end_index) {
-  return end_index - begin_index;
-}
 
 // Sets the fields of the chain's demand that describe the whole run's work.
 void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,

@@ -39,7 +39,8 @@ Duration Gang::estimate_task_time() const {
   const auto solver = solvers_.find(queue_.get_current_task()->kind());
   const bool is_measured = solver != solvers_.end() && solver->second.slot_time > Duration(0);
   const Duration slot_time = is_measured ? solver->second.slot_time : get_recent_solve_time(run_);
-  return (split_checks_.front() ? 2 : 1) * slot_time / get_size();
+  return (split_checks_.front() ? 2 : 1) * (1 + queue_.get_current_task()->extra_slice_count()) *
+         slot_time / get_size();
 }
 
 double Gang::estimate_task_progress() const {
@@ -126,7 +127,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   retry_count_ = 0;
   task_time_ = timing.solve_time;
   Solver& solver = solvers_[task.kind()];
-  solver.slot_time = timing.solve_time * get_size();
+  solver.slot_time = timing.solve_time * get_size() / (1 + task.extra_slice_count());
   solver.sizer.record_task(timing, result.work());
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;

@@ -5,6 +5,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/core/task_properties.h"
+#include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
@@ -93,13 +94,13 @@ void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& t
   gang_.record_task(result, timing);
   meter_.record_gang_task(work, timing, context_.runtime.get_time());
   const pb::Task& task = queue_.add_result(result, context_.runtime.get_time()).task();
-  next_slice_index_ = task.slice_index() + 1;
+  next_slice_index_ = get_task_end_index(task);
   demand_.clear_failure_count();
   demand_.clear_fallback_count();
   advance_call_.request();
   if (task.kind() == pb::TASK_KIND_COARSE) {
     double& ratio = progress_.coarse_solve_ratio;
-    ratio = std::lerp(ratio, work, ratio > 0 ? 0.25 : 1);
+    ratio = std::lerp(ratio, work / (1 + task.extra_slice_count()), ratio > 0 ? 0.25 : 1);
   }
   // A short slice can finish before the demand reaches the next owner, which would take over.
   if (!context_.runtime.has_elapsed(claimed_at_, kCallTimeout))

@@ -67,7 +67,7 @@ class GangLeader {
   std::shared_ptr<Run> run_;
   const GangKey key_;
   DeferredCall advance_call_;
-  SweepQueue queue_;
+  SweepQueue queue_{run_->get_problem()};
   GangRecruiter recruiter_;
   Gang gang_;
   DemandPublisher publisher_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
@@ -20,8 +21,6 @@ const pb::TaskResult* find_sweep_result(const Sweep& sweep, const pb::Task& task
 bool contains_task(const Sweep& sweep, const pb::Task& task) {
   return is_same_task(sweep.task, task) || find_sweep_result(sweep, task);
 }
-
-int get_next_index(const Sweep& sweep) { return sweep.task.slice_index() + sweep.submitted_count; }
 
 }  // namespace
 
@@ -49,13 +48,14 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
   bool has_abandoned = false;
   if (sweep == sweeps_.end()) {
     has_abandoned = remove_sweeps([&](const Sweep& other) {
-      return other.task.kind() == task.kind() && other.requested_index == slice_index - 1;
+      return other.task.kind() == task.kind() && other.requested_end_index == slice_index;
     });
     sweep = sweeps_.emplace(sweeps_.end());
     sweep->task = task;
   }
   sweep->used_at = now;
   sweep->requested_index = slice_index;
+  sweep->requested_end_index = get_task_end_index(task);
   sweep->end_index = end_index;
   // The predecessors' owners have their outputs, or this slice would not know its input.
   while (!sweep->results.empty() && sweep->results.front().task().slice_index() < slice_index) {
@@ -64,11 +64,19 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
   return has_abandoned;
 }
 
-bool SweepQueue::can_submit(const Sweep& sweep, const Limits& limits) {
+pb::Task SweepQueue::predict_next_task(const Sweep& sweep) const {
+  pb::Task task = sweep.task;
+  for (int index = 0; index < sweep.submitted_count; ++index)
+    task = make_next_sweep_task(problem_, task, /*output=*/{});
+  return task;
+}
+
+bool SweepQueue::can_submit(const Sweep& sweep, const Limits& limits) const {
   if (sweep.submitted_count == 0 && !limits.has_blob(sweep.task.inputs(0).digest())) return false;
-  const int index = get_next_index(sweep);
+  const int index = predict_next_task(sweep).slice_index();
   return index <= sweep.requested_index ||
-         (index < sweep.end_index && index <= sweep.requested_index + limits.lookahead_count &&
+         (index < sweep.end_index &&
+          std::ssize(sweep.results) + sweep.submitted_count <= limits.lookahead_count &&
           (sweep.task.kind() != pb::TASK_KIND_FINE || index < limits.fine_end_index));
 }
 
@@ -78,8 +86,9 @@ bool SweepQueue::has_next_task(const Limits& limits) const {
 }
 
 std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
-  const auto get_rank = [](const Sweep& sweep) {
-    return std::pair(get_next_index(sweep) > sweep.requested_index, get_next_index(sweep));
+  const auto get_rank = [this](const Sweep& sweep) {
+    const int index = predict_next_task(sweep).slice_index();
+    return std::pair(index > sweep.requested_index, index);
   };
   Sweep* best = nullptr;
   for (Sweep& sweep : sweeps_) {
@@ -89,8 +98,7 @@ std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
       best = &sweep;
   }
   if (!best) return std::nullopt;
-  pb::Task task = best->task;
-  task.set_slice_index(get_next_index(*best));
+  pb::Task task = predict_next_task(*best);
   if (std::exchange(resident_sweep_, best) == best) task.clear_inputs();
   ++best->submitted_count;
   submitted_.push_back(best);
@@ -107,8 +115,7 @@ const pb::TaskRecord& SweepQueue::add_result(const pb::TaskResult& result, Insta
   pb::TaskRecord& record = sweep.results.emplace_back();
   *record.mutable_task() = sweep.task;
   *record.mutable_result() = result;
-  sweep.task.set_slice_index(sweep.task.slice_index() + 1);
-  *sweep.task.mutable_inputs(0) = result.outputs(0);
+  sweep.task = make_next_sweep_task(problem_, sweep.task, result.outputs(0));
   sweep.used_at = now;
   return record;
 }

@@ -21,16 +21,19 @@ class SweepQueue {
     // The first task that has not finished. Its input is known.
     pb::Task task;
     int end_index = 0;
-    int requested_index = 0;  // The latest slice that has asked.
-    int submitted_count = 0;  // Tasks from `task` on that the gang has queued.
+    int requested_index = 0;      // The latest slice that has asked.
+    int requested_end_index = 0;  // One past the slices of its task.
+    int submitted_count = 0;      // Tasks from `task` on that the gang has queued.
     Instant used_at{};
     std::deque<pb::TaskRecord> results;  // From the latest requested one on.
   };
   struct Limits {
-    int lookahead_count = 0;  // Slices beyond the latest request.
+    int lookahead_count = 0;  // Tasks beyond the latest request.
     int fine_end_index = 0;   // No fine solve from here on is submitted before it is requested.
     std::function<bool(const Digest&)> has_blob;
   };
+
+  explicit SweepQueue(const pb::Problem& problem) : problem_(problem) {}
 
   const std::list<Sweep>& get_sweeps() const { return sweeps_; }
   const pb::TaskResult* find_result(const pb::Task& task) const;
@@ -55,8 +58,10 @@ class SweepQueue {
   bool remove_sweeps(const std::function<bool(const Sweep&)>& predicate);
 
  private:
-  static bool can_submit(const Sweep& sweep, const Limits& limits);
+  pb::Task predict_next_task(const Sweep& sweep) const;
+  bool can_submit(const Sweep& sweep, const Limits& limits) const;
 
+  const pb::Problem& problem_;
   std::list<Sweep> sweeps_;
   std::deque<Sweep*> submitted_;
   const Sweep* resident_sweep_ = nullptr;  // That of the last submitted task.

@@ -29,7 +29,8 @@ class SweepQueueTest : public testing::Test {
     queue_.add_result(result, {});
   }
 
-  SweepQueue queue_;
+  pb::Problem problem_;
+  SweepQueue queue_{problem_};
   SweepQueue::Limits limits_{2, 10, [](const Digest&) { return true; }};
 };
 

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "scheme/problem/segments.h"
+
 namespace parareal {
 namespace {
-
-// A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine one.
-// The former therefore counts as this fraction of the run further left (journal/scheduling.md).
-constexpr double kNonFinePriorityOffset = 0.05;
 
 // The latency schedule runs these on all slices at once, so together they can fill the cluster.
 bool is_parallel_coarse_solve(const pb::Problem& problem, const pb::Task& task) {
@@ -45,7 +43,7 @@ double ScheduledTask::get_chain_cost_ratio() const {
 
 double ScheduledTask::get_cost_ratio() const {
   if (!is_chain()) return 1;
-  return is_arithmetic(task) ? 0 : get_chain_cost_ratio();
+  return is_arithmetic(task) ? 0 : (1 + task.extra_slice_count()) * get_chain_cost_ratio();
 }
 
 Duration ScheduledTask::estimate_time() const {
@@ -59,14 +57,10 @@ TaskDeadline ScheduledTask::get_deadline(const Runtime& runtime, double solve_ti
 }
 
 double ScheduledTask::estimate_remaining_chain_us() const {
-  const double slice_count = job->problem().slice_count();
-  double remaining_slice_count = slice_count - task.slice_index();
-  if (task.kind() != pb::TASK_KIND_FINE)
-    remaining_slice_count += kNonFinePriorityOffset * slice_count;
   // A run without a timing goes first, so that it gets one.
   constexpr double kUnmeasuredSolveUs = 1e10;
   const double solve_us = run->estimate_fine_solve_us();
-  return remaining_slice_count * get_chain_cost_ratio() *
+  return estimate_critical_work(job->problem(), task, get_chain_cost_ratio()) *
          (solve_us > 0 ? solve_us : kUnmeasuredSolveUs);
 }
 

@@ -11,15 +11,12 @@ namespace {
 // Both ends of a link keep the blobs of this many latest messages. Older ones are recomputed if
 // recovery needs them, which a throughput run's few messages per link never do.
 constexpr size_t kRetainedMessageCount = 6;
+constexpr size_t kRetainedSegmentStateCount = 2;
 // An accepted slice asks a holder how far the run is saved, in order to retire.
 constexpr Intervals kAcceptedPollPeriod{2};
 constexpr Intervals kPollPeriod{20};
 // A former owner keeps the slice this long, so that the new one can fetch its blobs.
 constexpr Intervals kHandoverTime{10};
-
-size_t find_first_retained_index(size_t message_count, size_t consumed_count) {
-  return std::min(consumed_count, message_count - std::min(message_count, kRetainedMessageCount));
-}
 
 bool is_replay(const pb::Envelope& message) {
   return message.slice_pull().is_replay() || message.blob_request().is_replay();
@@ -155,7 +152,7 @@ void Slice::advance() {
   computation_->begin_pass(is_owner && has_job && is_needed, is_repair);
   const SliceOutput& output = computation_->get_output();
   if (is_owner) {
-    successor_link_.advance(output.messages);
+    successor_link_.advance(output);
     if (is_needed || log_.has_final_input())
       predecessor_link_.advance(output.consumed_input_count, is_repair);
     if (output.certificate) {
@@ -223,9 +220,11 @@ void Slice::serve_blob_requests() {
 
 void Slice::retain_blobs() {
   BlobTable& blobs = services_.blobs;
-  const auto retain_messages = [&](const auto& messages, size_t consumed_count) {
+  const auto retain_messages = [&](const auto& messages, size_t consumed_count,
+                                   size_t retained_count = kRetainedMessageCount) {
     const size_t count = messages.size();
-    for (size_t index = find_first_retained_index(count, consumed_count); index < count; ++index) {
+    for (size_t index = std::min(consumed_count, count - std::min(count, retained_count));
+         index < count; ++index) {
       for (const pb::Blob& blob : messages[index].blobs()) {
         blobs.touch(blob.digest());
         // Without these, a power loss on the whole cluster would replay the run from its start.
@@ -233,6 +232,7 @@ void Slice::retain_blobs() {
       }
     }
   };
+  retain_messages(log_.get_stored().segment_states(), SIZE_MAX, kRetainedSegmentStateCount);
   if (!computation_) {
     retain_messages(log_.get_stored().inputs(), 0);
     for (const pb::TaskRecord& record : log_.get_stored().results()) {
@@ -243,6 +243,7 @@ void Slice::retain_blobs() {
   const SliceOutput& output = computation_->get_output();
   retain_messages(log_.get_stored().inputs(), output.consumed_input_count);
   retain_messages(output.messages, successor_link_.get_consumed_count());
+  retain_messages(output.segment_states, SIZE_MAX, kRetainedSegmentStateCount);
   for (const pb::Blob& blob : computation_->get_live_blobs()) blobs.touch(blob.digest());
 }
 

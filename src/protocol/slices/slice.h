@@ -31,7 +31,8 @@ class Slice {
   const pb::StoredSlice* take_changed_log();
   pb::SliceActivity get_activity() const;
   bool has_sent_message() const {
-    return computation_ && !computation_->get_output().messages.empty();
+    return computation_ && !(computation_->get_output().messages.empty() &&
+                             computation_->get_output().segment_states.empty());
   }
 
  private:

@@ -33,6 +33,12 @@ void SliceComputation::begin_pass(bool may_start, bool is_repair) {
     }
     machine_->add_input(inputs[added_input_count_]);
   }
+  const auto& states = log_.get_stored().segment_states();
+  for (; added_segment_state_count_ < states.size(); ++added_segment_state_count_) {
+    const pb::SliceMessage& state = states[added_segment_state_count_];
+    for (const pb::Blob& blob : state.blobs()) producers_.try_emplace(blob.digest());
+    machine_->add_segment_state(state);
+  }
   machine_->advance(*this);
   for (const pb::Task& task : std::exchange(requested_tasks_, {})) require_task(task);
 }

@@ -69,6 +69,7 @@ class SliceComputation : private TaskSource {
   const int slice_index_;
   std::unique_ptr<SliceMachine> machine_;
   int added_input_count_ = 0;
+  int added_segment_state_count_ = 0;
 
   // The first task that gave each blob, or none for a blob from the predecessor. A blob is named
   // before it is used, so following these never cycles.

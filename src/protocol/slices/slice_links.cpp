@@ -25,6 +25,8 @@ bool LinkPeer::follow_owner(NodeContext& context, Run& run, int slice_index) {
 void PredecessorLink::handle_push(const pb::SlicePush& push) {
   size_t index = push.first_index();
   for (const pb::SliceMessage& message : push.messages()) log_.add_input(index++, message);
+  for (int state_index = 0; const pb::SliceMessage& state : push.segment_states())
+    log_.add_segment_state(state_index++, state);
   for (const pb::TaskRecord& record : push.results()) log_.add_predecessor_result(record);
   pulled_at_ = kDistantPast;
 }
@@ -45,6 +47,7 @@ void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
   pb::SlicePull& pull = *message.mutable_slice_pull();
   pull.set_received_count(log_.get_stored().inputs_size());
   pull.set_consumed_count(consumed_count);
+  pull.set_segment_state_count(log_.get_stored().segment_states_size());
   pull.set_is_waiting(is_waiting);
   pull.set_is_repair(is_repair);
   pull.set_is_replay(run_.is_slice_saved(slice_index));
@@ -55,9 +58,12 @@ void SuccessorLink::handle_pull(const pb::SlicePull& pull) {
   // The count goes down if the successor was lost. A stale pull only causes a repeat.
   acknowledged_count_ = pull.received_count();
   consumed_count_ = pull.consumed_count();
+  acknowledged_state_count_ = pull.segment_state_count();
 }
 
-void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
+void SuccessorLink::advance(const SliceOutput& output) {
+  const std::vector<pb::SliceMessage>& messages = output.messages;
+  const std::vector<pb::SliceMessage>& states = output.segment_states;
   const int successor_index = log_.get_stored().slice_index() + 1;
   if (successor_index == run_.get_problem().slice_count()) return;
   // A successor starts with its predecessor's first input, and not before: it would start the next.
@@ -65,9 +71,13 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
 
   // A new peer gets every message, even acknowledged ones, so that it detects any difference.
   const bool is_new_peer = peer_.follow_owner(context_, run_, successor_index);
-  if (is_new_peer) sent_count_ = acknowledged_count_ = consumed_count_ = sent_result_count_ = 0;
-  if (acknowledged_count_ < sent_count_ && context_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
-    sent_count_ = acknowledged_count_;
+  if (is_new_peer) {
+    sent_count_ = acknowledged_count_ = consumed_count_ = sent_result_count_ = 0;
+    sent_state_count_ = acknowledged_state_count_ = 0;
+  }
+  if (context_.runtime.has_elapsed(pushed_at_, kRetryPeriod)) {
+    sent_count_ = std::min(sent_count_, acknowledged_count_);
+    sent_state_count_ = std::min(sent_state_count_, acknowledged_state_count_);
   }
   const int input_count = log_.get_stored().inputs_size();
   const bool has_new_input = std::exchange(observed_input_count_, input_count) != input_count;
@@ -75,7 +85,9 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   // while it is computed. After a recent push the model probably still exists.
   const bool must_announce =
       has_new_input && context_.runtime.has_elapsed(pushed_at_, kMinAnnouncementGap);
-  if (!is_new_peer && !must_announce && sent_count_ == messages.size()) return;
+  if (!is_new_peer && !must_announce && sent_count_ == messages.size() &&
+      sent_state_count_ == states.size())
+    return;
 
   pb::Envelope message = run_.make_envelope(successor_index);
   pb::SlicePush& push = *message.mutable_slice_push();
@@ -83,11 +95,14 @@ void SuccessorLink::advance(const std::vector<pb::SliceMessage>& messages) {
   CHECK(sent_count_ <= messages.size(), "run_id={} has sent_count={} of {} messages", run_.get_id(),
         sent_count_, messages.size());
   push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());
+  if (acknowledged_state_count_ < states.size())
+    push.mutable_segment_states()->Add(states.begin(), states.end());
   const TaskRecords& results = log_.get_stored().results();
   push.mutable_results()->Add(results.begin() + sent_result_count_, results.end());
   context_.messenger.send(peer_.get_name(), std::move(message));
   sent_count_ = messages.size();
   sent_result_count_ = results.size();
+  sent_state_count_ = states.size();
   pushed_at_ = context_.runtime.get_time();
 }
 

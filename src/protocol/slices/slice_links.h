@@ -6,6 +6,7 @@
 
 #include "protocol/runs/run_directory.h"
 #include "protocol/slices/slice_log.h"
+#include "scheme/machines/slice_machine.h"
 
 namespace parareal {
 
@@ -46,7 +47,7 @@ class SuccessorLink {
 
   void handle_pull(const pb::SlicePull& pull);
   // Sends new messages, and repeats unacknowledged ones. Announces those that a new input causes.
-  void advance(const std::vector<pb::SliceMessage>& messages);
+  void advance(const SliceOutput& output);
   size_t get_consumed_count() const { return consumed_count_; }
 
  private:
@@ -57,6 +58,8 @@ class SuccessorLink {
   size_t sent_count_ = 0;
   size_t acknowledged_count_ = 0;
   size_t consumed_count_ = 0;
+  size_t sent_state_count_ = 0;
+  size_t acknowledged_state_count_ = 0;
   int sent_result_count_ = 0;
   int observed_input_count_ = 0;
   Instant pushed_at_ = kDistantPast;

@@ -14,7 +14,8 @@ SliceLog::SliceLog(pb::StoredSlice stored) : stored_(std::move(stored)) {
 }
 
 int SliceLog::get_size() const {
-  return stored_.inputs_size() + stored_.results_size() + stored_.predecessor_results_size();
+  return stored_.inputs_size() + stored_.segment_states_size() + stored_.results_size() +
+         stored_.predecessor_results_size();
 }
 
 bool SliceLog::has_final_input() const {
@@ -32,7 +33,8 @@ double SliceLog::find_chain_work() const {
     const auto latest = std::find_if(records->rbegin(), records->rend(), [](const auto& record) {
       return record.task().kind() == pb::TASK_KIND_COARSE && record.task().is_chain();
     });
-    if (latest != records->rend()) return latest->result().work();
+    if (latest != records->rend())
+      return latest->result().work() / (1 + latest->task().extra_slice_count());
   }
   return 0;
 }
@@ -45,6 +47,14 @@ void SliceLog::add_input(size_t index, const pb::SliceMessage& message) {
     has_conflict_ = true;
   } else if (index == count) {
     *stored_.add_inputs() = message;
+  }
+}
+
+void SliceLog::add_segment_state(int index, const pb::SliceMessage& state) {
+  if (index < stored_.segment_states_size()) {
+    has_conflict_ |= stored_.segment_states(index).SerializeAsString() != state.SerializeAsString();
+  } else if (index == stored_.segment_states_size()) {
+    *stored_.add_segment_states() = state;
   }
 }
 

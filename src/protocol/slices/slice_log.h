@@ -23,11 +23,12 @@ class SliceLog {
   bool has_final_input() const;
   const pb::TaskResult* find_result(const std::string& task_key) const;
 
-  // The work of the latest coarse solve on the chain, here or in the predecessor; 0 if none.
+  // The work per slice of the chain's latest coarse solve, here or in the predecessor; 0 if none.
   double find_chain_work() const;
 
   // Ignores a message after a gap, which the sender repeats.
   void add_input(size_t index, const pb::SliceMessage& message);
+  void add_segment_state(int index, const pb::SliceMessage& state);
   void add_result(const pb::TaskRecord& record);
   void add_predecessor_result(const pb::TaskRecord& record);
 

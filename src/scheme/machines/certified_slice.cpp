@@ -1,6 +1,8 @@
 #include "scheme/machines/certified_slice.h"
 
+#include <algorithm>
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "common/check.h"
@@ -11,7 +13,7 @@
 namespace parareal {
 
 CertifiedSlice::CertifiedSlice(const pb::Problem& problem, int slice_index)
-    : problem_(problem), slice_index_(slice_index) {
+    : problem_(problem), slice_index_(slice_index), segment_(get_segment(problem, slice_index)) {
   if (slice_index == 0) initial_state_.emplace(make_chain_task(pb::TASK_KIND_INITIAL_STATE, 0, {}));
 }
 
@@ -19,15 +21,21 @@ void CertifiedSlice::add_input(const pb::SliceMessage& message) {
   if (slice_index_ > 0 && !has_ended()) inputs_.push_back(message);
 }
 
+void CertifiedSlice::add_segment_state(const pb::SliceMessage& state) {
+  if (!begins_segment()) segment_inputs_.push_back(state);
+}
+
 void CertifiedSlice::advance(TaskSource& tasks) {
   TaskContext context{tasks, work_log_};
   if (initial_state_) receive_initial_state(context);
+  if (!has_ended()) solve_segment_states(context);
   while (!has_ended() && !inputs_.empty() && handle_input(inputs_.front(), context)) {
     inputs_.pop_front();
     if (slice_index_ > 0) ++output_.consumed_input_count;
   }
   if (has_ended()) return;
   poll_background_tasks(context);
+  collect_iterate_outputs(context);
   if (iterate_) iterate_->poll(context);
   // A probe must not delay the start of a sweep.
   if (phase_ == AcceptancePhase::kStartingSweep) return;
@@ -38,6 +46,14 @@ std::vector<pb::Blob> CertifiedSlice::get_live_blobs() const {
   std::vector<pb::Blob> blobs;
   if (has_ended()) return blobs;
   if (iterate_) iterate_->append_live_blobs(blobs);
+  for (const std::shared_ptr<FineIterate>& iterate : unfinished_iterates_) {
+    if (iterate) iterate->append_live_blobs(blobs);
+  }
+  // The latest solved state includes the second copy of the predecessor's diagnostics.
+  for (const pb::SliceMessage& state :
+       std::span(segment_inputs_).subspan(std::max(solved_segment_input_count_ - 1, 0))) {
+    blobs.insert(blobs.end(), state.blobs().begin(), state.blobs().end());
+  }
   append_schedule_blobs(blobs);
   return blobs;
 }
@@ -54,6 +70,41 @@ void CertifiedSlice::receive_initial_state(TaskContext& context) {
   initial_state_.reset();
 }
 
+void CertifiedSlice::solve_segment_states(TaskContext& context) {
+  // Once the accepted state's jump is measured, the iterate must not change.
+  while (phase_ == AcceptancePhase::kMeasuring &&
+         solved_segment_input_count_ < std::ssize(segment_inputs_)) {
+    const pb::SliceMessage& state = segment_inputs_[solved_segment_input_count_];
+    if (state.blobs().empty()) {
+      unfinished_iterates_.emplace_back();
+    } else {
+      const std::optional<double> jump = measure_jump(state.blobs(0), context);
+      if (!jump) return;
+      start_iterate(state.blobs(0), *jump, context);
+    }
+    ++solved_segment_input_count_;
+  }
+}
+
+void CertifiedSlice::collect_iterate_outputs(TaskContext& context) {
+  for (; !unfinished_iterates_.empty(); unfinished_iterates_.pop_front()) {
+    FineIterate* iterate = unfinished_iterates_.front().get();
+    if (iterate != nullptr && !iterate->poll(context)) return;
+    pb::SliceMessage& state = iterate_outputs_.emplace_back();
+    if (iterate != nullptr) {
+      for (const pb::Blob* blob : {iterate->get_output(), iterate->get_diagnostics()}) {
+        if (blob != nullptr) *state.add_blobs() = *blob;
+      }
+    }
+    if (!ends_segment()) output_.segment_states.push_back(state);
+  }
+}
+
+bool CertifiedSlice::wait_for_iterate_outputs(size_t count, TaskContext& context) {
+  collect_iterate_outputs(context);
+  return iterate_outputs_.size() >= count;
+}
+
 bool CertifiedSlice::handle_input(const pb::SliceMessage& message, TaskContext& context) {
   if (!message.is_accepted()) return handle_iterate(message, context);
   const double max_bound = slice_index_ == 0 ? 0 : get_budget(problem_, slice_index_ - 1);
@@ -65,7 +116,8 @@ bool CertifiedSlice::handle_input(const pb::SliceMessage& message, TaskContext& 
                            slice_index_, message.blobs_size(), message.error_bound(), max_bound));
     return false;
   }
-  return handle_accepted(message, context);
+  return solved_segment_input_count_ >= message.segment_state_count() &&
+         handle_accepted(message, context);
 }
 
 bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContext& context) {
@@ -88,7 +140,7 @@ bool CertifiedSlice::handle_accepted(const pb::SliceMessage& message, TaskContex
       if (iterate_->get_output() != nullptr)
         return accept_iterate(message, accepted_jump_, context);
     }
-    start_iterate(message.blobs(0), accepted_jump_, context, find_sequential_end(history_));
+    replace_iterate(message.blobs(0), accepted_jump_, find_sequential_end(history_), context);
     phase_ = AcceptancePhase::kStartingSweep;
   }
   if (phase_ == AcceptancePhase::kStartingSweep) {
@@ -147,7 +199,9 @@ bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump
   certificate.set_fine_solve_count(work_log_.get_fine_solve_count());
   if (!has_successor()) return true;
 
+  collect_iterate_outputs(context);
   pb::SliceMessage& accepted = output_.messages.emplace_back();
+  accepted.set_segment_state_count(static_cast<int>(output_.segment_states.size()));
   *accepted.add_blobs() = certificate.output();
   accepted.set_is_accepted(true);
   accepted.set_error_bound(error_bound);
@@ -160,10 +214,15 @@ std::optional<double> CertifiedSlice::measure_jump(const pb::Blob& state, TaskCo
   return iterate_->measure_jump(state, context);
 }
 
-void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskContext& context,
-                                   std::optional<int> sweep_end_index) {
-  iterate_ =
-      std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump, sweep_end_index);
+void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskContext& context) {
+  replace_iterate(state, jump, /*sweep_end_index=*/std::nullopt, context);
+  unfinished_iterates_.push_back(iterate_);
+}
+
+void CertifiedSlice::replace_iterate(const pb::Blob& state, double jump,
+                                     std::optional<int> sweep_end_index, TaskContext& context) {
+  const TaskSequence sequence = sweep_end_index ? TaskSequence(*sweep_end_index) : segment_;
+  iterate_ = std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump, sequence);
   iterate_->poll(context);
 }
 

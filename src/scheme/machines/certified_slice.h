@@ -15,9 +15,11 @@ namespace parareal {
 
 // A schedule derives from this class. It chooses which start states to solve and which unaccepted
 // messages to send, and has no way to issue a certificate or an accepted message of its own.
+// Inside a segment, this class solves each of the predecessor's outputs and passes the result on.
 class CertifiedSlice : public SliceMachine {
  public:
   void add_input(const pb::SliceMessage& message) final;
+  void add_segment_state(const pb::SliceMessage& state) final;
   void advance(TaskSource& tasks) final;
   const SliceOutput& get_output() const final { return output_; }
   std::vector<pb::Blob> get_live_blobs() const final;
@@ -51,9 +53,16 @@ class CertifiedSlice : public SliceMachine {
   const std::shared_ptr<FineIterate>& get_iterate() const { return iterate_; }
   // The jump from the latest iterate's start state to `state`; infinite if there is no iterate.
   std::optional<double> measure_jump(const pb::Blob& state, TaskContext& context);
-  // Starts the fine solve of `state` at once. `jump` is the result of measure_jump.
-  void start_iterate(const pb::Blob& state, double jump, TaskContext& context,
-                     std::optional<int> sweep_end_index = std::nullopt);
+  // Starts the fine solve of the unaccepted `state` at once, and then those of the segment's other
+  // slices. `jump` is the result of measure_jump.
+  void start_iterate(const pb::Blob& state, double jump, TaskContext& context);
+  // The blobs of this slice's finished solves of unaccepted states, in order. A failed value, here
+  // or earlier in the segment, has none. The schedule keeps those live that it needs.
+  const std::vector<pb::SliceMessage>& get_iterate_outputs() const { return iterate_outputs_; }
+  // Including the unfinished ones.
+  size_t get_iterate_count() const { return iterate_outputs_.size() + unfinished_iterates_.size(); }
+  // Returns whether `count` have finished.
+  bool wait_for_iterate_outputs(size_t count, TaskContext& context);
   // Returns whether `iterate` has finished. Fails the slice, and never returns true, if the iterate
   // contradicts the model's growth bound.
   bool wait_for_iterate(FineIterate& iterate, TaskContext& context);
@@ -63,12 +72,20 @@ class CertifiedSlice : public SliceMachine {
   const pb::Problem& get_problem() const { return problem_; }
   int get_slice_index() const { return slice_index_; }
   bool has_successor() const { return slice_index_ + 1 < problem_.slice_count(); }
+  bool begins_segment() const { return slice_index_ == segment_.begin_index; }
+  bool ends_segment() const { return slice_index_ + 1 == segment_.end_index; }
+  bool has_next_segment() const { return segment_.end_index < problem_.slice_count(); }
+  int get_segment_end() const { return segment_.end_index; }
 
  private:
   enum class AcceptancePhase { kMeasuring, kTesting, kStartingSweep, kSolving };
 
   bool has_ended() const { return output_.certificate || output_.failure; }
   void receive_initial_state(TaskContext& context);
+  void solve_segment_states(TaskContext& context);
+  void collect_iterate_outputs(TaskContext& context);
+  void replace_iterate(const pb::Blob& state, double jump, std::optional<int> sweep_end_index,
+                       TaskContext& context);
   bool handle_input(const pb::SliceMessage& message, TaskContext& context);
   bool handle_accepted(const pb::SliceMessage& message, TaskContext& context);
   // Returns whether all probes have finished. Fails the slice, and never returns true, if one of
@@ -80,9 +97,15 @@ class CertifiedSlice : public SliceMachine {
 
   const pb::Problem& problem_;
   int slice_index_;
+  Segment segment_;
   std::optional<PendingTask> initial_state_;  // On slice 0, until it has become the input.
   std::deque<pb::SliceMessage> inputs_;
+  std::vector<pb::SliceMessage> segment_inputs_;
+  int solved_segment_input_count_ = 0;
   std::shared_ptr<FineIterate> iterate_;
+  // Those whose outputs are not collected yet. Null stands for a failed start state.
+  std::deque<std::shared_ptr<FineIterate>> unfinished_iterates_;
+  std::vector<pb::SliceMessage> iterate_outputs_;
   AcceptancePhase phase_ = AcceptancePhase::kMeasuring;
   double accepted_jump_ = 0;
   bool may_keep_iterate_ = false;

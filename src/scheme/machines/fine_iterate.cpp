@@ -9,12 +9,11 @@
 namespace parareal {
 
 FineIterate::FineIterate(const pb::Problem& problem, int slice_index, pb::Blob start_state,
-                         std::shared_ptr<FineIterate> previous, double jump,
-                         std::optional<int> sweep_end_index)
+                         std::shared_ptr<FineIterate> previous, double jump, TaskSequence sequence)
     : slice_index_(slice_index),
       growth_(get_growth_bound(problem, slice_index)),
       start_state_(std::move(start_state)),
-      solve_(make_fine_task(slice_index, start_state_), sweep_end_index),
+      solve_(make_fine_task(slice_index, start_state_), sequence),
       previous_(std::move(previous)),
       previous_jump_(jump) {}
 

@@ -15,10 +15,8 @@ namespace parareal {
 class FineIterate {
  public:
   // `jump` lies between `start_state` and the start state of `previous`, which may be null.
-  // `sweep_end_index` is as for PendingTask.
   FineIterate(const pb::Problem& problem, int slice_index, pb::Blob start_state,
-              std::shared_ptr<FineIterate> previous, double jump,
-              std::optional<int> sweep_end_index);
+              std::shared_ptr<FineIterate> previous, double jump, TaskSequence sequence);
 
   // Returns whether the solve and the test have finished, for this and every earlier iterate.
   bool poll(TaskContext& context);

@@ -16,11 +16,17 @@ double WorkLog::compute_total_work() const {
   return std::accumulate(task_works_.begin(), task_works_.end(), 0.0);
 }
 
+const pb::TaskResult* PendingTask::request_result(TaskSource& source) const {
+  if (const int* end_index = std::get_if<int>(&sequence_))
+    return source.request_sweep_task(task_, *end_index);
+  if (const Segment* segment = std::get_if<Segment>(&sequence_))
+    return source.request_segment_task(task_, segment->begin_index, segment->end_index);
+  return source.request_task(task_);
+}
+
 bool PendingTask::poll(TaskContext& context) {
   if (result_) return true;
-  const pb::TaskResult* result = sweep_end_index_
-                                     ? context.source.request_sweep_task(task_, *sweep_end_index_)
-                                     : context.source.request_task(task_);
+  const pb::TaskResult* result = request_result(context.source);
   if (result == nullptr) return false;
   result_ = *result;
   context.work_log.add_result(task_, *result);

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "scheme/machines/slice_machine.h"
+#include "scheme/problem/segments.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
@@ -27,13 +29,15 @@ struct TaskContext {
   WorkLog& work_log;
 };
 
+// The slices that solve in sequence with a task: none, a sweep up to an end index, or a segment.
+using TaskSequence = std::variant<std::monostate, int, Segment>;
+
 // A machine polls each PendingTask that it creates until it finishes, so that the slice's work is a
 // function of its inputs.
 class PendingTask {
  public:
-  // With a `sweep_end_index`, the task is requested through TaskSource::request_sweep_task.
-  explicit PendingTask(pb::Task task, std::optional<int> sweep_end_index = std::nullopt)
-      : task_(std::move(task)), sweep_end_index_(sweep_end_index) {}
+  explicit PendingTask(pb::Task task, TaskSequence sequence = {})
+      : task_(std::move(task)), sequence_(sequence) {}
 
   // Requests the task unless its result is known. Returns whether it has finished.
   bool poll(TaskContext& context);
@@ -52,8 +56,10 @@ class PendingTask {
   void append_live_blobs(std::vector<pb::Blob>& blobs) const;
 
  private:
+  const pb::TaskResult* request_result(TaskSource& source) const;
+
   pb::Task task_;
-  std::optional<int> sweep_end_index_;
+  TaskSequence sequence_;
   std::optional<pb::TaskResult> result_;
 };
 

@@ -8,10 +8,10 @@
 
 namespace parareal {
 
-// On a start state U, the slice starts F(U) and sends G(U), with a solver G so accurate that F(U)
-// is expected to pass. Nothing is corrected, so a gang can work ahead along the chain. The slice at
-// the window's end keeps its start state until an extension, which an accepting slice sends and the
-// slices in between forward.
+// On a start state U, a segment's first slice starts F(U) and sends G(U) of the whole segment, with
+// a solver G so accurate that F(U) is expected to pass. Nothing is corrected, so a gang can work
+// ahead along the chain. The slice at the window's end keeps its start state until an extension,
+// which an accepting slice sends and the slices in between forward.
 class SingleSweepSlice final : public CertifiedSlice {
  public:
   SingleSweepSlice(const pb::Problem& problem, int slice_index)
@@ -28,7 +28,7 @@ class SingleSweepSlice final : public CertifiedSlice {
 
   // Sends the coarse solve of the iterate's start state, unless it is a failed value.
   bool advance_chain(int level_index, int window_end, TaskContext& context);
-  void send_extension(int level_index, int window_end);
+  void send_to_next_segment(pb::SliceMessage message);
 
   std::optional<pb::SliceMessage> start_message_;  // The one that brought the start state.
   std::optional<int> opening_level_index_;         // Set if the slice starts a sweep.

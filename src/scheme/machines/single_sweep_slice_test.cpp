@@ -11,6 +11,8 @@
 #include "scheme/oracles/idle_cluster_replay.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/test_model.h"
+#include "scheme/problem/segments.h"
+#include "scheme/problem/task.h"
 #include "scheme/selection/problem_completion.h"
 
 namespace parareal {
@@ -38,7 +40,7 @@ class SingleSweepTest : public testing::Test, private TaskSource {
  protected:
   // A slice's defect is the predicted one times DefectFactor()(slice_index).
   template <typename DefectFactor>
-  void run_job(DefectFactor /*get_defect_factor*/) {
+  void run_job(DefectFactor /*get_defect_factor*/, int segment_slice_count = 1) {
     PararealModel model = get_test_model();
     model.create = [](const PararealConfig* config, PararealModelInfo* info, void** instance) {
       info->accuracy_level_count = 5;
@@ -65,7 +67,9 @@ class SingleSweepTest : public testing::Test, private TaskSource {
          .slice_count = kSliceCount,
          .tolerance = kTolerance,
          .model_parameters = {make_number_parameter("rate", 0.01)},
-         .scheme_options = {make_text_parameter("method", "single-sweep")}});
+         .scheme_options = {make_text_parameter("method", "single-sweep"),
+                            make_number_parameter("segment_slices", segment_slice_count),
+                            make_number_parameter("max_work_ratio", 1.5)}});
     ASSERT_TRUE(complete_problem(**ModelInstance::create(model, problem_, {}), problem_));
     run_ = *run_in_process(model, problem_);
     ASSERT_EQ(run_.certificates.size(), kSliceCount);
@@ -81,14 +85,15 @@ class SingleSweepTest : public testing::Test, private TaskSource {
 
   // Replays the run one slice after another, which fills sweep_requests_.
   void record_sweep_requests() {
-    std::vector<pb::SliceMessage> messages;
+    SliceOutput output;
     for (int slice_index = 0; slice_index < kSliceCount; ++slice_index) {
       const auto machine = create_slice_machine(problem_, slice_index);
-      for (const pb::SliceMessage& message : messages) machine->add_input(message);
+      for (const pb::SliceMessage& message : output.messages) machine->add_input(message);
+      for (const pb::SliceMessage& state : output.segment_states) machine->add_segment_state(state);
       machine->advance(*this);
       ASSERT_EQ(machine->get_output().certificate->SerializeAsString(),
                 run_.certificates[slice_index].SerializeAsString());
-      messages = machine->get_output().messages;
+      output = machine->get_output();
     }
   }
 
@@ -175,6 +180,32 @@ TEST_F(SingleSweepTest, FailedCoarseSolveContinuesInSequence) {
   run_job([](int64_t slice_index) { return slice_index == 100 ? std::nan("") : 1.0; });
   EXPECT_EQ(count_repeated_slices(), 0);
   EXPECT_EQ(count_slices_without_jump(), kTransientSliceCount + kSliceCount - 100);
+}
+
+TEST_F(SingleSweepTest, OnlyTheFirstSliceOfASegmentHasAJumpAndACoarseSolve) {
+  run_job([](int64_t) { return 1.0; }, /*segment_slice_count=*/16);
+  EXPECT_EQ(count_repeated_slices(), 0);
+  record_sweep_requests();
+  pb::Task task = sweep_requests_.at(kTransientSliceCount).first;
+  for (int index = kTransientSliceCount + 1; index < kSliceCount; ++index) {
+    const Segment segment = get_segment(problem_, index);
+    EXPECT_EQ(run_.certificates[index].jump() > 0, index == segment.begin_index) << index;
+    const bool has_coarse_solve = index == segment.begin_index && segment.end_index < kSliceCount;
+    ASSERT_EQ(sweep_requests_.contains(index), has_coarse_solve) << index;
+    if (!has_coarse_solve) continue;
+    task = make_next_sweep_task(problem_, task,
+                                run_.task_results.at(task.SerializeAsString()).outputs(0));
+    // An extension of the window may change the level.
+    task.set_solver_index(sweep_requests_.at(index).first.solver_index());
+    EXPECT_EQ(sweep_requests_.at(index).first.SerializeAsString(), task.SerializeAsString());
+  }
+}
+
+TEST_F(SingleSweepTest, LargeJumpRepeatsItsSegmentOnlyUntilItHasDecayed) {
+  run_job([](int64_t slice_index) { return slice_index / 16 == 10 ? 100.0 : 1.0; },
+          /*segment_slice_count=*/16);
+  EXPECT_GT(count_repeated_slices(), 0);
+  EXPECT_LT(count_repeated_slices(), 8);
 }
 
 }  // namespace

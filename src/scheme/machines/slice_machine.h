@@ -35,6 +35,9 @@ class TaskSource {
 struct SliceOutput {
   // For the successor, in link order. The last slice has none.
   std::vector<pb::SliceMessage> messages;
+  // For a successor in the same segment: the blobs of each unaccepted fine solve, or none for a
+  // failed value. They are a separate stream, so that no message waits behind a fine solve.
+  std::vector<pb::SliceMessage> segment_states;
   // At most one of these is set; either ends the slice.
   std::optional<pb::Certificate> certificate;
   std::optional<pb::Failure> failure;
@@ -50,6 +53,8 @@ class SliceMachine {
 
   // Appends the next message from the predecessor.
   virtual void add_input(const pb::SliceMessage& message) = 0;
+  // Appends its next segment state. The interleaving of the two streams affects no output.
+  virtual void add_segment_state(const pb::SliceMessage& state) = 0;
   // Proceeds as far as the available results allow. Each call requests every task that should be
   // running now; the caller may abandon a task that a later call no longer requests.
   virtual void advance(TaskSource& tasks) = 0;

@@ -64,7 +64,9 @@ Result<InProcessRun> run_against_serial(const pb::Problem& problem) {
 class ShuffledRun final : private TaskSource {
  public:
   ShuffledRun(const pb::Problem& problem, const TaskResultMap& results, uint64_t seed)
-      : results_(results), delivered_counts_(problem.slice_count()) {
+      : results_(results),
+        delivered_counts_(problem.slice_count()),
+        delivered_state_counts_(problem.slice_count()) {
     for (int index = 0; index < problem.slice_count(); ++index) {
       machines_.push_back(create_slice_machine(problem, index));
     }
@@ -85,6 +87,7 @@ class ShuffledRun final : private TaskSource {
       for (const auto& message : output.messages) outputs.push_back(message.SerializeAsString());
       if (output.failure) outputs.push_back(output.failure->SerializeAsString());
       if (!output.certificate) break;
+      for (const auto& state : output.segment_states) outputs.push_back(state.SerializeAsString());
       outputs.push_back(output.certificate->SerializeAsString());
     }
     return outputs;
@@ -100,11 +103,17 @@ class ShuffledRun final : private TaskSource {
     return nullptr;
   }
 
+  static constexpr const char* kSegmentStateKey = "segment state";
+
   // An empty `task_key` stands for the delivery of the slice's next input.
   void handle_event(size_t index, const std::string& task_key) {
     if (task_key.empty()) {
       const auto& messages = machines_[index - 1]->get_output().messages;
       machines_[index]->add_input(messages[delivered_counts_[index]++]);
+      schedule_delivery(index);
+    } else if (task_key == kSegmentStateKey) {
+      const auto& states = machines_[index - 1]->get_output().segment_states;
+      machines_[index]->add_segment_state(states[delivered_state_counts_[index]++]);
       schedule_delivery(index);
     } else {
       finished_tasks_.insert(task_key);
@@ -117,11 +126,15 @@ class ShuffledRun final : private TaskSource {
     if (delivered_counts_[index] < machines_[index - 1]->get_output().messages.size()) {
       events_.emplace(index, "");
     }
+    if (delivered_state_counts_[index] < machines_[index - 1]->get_output().segment_states.size()) {
+      events_.emplace(index, kSegmentStateKey);
+    }
   }
 
   const TaskResultMap& results_;
   std::vector<std::unique_ptr<SliceMachine>> machines_;
   std::vector<size_t> delivered_counts_;
+  std::vector<size_t> delivered_state_counts_;
   std::set<std::string> finished_tasks_;
   std::set<std::pair<size_t, std::string>> events_;
 };
@@ -134,6 +147,7 @@ Value generate_element(std::vector<Value> values) {
 std::vector<pb::ModelParameter> generate_scheme_options() {
   const auto method = generate_element<std::string>({"windowed", "multilevel", "single-sweep"});
   return {make_text_parameter("method", method),
+          make_number_parameter("segment_slices", generate_element<int>({1, 2, 3, 8})),
           make_number_parameter("window", generate_element<int>({1, 2, 5, 64})),
           method == "single-sweep"
               ? make_number_parameter("max_work_ratio", 100)

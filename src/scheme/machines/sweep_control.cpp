@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "scheme/certificate/certificate.h"
+#include "scheme/problem/segments.h"
 #include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
@@ -18,7 +19,7 @@ constexpr double kFirstTrustedFraction = 0.2;
 constexpr double kFullyTrustedFraction = 0.6;
 // The budget that is reserved for unmeasured jumps, relative to their estimate.
 constexpr double kSafetyFactor = 1.4;
-// Each accepted slice widens the window by this many slices.
+// Each accepted segment widens the window by this many segments.
 constexpr int kWindowGrowthFactor = 1;
 // An extension crosses every link of the window, so the window moves in few steps.
 constexpr int kExtensionsPerWindow = 8;
@@ -31,13 +32,17 @@ double count_measurements(const pb::SweepControl& control) {
   return std::sqrt(total_weight);
 }
 
+int count_remaining_segments(const pb::Problem& problem, int slice_index) {
+  return count_segments(problem, slice_index, problem.slice_count());
+}
+
 // The predicted levels, corrected by the measurements. Nearer levels have a larger weight.
 std::vector<SweepLevel> estimate_levels(const pb::Problem& problem,
                                         const pb::SweepControl& control) {
   const auto& predictions = problem.scheme().single_sweep().levels();
   std::vector<SweepLevel> levels(predictions.begin(), predictions.end());
   if (count_measurements(control) == 0) return levels;
-  const double fraction = count_measurements(control) / problem.slice_count();
+  const double fraction = count_measurements(control) / get_segment_count(problem);
   const double confidence = fraction / (fraction + kPredictionWeightFraction);
   const double trust = std::clamp(
       (fraction - kFirstTrustedFraction) / (kFullyTrustedFraction - kFirstTrustedFraction), 0.0,
@@ -72,16 +77,19 @@ std::optional<int> choose_extension_level(const pb::Problem& problem,
     remaining_budget -=
         kSafetyFactor * control.levels(index).pending_count() * levels[index].defect();
   }
-  const double max_defect = remaining_budget / (problem.slice_count() - control.window_end());
+  const double max_defect =
+      remaining_budget / count_remaining_segments(problem, control.window_end());
   const std::optional<int> level_index =
       choose_level(levels, max_defect, problem.scheme().single_sweep().max_relative_cost());
   if (!level_index) return std::nullopt;
   // The budget that this level would leave unused pays for some slices at the next one.
   const std::optional<int> cheaper_index = find_cheaper_level(levels, *level_index, max_defect);
-  if (!cheaper_index || count_measurements(control) < kFirstTrustedFraction * problem.slice_count())
+  if (!cheaper_index ||
+      count_measurements(control) < kFirstTrustedFraction * get_segment_count(problem))
     return level_index;
-  const double jump_sum = (end - control.window_end()) * levels[*cheaper_index].defect() +
-                          (problem.slice_count() - end) * levels[*level_index].defect();
+  const double jump_sum =
+      count_segments(problem, control.window_end(), end) * levels[*cheaper_index].defect() +
+      count_remaining_segments(problem, end) * levels[*level_index].defect();
   return kSafetyFactor * jump_sum <= remaining_budget ? cheaper_index : level_index;
 }
 
@@ -108,17 +116,19 @@ std::optional<int> extend_window(const pb::Problem& problem, int frontier_index,
   const pb::SchemeParameters& scheme = problem.scheme();
   const int width = std::min(
       scheme.max_window(),
-      scheme.initial_window() + kWindowGrowthFactor * (frontier_index - control.opening_index()));
-  const int added_count = frontier_index + width - control.window_end();
+      scheme.initial_window() +
+          kWindowGrowthFactor * count_segments(problem, control.opening_index(), frontier_index));
+  const int added_count = width - count_segments(problem, frontier_index, control.window_end());
   if (control.window_end() >= problem.slice_count() || added_count * kExtensionsPerWindow < width) {
     return std::nullopt;
   }
-  const int end = std::min(problem.slice_count(), frontier_index + width);
+  const int end = get_segment_begin(problem, find_segment_index(problem, frontier_index) + width);
   const std::optional<int> level_index = choose_extension_level(
       problem, control, end, get_budget(problem, frontier_index) - error_bound);
   if (!level_index) return std::nullopt;
   pb::SweepControl::Level& level = *control.mutable_levels(*level_index);
-  level.set_pending_count(level.pending_count() + end - control.window_end());
+  level.set_pending_count(level.pending_count() +
+                          count_segments(problem, control.window_end(), end));
   control.set_window_end(end);
   return level_index;
 }
@@ -132,16 +142,17 @@ std::optional<int> open_window(const pb::Problem& problem, int frontier_index, d
   for (pb::SweepControl::Level& level : *control.mutable_levels()) level.clear_pending_count();
   const std::vector<SweepLevel> levels = estimate_levels(problem, control);
   // A shorter sweep does not repay the wait for its last fine solve.
-  const int min_slice_count =
-      std::max(2, std::min(problem.scheme().initial_window(), problem.slice_count() / 2));
+  const int min_segment_count =
+      std::max(2, std::min(problem.scheme().initial_window(), get_segment_count(problem) / 2));
   const auto can_open = [&](int index) {
-    const int remaining_count = problem.slice_count() - index;
-    return remaining_count >= min_slice_count &&
+    const int remaining_count = count_remaining_segments(problem, index);
+    return remaining_count >= min_segment_count &&
            choose_level(levels, (get_budget(problem, index) - error_bound) / remaining_count,
                         problem.scheme().single_sweep().max_relative_cost());
   };
   int index = std::max(frontier_index, problem.scheme().single_sweep().opening_index());
-  while (index < problem.slice_count() && !can_open(index)) ++index;
+  while (index < problem.slice_count() && !can_open(index))
+    index = get_segment(problem, index).end_index;
   control.set_opening_index(index);
   control.set_window_end(frontier_index);
   if (index > frontier_index) return std::nullopt;

@@ -1,4 +1,5 @@
 // Policy: how far the single sweep runs ahead of the frontier, and at which accuracy level.
+// Every `frontier_index` is the first slice of a segment.
 #pragma once
 
 #include <optional>

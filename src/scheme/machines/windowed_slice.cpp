@@ -1,6 +1,7 @@
 #include "scheme/machines/windowed_slice.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "scheme/certificate/certificate.h"
@@ -25,37 +26,61 @@ pb::SliceMessage make_outgoing_message(int window_end, bool uses_fallback_solver
   return message;
 }
 
+const pb::Blob* find_state(const pb::SliceMessage& message) {
+  return message.blobs().empty() ? nullptr : &message.blobs(0);
+}
+
 }  // namespace
 
 bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext& context) {
-  if (message.blobs().empty()) return true;
-  if (!previous_visit_) {
-    const std::optional<double> jump = measure_jump(message.blobs(0), context);
+  const pb::Blob* state = find_state(message);
+  if (!begins_segment()) {
+    if (message.is_reused()) return send_reused_output(message, context);
+    if (!previous_visit_)
+      start_visit(state, /*has_fine_solve=*/true, /*needs_coarse_solve=*/state != nullptr, message);
+  } else if (state == nullptr) {
+    return true;
+  } else if (!previous_visit_) {
+    const std::optional<double> jump = measure_jump(*state, context);
     if (!jump) return false;
-    if (visit_.fine && can_reuse(message, *jump)) {
-      if (!wait_for_iterate(*visit_.fine, context)) return false;
-      if (const pb::Blob* output = visit_.fine->get_output()) {
-        pb::SliceMessage outgoing =
+    if (visit_.fine_index && can_reuse(message, *jump)) {
+      if (!wait_for_iterate(*get_iterate(), context)) return false;
+      if (get_iterate()->get_output() != nullptr) {
+        return send_reused_output(
             make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
-                                  project_error_bound(message, *jump));
-        outgoing.set_is_reused(true);
-        send_state(output, std::move(outgoing));
-        return true;
+                                  project_error_bound(message, *jump)),
+            context);
       }
     }
-    if (visit_.fine || visit_.middle || !get_problem().scheme().has_first_visit_solver_index()) {
-      start_iterate(message.blobs(0), *jump, context);
-    }
+    const bool has_fine_solve = visit_.fine_index || visit_.middle ||
+                                !get_problem().scheme().has_first_visit_solver_index();
+    if (has_fine_solve) start_iterate(*state, *jump, context);
     // At the window's end, G(V) is not sent now, but the next correction needs it.
-    start_visit(message.blobs(0), /*needs_coarse_solve=*/has_successor(), message);
+    start_visit(state, has_fine_solve, /*needs_coarse_solve=*/has_next_segment(), message);
   }
   return finish_visit(make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
                                             message.error_bound()),
                       context);
 }
 
+bool WindowedSlice::send_reused_output(pb::SliceMessage outgoing, TaskContext& context) {
+  outgoing.set_is_reused(true);
+  const bool has_output = ends_segment() && visit_.fine_index;
+  if (has_output && !wait_for_iterate_outputs(*visit_.fine_index + 1, context)) return false;
+  send_state(has_output ? get_parallel_output(visit_) : nullptr, std::move(outgoing));
+  return true;
+}
+
+// A jump inside the segment would use budget without reducing the jump after it.
+bool WindowedSlice::handle_jump(const pb::SliceMessage& message, double jump,
+                                pb::WindowHistory& /*history*/) {
+  is_segment_serial_ = std::cmp_less_equal(fine_visit_count_, message.segment_state_count());
+  return begins_segment() || jump == 0;
+}
+
 bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                                     TaskContext& context) {
+  if (!begins_segment()) return true;
   const Window window = choose_window(get_problem(), get_slice_index(), message.window_history());
   history = window.history;
   const bool uses_fallback_solver =
@@ -63,13 +88,15 @@ bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowH
   const pb::SliceMessage outgoing =
       make_outgoing_message(window.end, uses_fallback_solver, message.error_bound());
   if (!previous_visit_) {
-    start_visit(message.blobs(0), /*needs_coarse_solve=*/get_slice_index() + 1 < window.end,
-                outgoing);
+    start_visit(&message.blobs(0), /*has_fine_solve=*/true,
+                /*needs_coarse_solve=*/get_segment_end() < window.end, outgoing);
   }
   return finish_visit(outgoing, context);
 }
 
 std::optional<int> WindowedSlice::find_sequential_end(const pb::WindowHistory& history) const {
+  if (!begins_segment())
+    return is_segment_serial_ ? std::optional(get_segment_end()) : std::nullopt;
   return find_serial_stretch_end(get_problem(), get_slice_index(), history);
 }
 
@@ -94,18 +121,20 @@ double WindowedSlice::project_error_bound(const pb::SliceMessage& message, doubl
                              message.error_bound(), jump);
 }
 
-void WindowedSlice::start_visit(const pb::Blob& start_state, bool needs_coarse_solve,
-                                const pb::SliceMessage& outgoing) {
+void WindowedSlice::start_visit(const pb::Blob* start_state, bool has_fine_solve,
+                                bool needs_coarse_solve, const pb::SliceMessage& outgoing) {
   const pb::SchemeParameters& scheme = get_problem().scheme();
   const auto make_coarse_task = [&](int solver_index) {
-    return make_chain_task(pb::TASK_KIND_COARSE, get_slice_index(), {start_state}, solver_index);
+    return make_chain_task(pb::TASK_KIND_COARSE, get_slice_index(), {*start_state}, solver_index);
   };
   previous_visit_ = std::exchange(
-      visit_, {get_iterate(), std::nullopt, std::nullopt, outgoing.uses_fallback_solver()});
+      visit_, {std::nullopt, std::nullopt, std::nullopt, outgoing.uses_fallback_solver()});
   // A correction needs two solves of the same solver.
   if (visit_.uses_fallback_solver != previous_visit_->uses_fallback_solver)
     previous_visit_->coarse.reset();
-  if (!visit_.fine) {
+  if (has_fine_solve) {
+    visit_.fine_index = begins_segment() ? get_iterate_count() - 1 : fine_visit_count_++;
+  } else {
     pb::Task task = make_coarse_task(scheme.first_visit_solver_index());
     task.set_is_chain(false);
     visit_.middle.emplace(std::move(task));
@@ -125,9 +154,13 @@ bool WindowedSlice::finish_visit(const pb::SliceMessage& outgoing, TaskContext& 
   Visit& previous = *previous_visit_;
   const bool is_middle_finished = !previous.middle || previous.middle->poll(context);
   if ((visit_.coarse && !visit_.coarse->poll(context)) || !is_middle_finished) return false;
-  if (previous.fine && !wait_for_iterate(*previous.fine, context)) return false;
-  const bool is_sending = visit_.coarse && get_slice_index() + 1 < outgoing.window_end();
-  if (is_sending && !send_correction(outgoing, context)) return false;
+  if (!ends_segment()) {
+    send_state(visit_.coarse ? visit_.coarse->get_output() : nullptr, outgoing);
+  } else if (visit_.coarse && get_segment_end() < outgoing.window_end()) {
+    if (previous.fine_index && !wait_for_iterate_outputs(*previous.fine_index + 1, context))
+      return false;
+    if (!send_correction(outgoing, context)) return false;
+  }
   previous_visit_.reset();
   correction_.reset();
   return true;
@@ -136,7 +169,7 @@ bool WindowedSlice::finish_visit(const pb::SliceMessage& outgoing, TaskContext& 
 bool WindowedSlice::send_correction(const pb::SliceMessage& outgoing, TaskContext& context) {
   const Visit& previous = *previous_visit_;
   const pb::Blob* coarse = visit_.coarse->get_output();
-  const pb::Blob* previous_parallel = previous.get_parallel_output();
+  const pb::Blob* previous_parallel = get_parallel_output(previous);
   const pb::Blob* previous_coarse = previous.coarse ? previous.coarse->get_output() : nullptr;
   if (coarse == nullptr || previous_parallel == nullptr || previous_coarse == nullptr) {
     send_state(coarse, outgoing);
@@ -151,26 +184,30 @@ bool WindowedSlice::send_correction(const pb::SliceMessage& outgoing, TaskContex
   return true;
 }
 
-// A failed value, which is a null `state`, ends the sweep.
+// A failed value, which is a null `state`, ends the sweep at the segment's end.
 void WindowedSlice::send_state(const pb::Blob* state, pb::SliceMessage outgoing) {
-  if (state == nullptr || !has_successor() || get_slice_index() + 1 >= outgoing.window_end())
-    return;
-  *outgoing.add_blobs() = *state;
+  if (!has_next_segment()) return;
+  if (ends_segment() && (state == nullptr || get_segment_end() >= outgoing.window_end())) return;
+  if (state != nullptr) *outgoing.add_blobs() = *state;
   send_iterate(std::move(outgoing));
 }
 
 void WindowedSlice::append_schedule_blobs(std::vector<pb::Blob>& blobs) const {
   visit_.append_live_blobs(blobs);
   if (previous_visit_) previous_visit_->append_live_blobs(blobs);
+  if (!ends_segment()) return;
+  const size_t first_index = previous_visit_.value_or(visit_).fine_index.value_or(0);
+  for (const pb::SliceMessage& output : get_iterate_outputs() | std::views::drop(first_index)) {
+    if (const pb::Blob* state = find_state(output)) blobs.push_back(*state);
+  }
 }
 
-const pb::Blob* WindowedSlice::Visit::get_parallel_output() const {
-  if (fine) return fine->get_output();
-  return middle ? middle->get_output() : nullptr;
+const pb::Blob* WindowedSlice::get_parallel_output(const Visit& visit) const {
+  if (visit.fine_index) return find_state(get_iterate_outputs()[*visit.fine_index]);
+  return visit.middle ? visit.middle->get_output() : nullptr;
 }
 
 void WindowedSlice::Visit::append_live_blobs(std::vector<pb::Blob>& blobs) const {
-  if (fine) fine->append_live_blobs(blobs);
   if (middle) middle->append_live_blobs(blobs);
   if (coarse) coarse->append_live_blobs(blobs);
 }

@@ -9,9 +9,10 @@
 
 namespace parareal {
 
-// On a start state V, with U the previous one, the slice either reuses F(U) or sends the correction
+// On a start state V, with U the previous one, a segment either reuses F(U) or sends the correction
 // S(U) + (G(V) - G(U)) and starts S(V). The parallel solver S is the fine solver F, except on a
 // first visit beyond the frontier if the scheme has a middle solver.
+// A segment's first slice decides, each of its slices advances G, and its last one corrects.
 class WindowedSlice : public CertifiedSlice {
  public:
   WindowedSlice(const pb::Problem& problem, int slice_index)
@@ -19,6 +20,8 @@ class WindowedSlice : public CertifiedSlice {
 
  protected:
   bool handle_iterate(const pb::SliceMessage& message, TaskContext& context) override;
+  bool handle_jump(const pb::SliceMessage& message, double jump,
+                   pb::WindowHistory& history) override;
   bool handle_frontier(const pb::SliceMessage& message, pb::WindowHistory& history,
                        TaskContext& context) override;
   std::optional<int> find_sequential_end(const pb::WindowHistory& history) const override;
@@ -27,12 +30,11 @@ class WindowedSlice : public CertifiedSlice {
  private:
   // A start state's solves, of which at most one is parallel. Each may be absent or a failed value.
   struct Visit {
-    std::shared_ptr<FineIterate> fine;
+    std::optional<size_t> fine_index;  // In get_iterate_outputs.
     std::optional<PendingTask> middle;
     std::optional<PendingTask> coarse;
     bool uses_fallback_solver = false;
 
-    const pb::Blob* get_parallel_output() const;
     void append_live_blobs(std::vector<pb::Blob>& blobs) const;
   };
 
@@ -41,15 +43,19 @@ class WindowedSlice : public CertifiedSlice {
   // Whether F(U) may stand for the state in `message`, which lies `jump` from U.
   bool can_reuse(const pb::SliceMessage& message, double jump) const;
   double project_error_bound(const pb::SliceMessage& message, double jump) const;
-  // Makes `start_state` the current visit, whose fine solve is the latest iterate if there is one.
-  void start_visit(const pb::Blob& start_state, bool needs_coarse_solve,
+  bool send_reused_output(pb::SliceMessage outgoing, TaskContext& context);
+  // Makes `start_state`, which is null for a failed value, the current visit.
+  void start_visit(const pb::Blob* start_state, bool has_fine_solve, bool needs_coarse_solve,
                    const pb::SliceMessage& outgoing);
+  const pb::Blob* get_parallel_output(const Visit& visit) const;
   // Sends the current visit's correction in `outgoing` if its window includes the successor.
   bool finish_visit(const pb::SliceMessage& outgoing, TaskContext& context);
   bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);
   void send_state(const pb::Blob* state, pb::SliceMessage outgoing);
 
   Visit visit_;
+  size_t fine_visit_count_ = 0;
+  bool is_segment_serial_ = false;  // The frontier is in this segment, and has started no sweep.
   std::optional<Visit> previous_visit_;  // From start_visit to the end of finish_visit.
   std::optional<PendingTask> correction_;
 };

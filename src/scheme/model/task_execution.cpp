@@ -9,6 +9,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/state_variables.h"
+#include "scheme/problem/task.h"
 
 namespace parareal {
 namespace {
@@ -191,7 +192,7 @@ class TaskExecution {
   }
 
   Result<void> advance_coarse(State& state) {
-    const StepRange steps = get_step_range(problem_, task_.slice_index());
+    const StepRange steps = get_task_steps(problem_, task_);
     const Result<double> work = model_.advance_coarse(task_.solver_index(), state,
                                                       steps.first_step_index, steps.step_count);
     RETURN_IF_ERROR(work);
@@ -274,6 +275,13 @@ Result<void> check_slice_index(const pb::Problem& problem, const pb::Task& task)
     if (slice_index >= 0 && slice_index < problem.slice_count()) continue;
     return make_error(ErrorCode::kInvalidArgument, "slice_index={} is invalid; expected 0 to {}",
                       slice_index, problem.slice_count() - 1);
+  }
+  const int max_extra_count =
+      task.kind() == pb::TASK_KIND_COARSE ? problem.slice_count() - 1 - task.slice_index() : 0;
+  if (task.extra_slice_count() < 0 || task.extra_slice_count() > max_extra_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "extra_slice_count={} is invalid; expected 0 to {}", task.extra_slice_count(),
+                      max_extra_count);
   }
   return {};
 }

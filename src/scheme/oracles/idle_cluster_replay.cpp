@@ -28,6 +28,7 @@ struct Node {
   double resume_time_s = 0;
   int schedule_version = 0;  // Invalidates the completion event of a preempted task.
   size_t sent_message_count = 0;
+  size_t sent_state_count = 0;
   double link_free_time_s = 0;
 };
 
@@ -135,13 +136,18 @@ class Replayer final : private TaskSource {
       replay_.acceptance_times_s.push_back(time_s_);
     }
     while (node.sent_message_count < output.messages.size()) {
-      send_message(index, output.messages[node.sent_message_count++]);
+      send_message(index, output.messages[node.sent_message_count++], &SliceMachine::add_input);
+    }
+    while (node.sent_state_count < output.segment_states.size()) {
+      send_message(index, output.segment_states[node.sent_state_count++],
+                   &SliceMachine::add_segment_state);
     }
     replay_.max_link_message_count =
         std::max(replay_.max_link_message_count, static_cast<int>(node.sent_message_count));
   }
 
-  void send_message(size_t sender_index, const pb::SliceMessage& message) {
+  void send_message(size_t sender_index, const pb::SliceMessage& message,
+                    void (SliceMachine::*add_message)(const pb::SliceMessage&)) {
     Node& sender = nodes_[sender_index];
     Node& receiver = nodes_[sender_index + 1];
     const double delivery_time_s = time_s_ + timing_.message_delay_s;
@@ -153,8 +159,8 @@ class Replayer final : private TaskSource {
       receiver.blob_arrival_times_s[blob.digest()] = sender.link_free_time_s;
       replay_.mean_link_state_count += count_states(blob) / (problem_.slice_count() - 1);
     }
-    events_.emplace(delivery_time_s, [this, sender_index, message] {
-      nodes_[sender_index + 1].machine->add_input(message);
+    events_.emplace(delivery_time_s, [this, sender_index, message, add_message] {
+      std::invoke(add_message, nodes_[sender_index + 1].machine, message);
       advance_slice(sender_index + 1);
     });
   }

@@ -11,6 +11,7 @@
 #include "scheme/machines/slice_machine.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/segments.h"
 
 namespace parareal {
 namespace {
@@ -18,7 +19,7 @@ namespace {
 using Array = std::shared_ptr<const std::vector<double>>;
 
 // Keeps the threads supplied with solves, and bounds the slices that hold states in a wide window.
-constexpr int kChainLeadSliceCount = 16;
+constexpr int kChainLeadSegmentCount = 16;
 
 struct QueuedTask {
   pb::Task task;
@@ -33,6 +34,7 @@ struct Slice {
   // Results that are new to the machine. Their arrays are dropped once it no longer needs them.
   TaskResultMap fresh_results;
   size_t forwarded_message_count = 0;
+  size_t forwarded_state_count = 0;
 
   const Array& get_array(const pb::Blob& blob) const {
     const auto entry = arrays.find(blob.digest());
@@ -105,7 +107,8 @@ class Executor final : private TaskSource {
     if (!slice.started_tasks.insert(std::move(key)).second) return nullptr;
     QueuedTask queued{task, {}};
     for (const pb::Blob& input : task.inputs()) queued.inputs.push_back(slice.get_array(input));
-    queue_.emplace(task.slice_index() - (task.is_chain() ? kChainLeadSliceCount : 0),
+    queue_.emplace(find_segment_index(problem_, task.slice_index()) -
+                       (task.is_chain() ? kChainLeadSegmentCount : 0),
                    std::move(queued));
     return nullptr;
   }
@@ -143,16 +146,25 @@ class Executor final : private TaskSource {
     Slice& slice = slices_[index];
     const std::span messages =
         std::span(slice.machine->get_output().messages).subspan(slice.forwarded_message_count);
-    for (const pb::SliceMessage& message : messages) {
+    const std::span states =
+        std::span(slice.machine->get_output().segment_states).subspan(slice.forwarded_state_count);
+    const auto copy_arrays = [&](const pb::SliceMessage& message) -> Slice& {
       Slice& successor = slices_[index + 1];
       for (const pb::Blob& blob : message.blobs()) {
         successor.arrays.try_emplace(blob.digest(), slice.get_array(blob));
       }
+      return successor;
+    };
+    for (const pb::SliceMessage& message : messages) {
+      Slice& successor = copy_arrays(message);
       successor.inputs.push_back(message);
       successor.machine->add_input(message);
     }
+    for (const pb::SliceMessage& state : states)
+      copy_arrays(state).machine->add_segment_state(state);
     slice.forwarded_message_count += messages.size();
-    return !messages.empty();
+    slice.forwarded_state_count += states.size();
+    return !messages.empty() || !states.empty();
   }
 
   void record_outcome(size_t index) {
@@ -180,7 +192,7 @@ class Executor final : private TaskSource {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
   std::vector<Slice> slices_;
-  std::multimap<int, QueuedTask> queue_;  // By slice, with a lead for chain tasks.
+  std::multimap<int, QueuedTask> queue_;  // By segment, with a lead for chain tasks.
   int busy_count_ = 0;
   InProcessRun run_;
   std::optional<Error> error_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheme/problem/segments.h"
+
 namespace parareal {
 
 pb::Task make_fine_task(int slice_index, const pb::Blob& start_state) {
@@ -19,6 +21,32 @@ pb::Task make_chain_task(pb::TaskKind kind, int slice_index, std::initializer_li
   task.set_is_chain(true);
   task.set_solver_index(solver_index);
   return task;
+}
+
+pb::Task make_segment_coarse_task(const pb::Problem& problem, int slice_index,
+                                  const pb::Blob& start_state, int solver_index) {
+  pb::Task task = make_chain_task(pb::TASK_KIND_COARSE, slice_index, {start_state}, solver_index);
+  task.set_extra_slice_count(
+      std::max(get_segment(problem, slice_index).end_index - slice_index - 1, 0));
+  return task;
+}
+
+int get_task_end_index(const pb::Task& task) {
+  return task.slice_index() + task.extra_slice_count() + 1;
+}
+
+StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task) {
+  return get_step_range(problem, task.slice_index(), 1 + task.extra_slice_count());
+}
+
+pb::Task make_next_sweep_task(const pb::Problem& problem, const pb::Task& task,
+                              const pb::Blob& output) {
+  if (task.kind() == pb::TASK_KIND_COARSE && problem.scheme().has_single_sweep())
+    return make_segment_coarse_task(problem, get_task_end_index(task), output, task.solver_index());
+  pb::Task next_task = task;
+  next_task.set_slice_index(get_task_end_index(task));
+  *next_task.mutable_inputs(0) = output;
+  return next_task;
 }
 
 bool can_split_task(const pb::Problem& problem, const pb::Task& task) {

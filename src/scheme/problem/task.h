@@ -3,6 +3,7 @@
 
 #include <initializer_list>
 
+#include "scheme/problem/problem.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
@@ -12,6 +13,19 @@ pb::Task make_fine_task(int slice_index, const pb::Blob& start_state);
 
 pb::Task make_chain_task(pb::TaskKind kind, int slice_index, std::initializer_list<pb::Blob> inputs,
                          int solver_index = 0);
+
+// The coarse solve from `slice_index` to the end of its segment.
+pb::Task make_segment_coarse_task(const pb::Problem& problem, int slice_index,
+                                  const pb::Blob& start_state, int solver_index);
+
+// One past the last slice that `task` covers.
+int get_task_end_index(const pb::Task& task);
+
+StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task);
+
+// The task that follows `task` in a sweep, and starts from its `output`.
+pb::Task make_next_sweep_task(const pb::Problem& problem, const pb::Task& task,
+                              const pb::Blob& output);
 
 // Whether a gang of several members can compute `task`.
 bool can_split_task(const pb::Problem& problem, const pb::Task& task);

@@ -8,6 +8,7 @@
 
 #include "scheme/selection/method.h"
 #include "scheme/selection/method_prediction.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
@@ -22,8 +23,6 @@ constexpr double kContentionShare = 0.25;
 // coarse solver, which computes less between its exchanges.
 constexpr double kFineHalfEfficiencySlotCount = 220;
 constexpr double kCoarseHalfEfficiencySlotCount = 35;
-// The built-in model's growth bound is proved in docs/ocean-heat.md.
-constexpr const char* kProvedModelName = "ocean-heat";
 
 std::optional<pb::SchemeReason> find_sequential_reason(const ModelInstance& model,
                                                        const pb::Problem& problem) {
@@ -145,8 +144,14 @@ class MethodChooser {
       return longer + kContentionShare * shorter;
     }
     if (!scheme.has_single_sweep()) return prediction.critical_path_ratio;
-    const double speedup = estimate_gang_speedup(problem_, kCoarseHalfEfficiencySlotCount);
-    return prediction.critical_path_ratio - prediction.chain_ratio * (1 - 1 / speedup);
+    // The last segment has a gang too, and all work shares one core per slice.
+    const double sequential_share =
+        1.0 * scheme.single_sweep().opening_index() / problem_.slice_count();
+    const double coarse_ratio = prediction.chain_ratio - sequential_share;
+    return std::max(prediction.work_ratio / problem_.slice_count(),
+                    coarse_ratio / estimate_gang_speedup(problem_, kCoarseHalfEfficiencySlotCount) +
+                        (prediction.critical_path_ratio - coarse_ratio) /
+                            estimate_gang_speedup(problem_, kFineHalfEfficiencySlotCount));
   }
 
   Result<pb::SchemeParameters> replace_by_sequential(const pb::SchemeParameters& parallel) {
@@ -171,7 +176,7 @@ class MethodChooser {
     scheme->set_predicted_chain_ratio(prediction.chain_ratio);
     if (scheme->coarse_solver_index() < 0) return scheme;
     scheme->set_predicted_parallel_work_ratio(prediction.work_ratio);
-    scheme->set_probes_growth_bound(problem_.model().name() != kProvedModelName);
+    scheme->set_probes_growth_bound(!has_proved_model(problem_));
     return scheme;
   }
 

@@ -39,7 +39,7 @@ pb::Problem make_split_problem(const TestProblemOptions& options, int max_tile_c
   PararealModel model = get_test_model();
   model.estimate_coarse = [](void*, int32_t solver_index, int64_t, int64_t step_count, double* work,
                              double* defect) {
-    *work = 20 + (solver_index == 2 ? 0.2 : 0.05) * static_cast<double>(step_count);
+    *work = 20 + (solver_index == 2 ? 0.165 : 0.05) * static_cast<double>(step_count);
     *defect = solver_index == 2 ? 1e-6 : 1e-2;
     return 0;
   };
@@ -58,15 +58,15 @@ TestProblemOptions make_options(int slice_step_count, double tolerance) {
 TEST(MethodChoiceTest, SplitModelUsesPararealWithinWorkLimit) {
   const pb::Problem problem = make_split_problem(make_options(100, 1e-3));
   EXPECT_EQ(get_method(problem), Method::kSingleSweep);
-  EXPECT_NEAR(problem.scheme().predicted_work_ratio(), 1.4, 1e-3);
-  EXPECT_NEAR(problem.scheme().predicted_chain_ratio(), 0.4, 1e-3);
-  EXPECT_THAT(describe_reason(problem), HasSubstr("1.40 times the serial work, within"));
+  EXPECT_NEAR(problem.scheme().predicted_work_ratio(), 1.19, 1e-3);
+  EXPECT_NEAR(problem.scheme().predicted_chain_ratio(), 0.19, 1e-3);
+  EXPECT_THAT(describe_reason(problem), HasSubstr("1.19 times the serial work, within"));
   EXPECT_EQ(describe_solvers(problem).front().name, "small-step");
 }
 
 TEST(MethodChoiceTest, SplitModelIsOtherwiseSequential) {
   for (const auto& [problem, expected_reason] :
-       {std::pair(make_split_problem(make_options(50, 1e-3)), "1.60 times the serial work, above"),
+       {std::pair(make_split_problem(make_options(50, 1e-3)), "1.22 times the serial work, above"),
         std::pair(make_split_problem(make_options(100, 1e-5)), "above the limit"),
         std::pair(make_split_problem(make_options(100, 0)), "tolerance=0"),
         std::pair(make_split_problem(make_options(100, 1e-3), 1024, {}),

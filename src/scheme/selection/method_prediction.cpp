@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "scheme/selection/segment_layout.h"
 #include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
@@ -34,30 +35,33 @@ double count_corrections(const pb::Problem& problem, const SolverEstimate& solve
          (solver.has_reduced_state ? kBitsPerReducedCorrection : kBitsPerCorrection);
 }
 
-// The run alternates between the two levels around a slice's part of the tolerance.
-double predict_sweep_cost(const pb::Problem& problem, const pb::SingleSweepParameters& parameters) {
+// The run alternates between the two levels around a segment's part of the tolerance.
+double predict_sweep_cost(double segment_tolerance, const pb::SingleSweepParameters& parameters) {
   const std::vector<SweepLevel> levels(parameters.levels().begin(), parameters.levels().end());
-  const double slice_tolerance = problem.tolerance() / problem.slice_count();
-  const std::optional<int> index = choose_level(levels, slice_tolerance);
+
+  const std::optional<int> index = choose_level(levels, segment_tolerance);
   // If no level is accurate enough, every slice is solved again, in sequence.
   if (!index) return 1 + levels.front().relative_cost();
   const SweepLevel& level = levels[*index];
-  const std::optional<int> cheaper_index = find_cheaper_level(levels, *index, slice_tolerance);
+  const std::optional<int> cheaper_index = find_cheaper_level(levels, *index, segment_tolerance);
   if (!cheaper_index || level.relative_cost() > parameters.max_relative_cost())
     return level.relative_cost();
   const SweepLevel& cheaper = levels[*cheaper_index];
-  const double cheaper_share = std::max(0.0, kUsedBudgetShare * slice_tolerance - level.defect()) /
-                               (cheaper.defect() - level.defect());
+  const double cheaper_share =
+      std::max(0.0, kUsedBudgetShare * segment_tolerance - level.defect()) /
+      (cheaper.defect() - level.defect());
   return level.relative_cost() - cheaper_share * (level.relative_cost() - cheaper.relative_cost());
 }
 
 MethodPrediction predict_single_sweep(const pb::Problem& problem,
                                       const pb::SchemeParameters& scheme) {
   const double slice_count = problem.slice_count();
-  const double cost = predict_sweep_cost(problem, scheme.single_sweep());
+  const double segment_count = count_scheme_segments(problem, scheme);
+  const double cost =
+      predict_sweep_cost(problem.tolerance() / segment_count, scheme.single_sweep());
   const double sequential_share = scheme.single_sweep().opening_index() / slice_count;
   const double chain_ratio = sequential_share + (1 - sequential_share) * cost;
-  return {1 + (1 - sequential_share) * cost, chain_ratio, chain_ratio + 1 / slice_count};
+  return {1 + (1 - sequential_share) * cost, chain_ratio, chain_ratio + 1 / segment_count};
 }
 
 MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemeParameters& scheme,

@@ -9,6 +9,7 @@
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/selection/latency_parameters.h"
 #include "scheme/selection/method.h"
+#include "scheme/selection/segment_layout.h"
 #include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
@@ -104,39 +105,53 @@ std::vector<std::string> list_solver_names(const PararealModelInfo& info) {
   return names;
 }
 
-int read_window(ParameterReader& reader, const std::string& key, int default_value) {
+int read_count(ParameterReader& reader, const std::string& key, int default_value) {
   return static_cast<int>(reader.get_integer(key, default_value, 1, kMaxSliceCount));
 }
 
-// The first window is the pilot, whose work is lost if the prediction is wrong.
-void read_single_sweep_window(int slice_count, ParameterReader& reader,
+int read_segment_slice_count(const pb::Problem& problem, ParameterReader& reader,
+                             int default_value) {
+  return std::min(read_count(reader, "segment_slices", default_value), problem.slice_count());
+}
+
+// The first window is the pilot, whose work is lost if the prediction is wrong. On an idle cluster,
+// the chain covers half of the run before the first long segment accepts.
+void read_single_sweep_window(const pb::Problem& problem, ParameterReader& reader,
                               pb::SchemeParameters& scheme) {
-  scheme.set_initial_window(read_window(reader, "initial_window", std::max(16, slice_count / 16)));
-  scheme.set_max_window(read_window(reader, "window", std::max(32, slice_count / 3)));
+  const int segment_count = count_scheme_segments(problem, scheme);
+  const bool is_latency = problem.schedule() == pb::SCHEDULE_LATENCY;
+  const int min_window = std::max(4, 16 * segment_count / problem.slice_count());
+  scheme.set_initial_window(read_count(
+      reader, "initial_window", std::max(min_window, segment_count / (is_latency ? 2 : 16))));
+  scheme.set_max_window(
+      read_count(reader, "window", std::max(2 * min_window, segment_count / (is_latency ? 1 : 3))));
   scheme.set_upfront_budget(1);
 }
 
 void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem& problem,
                                Method method, ParameterReader& reader,
                                pb::SchemeParameters& scheme) {
-  const Defaults defaults = get_method_defaults(info, method, problem.slice_count());
+  const int segment_slice_count = read_segment_slice_count(problem, reader, 1);
+  const int segment_count = set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
+  const Defaults defaults = get_method_defaults(info, method, segment_count);
   scheme.set_coarse_solver_index(
       reader.get_choice("coarse_solver", defaults.coarse_solver_index, list_solver_names(info)));
   const int fallback_index =
       reader.get_choice("fallback_solver", scheme.coarse_solver_index(), list_solver_names(info));
   if (fallback_index != scheme.coarse_solver_index())
     scheme.set_fallback_solver_index(fallback_index);
-  scheme.set_initial_window(read_window(reader, "initial_window", defaults.initial_window));
-  scheme.set_max_window(read_window(reader, "window", defaults.max_window));
+  scheme.set_initial_window(read_count(reader, "initial_window", defaults.initial_window));
+  scheme.set_max_window(read_count(reader, "window", defaults.max_window));
   scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", defaults.is_window_adaptive));
   scheme.set_reuse_distance(reader.get_number("reuse_factor", defaults.reuse_factor, 0, 100) *
-                            problem.tolerance() / problem.slice_count());
+                            problem.tolerance() / segment_count);
   scheme.set_upfront_budget(reader.get_number("upfront_budget", defaults.upfront_budget, 0, 1));
   scheme.set_reuses_within_budget(defaults.is_multilevel);
-  if (defaults.is_multilevel && info.middle_solver_index > 0) {
+  if (defaults.is_multilevel && info.middle_solver_index > 0 && segment_slice_count == 1) {
     scheme.set_first_visit_solver_index(info.middle_solver_index);
   }
-  if (method == Method::kReducedChain) read_latency_parameters(info, reader, scheme);
+  if (method == Method::kReducedChain && segment_slice_count == 1)
+    read_latency_parameters(info, reader, scheme);
 }
 
 }  // namespace
@@ -153,11 +168,13 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
   scheme.set_version(kSchemeVersion);
   scheme.set_coarse_solver_index(-1);
   if (method == Method::kSingleSweep) {
-    read_single_sweep_window(problem.slice_count(), reader, scheme);
+    const int segment_slice_count =
+        read_segment_slice_count(problem, reader, get_default_segment_slice_count(problem));
     const double max_work_ratio = reader.get_number("max_work_ratio", kMaxWorkRatio, 1, 100);
     if (!estimates.empty())
       RETURN_IF_ERROR(
-          set_single_sweep_parameters(model, problem, estimates, max_work_ratio, scheme));
+          set_single_sweep_parameters(model, problem, segment_slice_count, max_work_ratio, scheme));
+    read_single_sweep_window(problem, reader, scheme);
   } else if (method != Method::kSequential) {
     read_iteration_parameters(info, problem, method, reader, scheme);
   }
@@ -165,12 +182,6 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
   if (scheme.coarse_solver_index() < 0) return scheme;
   for (const std::string& name : list_solver_names(info)) scheme.add_solver_names(name);
   return scheme;
-}
-
-double compute_cumulative_tolerance(const pb::Problem& problem, int slice_index) {
-  const double remaining_fraction =
-      static_cast<double>(problem.slice_count() - 1 - slice_index) / problem.slice_count();
-  return problem.tolerance() * (1 - (1 - problem.scheme().upfront_budget()) * remaining_fraction);
 }
 
 }  // namespace parareal

@@ -15,7 +15,7 @@ namespace parareal {
 inline constexpr int kSchemeVersion = 6;
 
 // A model that can be split uses Parareal while its predicted work ratio is at most this.
-inline constexpr double kMaxWorkRatio = 1.5;
+inline constexpr double kMaxWorkRatio = 1.2;
 
 // Applies `options`, a [scheme] table, to the defaults of its method and of `schedule`.
 Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
@@ -23,8 +23,5 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
                                                     std::span<const SolverEstimate> estimates,
                                                     pb::Schedule schedule,
                                                     const ParameterList& options);
-
-// The share of the tolerance that slices 0 to `slice_index` may use together.
-double compute_cumulative_tolerance(const pb::Problem& problem, int slice_index);
 
 }  // namespace parareal

@@ -3,23 +3,26 @@
 #include <algorithm>
 #include <vector>
 
+#include "scheme/selection/segment_layout.h"
+
 namespace parareal {
 namespace {
 
 // A less accurate level must save this much, relative to the fine solver, plus this price for each
-// further slice's budget that it uses. Unused budget absorbs later jumps that exceed the estimate.
+// further segment's budget that it uses. Unused budget absorbs later jumps that exceed the
+// estimate.
 constexpr double kMinSaving = 0.003;
 constexpr double kBudgetPrice = 0.06;
 // One level may exceed the limit on the mean cost by this factor, because a run alternates it with
 // a cheaper one.
 constexpr double kCostLimitFactor = 1.15;
-// Measured jumps are divided by the predicted defect, so that is at least this share of a slice's
+// Measured jumps are divided by the predicted defect, so that is at least this share of a segment's
 // part of the tolerance.
 constexpr double kMinDefectShare = 1e-6;
 
 std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
                                     std::span<const SolverEstimate> estimates,
-                                    double slice_tolerance) {
+                                    double segment_tolerance) {
   const int first_index =
       info.accuracy_level_count > 0 ? info.coarse_solver_count : info.middle_solver_index;
   std::vector<SweepLevel> levels(std::max(1, info.accuracy_level_count));
@@ -27,9 +30,9 @@ std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
     const SolverEstimate& estimate = estimates[solver_index];
     level.set_solver_index(solver_index++);
     level.set_relative_cost(estimate.relative_cost);
-    // A middle solver is declared to be within a slice's part of the tolerance.
-    level.set_defect(
-        std::max(estimate.defect.value_or(slice_tolerance / 2), kMinDefectShare * slice_tolerance));
+    // A middle solver is declared to be within a segment's part of the tolerance.
+    level.set_defect(std::max(estimate.defect.value_or(segment_tolerance / 2),
+                              kMinDefectShare * segment_tolerance));
   }
   return levels;
 }
@@ -63,25 +66,37 @@ std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int le
 }
 
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
-                                         std::span<const SolverEstimate> estimates,
-                                         double max_work_ratio, pb::SchemeParameters& scheme) {
-  const double slice_tolerance = problem.tolerance() / problem.slice_count();
-  const std::vector<SweepLevel> levels = list_levels(model.get_info(), estimates, slice_tolerance);
-  const int level_index = choose_level(levels, slice_tolerance).value_or(0);
+                                         int segment_slice_count, double max_work_ratio,
+                                         pb::SchemeParameters& scheme) {
+  const Result<std::vector<SolverEstimate>> estimates =
+      estimate_solvers(model, problem, segment_slice_count);
+  RETURN_IF_ERROR(estimates);
+  const double segment_tolerance =
+      problem.tolerance() / set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
+  const std::vector<SweepLevel> levels =
+      list_levels(model.get_info(), *estimates, segment_tolerance);
+  const int level_index = choose_level(levels, segment_tolerance).value_or(0);
   scheme.set_coarse_solver_index(levels[level_index].solver_index());
   pb::SingleSweepParameters& parameters = *scheme.mutable_single_sweep();
   parameters.mutable_levels()->Assign(levels.begin(), levels.end());
   parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1));
   if (levels[level_index].relative_cost() > parameters.max_relative_cost()) return {};
 
-  // A solver may need short steps while the initial state is out of balance.
+  // A solver may need short steps while the initial state is out of balance. The last slice shows
+  // what a solve of one slice costs beyond its share of a segment's.
+  const Result<SolverEstimate> last_estimate = estimate_solve(
+      model, problem, scheme.coarse_solver_index(), problem.slice_count() - 1, /*slice_count=*/1);
+  RETURN_IF_ERROR(last_estimate);
+  const double overhead =
+      std::max(0.0, last_estimate->relative_cost - levels[level_index].relative_cost());
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
     parameters.set_opening_index(slice_index);
-    const Result<SolverEstimate> estimate =
-        estimate_slice(model, problem, scheme.coarse_solver_index(), slice_index);
+    const Result<SolverEstimate> estimate = estimate_solve(
+        model, problem, scheme.coarse_solver_index(), slice_index, /*slice_count=*/1);
     RETURN_IF_ERROR(estimate);
-    if (estimate->relative_cost <= parameters.max_relative_cost()) break;
+    if (estimate->relative_cost <= parameters.max_relative_cost() + overhead) break;
   }
+  set_segments(problem, segment_slice_count, parameters.opening_index(), scheme);
   return {};
 }
 

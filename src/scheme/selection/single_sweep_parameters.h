@@ -20,10 +20,10 @@ std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_d
 std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index,
                                       double max_defect);
 
-// Sets scheme.single_sweep and scheme.coarse_solver_index. The levels are those of the model or, if
-// it has none, its middle solver or else its first.
+// Sets the segments, scheme.single_sweep and scheme.coarse_solver_index. The levels are those of
+// the model or, if it has none, its middle solver or else its first.
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
-                                         std::span<const SolverEstimate> estimates,
-                                         double max_work_ratio, pb::SchemeParameters& scheme);
+                                         int segment_slice_count, double max_work_ratio,
+                                         pb::SchemeParameters& scheme);
 
 }  // namespace parareal

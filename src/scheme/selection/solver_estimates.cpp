@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "scheme/problem/problem.h"
+#include "scheme/problem/segments.h"
 
 namespace parareal {
 namespace {
@@ -14,9 +15,9 @@ constexpr double kCoarseSolveOverheadSteps = 4;
 
 }  // namespace
 
-Result<SolverEstimate> estimate_slice(ModelInstance& model, const pb::Problem& problem,
-                                      int solver_index, int slice_index) {
-  const StepRange steps = get_step_range(problem, slice_index);
+Result<SolverEstimate> estimate_solve(ModelInstance& model, const pb::Problem& problem,
+                                      int solver_index, int slice_index, int slice_count) {
+  const StepRange steps = get_step_range(problem, slice_index, slice_count);
   const Result<CoarseEstimate> estimate =
       model.estimate_coarse(solver_index, steps.first_step_index, steps.step_count);
   RETURN_IF_ERROR(estimate);
@@ -26,16 +27,17 @@ Result<SolverEstimate> estimate_slice(ModelInstance& model, const pb::Problem& p
 }
 
 Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
-                                                     const pb::Problem& problem) {
+                                                     const pb::Problem& problem, int slice_count) {
   const int sample_count = std::min(kMaxSampleCount, problem.slice_count());
   std::vector<SolverEstimate> means(model.get_coarse_solver_count());
   for (int solver_index = 0; solver_index < std::ssize(means); ++solver_index) {
     SolverEstimate& mean = means[solver_index];
     mean.has_reduced_state = model.get_reduced_value_count(solver_index) > 0;
     for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
-      const int slice_index = problem.slice_count() * (2 * sample_index + 1) / (2 * sample_count);
+      const int slice_index =
+          (problem.slice_count() + 1 - slice_count) * (2 * sample_index + 1) / (2 * sample_count);
       const Result<SolverEstimate> sample =
-          estimate_slice(model, problem, solver_index, slice_index);
+          estimate_solve(model, problem, solver_index, slice_index, slice_count);
       RETURN_IF_ERROR(sample);
       mean.relative_cost += sample->relative_cost / sample_count;
       if (sample->defect) mean.defect = mean.defect.value_or(0) + *sample->defect / sample_count;

@@ -11,15 +11,16 @@ namespace parareal {
 
 struct SolverEstimate {
   double relative_cost = 0;
-  std::optional<double> defect;  // Of one slice.
+  std::optional<double> defect;  // Of one solve.
   bool has_reduced_state = false;
 };
 
-Result<SolverEstimate> estimate_slice(ModelInstance& model, const pb::Problem& problem,
-                                      int solver_index, int slice_index);
+Result<SolverEstimate> estimate_solve(ModelInstance& model, const pb::Problem& problem,
+                                      int solver_index, int slice_index, int slice_count);
 
-// By solver index.
+// By solver index, for solves of `slice_count` slices.
 Result<std::vector<SolverEstimate>> estimate_solvers(ModelInstance& model,
-                                                     const pb::Problem& problem);
+                                                     const pb::Problem& problem,
+                                                     int slice_count = 1);
 
 }  // namespace parareal

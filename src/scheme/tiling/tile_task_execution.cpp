@@ -3,6 +3,7 @@
 #include "scheme/model/task_execution.h"
 #include "scheme/output/sampling.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/task.h"
 #include "scheme/tiling/tile.h"
 
 namespace parareal {
@@ -60,8 +61,8 @@ Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& proble
   if (is_fine)
     return solve_fine_tile(model, problem, task.slice_index(), gang, tile_state, diagnostics);
 
-  const Result<double> work = advance_tile(model, gang, solver_index, tile_state,
-                                           get_step_range(problem, task.slice_index()));
+  const Result<double> work =
+      advance_tile(model, gang, solver_index, tile_state, get_task_steps(problem, task));
   RETURN_IF_ERROR(work);
   RETURN_IF_ERROR(check_finite(tile_state, kOutputDescription));
   clamp_state(tile_state, model.get_value_range());

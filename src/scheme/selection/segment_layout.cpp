@@ -1,0 +1,44 @@
+#include "scheme/selection/segment_layout.h"
+
+#include <algorithm>
+
+namespace parareal {
+namespace {
+
+// Each iteration adds one segment's solves to the critical path, here 3% of the serial time.
+constexpr int kMinSegmentCount = 32;
+// A lost coarse solve of a longer segment would cost more than two fine solves.
+constexpr int kMaxSegmentSliceCount = 16;
+// The first and last segments are shorter by this factor.
+constexpr int kTaperFactor = 4;
+
+}  // namespace
+
+int get_default_segment_slice_count(const pb::Problem& problem) {
+  return std::clamp(problem.slice_count() / kMinSegmentCount, 1, kMaxSegmentSliceCount);
+}
+
+int set_segments(const pb::Problem& problem, int max_slice_count, int opening_index,
+                 pb::SchemeParameters& scheme) {
+  scheme.clear_segment_end_indexes();
+  if (max_slice_count == 1) return problem.slice_count();
+  if (opening_index > 0) scheme.add_segment_end_indexes(opening_index);
+  // Short segments let an idle cluster start sooner, and end soon after the chain.
+  const int min_slice_count = problem.schedule() == pb::SCHEDULE_LATENCY
+                                  ? std::max(max_slice_count / kTaperFactor, 1)
+                                  : max_slice_count;
+  for (int index = opening_index; index < problem.slice_count();) {
+    const int remaining_count = problem.slice_count() - index;
+    const int tapered_count = std::min(index - opening_index, remaining_count / kTaperFactor);
+    index += std::min(remaining_count, std::clamp(tapered_count, min_slice_count, max_slice_count));
+    scheme.add_segment_end_indexes(index);
+  }
+  return scheme.segment_end_indexes_size();
+}
+
+int count_scheme_segments(const pb::Problem& problem, const pb::SchemeParameters& scheme) {
+  return scheme.segment_end_indexes().empty() ? problem.slice_count()
+                                              : scheme.segment_end_indexes_size();
+}
+
+}  // namespace parareal
