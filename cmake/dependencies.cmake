@@ -6,6 +6,7 @@ find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)
 # scripts/build unpacks Boost there unless it is installed.
 find_package(Boost 1.81 REQUIRED CONFIG PATHS ${PROJECT_SOURCE_DIR}/build/tools/libboost1.81-dev/usr)
+link_libraries(Boost::headers)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
