@@ -54,11 +54,14 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
     sweep->task = task;
   }
   sweep->used_at = now;
+  if (slice_index < sweep->requested_index) return false;
   sweep->requested_index = slice_index;
   sweep->requested_end_index = get_task_end_index(task);
   sweep->end_index = end_index;
-  // The predecessors' owners have their outputs, or this slice would not know its input.
-  while (!sweep->results.empty() && sweep->results.front().task().slice_index() < slice_index) {
+  // The predecessors' owners have their outputs, or this slice would not know its input. The last
+  // one's repeated request may still be in transit, and must not start a second sweep.
+  while (!sweep->results.empty() &&
+         get_task_end_index(sweep->results.front().task()) < slice_index) {
     sweep->results.pop_front();
   }
   return has_abandoned;
@@ -74,9 +77,12 @@ pb::Task SweepQueue::predict_next_task(const Sweep& sweep) const {
 bool SweepQueue::can_submit(const Sweep& sweep, const Limits& limits) const {
   if (sweep.submitted_count == 0 && !limits.has_blob(sweep.task.inputs(0).digest())) return false;
   const int index = predict_next_task(sweep).slice_index();
+  const int64_t unanswered_count = std::ranges::count_if(sweep.results, [&](const auto& record) {
+    return record.task().slice_index() >= sweep.requested_index;
+  });
   return index <= sweep.requested_index ||
          (index < sweep.end_index &&
-          std::ssize(sweep.results) + sweep.submitted_count <= limits.lookahead_count &&
+          unanswered_count + sweep.submitted_count <= limits.lookahead_count &&
           (sweep.task.kind() != pb::TASK_KIND_FINE || index < limits.fine_end_index));
 }
 

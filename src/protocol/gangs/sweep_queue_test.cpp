@@ -55,6 +55,16 @@ TEST_F(SweepQueueTest, ResultServesOnlyTheInputThatProducedIt) {
   EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_).value(), make_task(1, "other")));
 }
 
+TEST_F(SweepQueueTest, RequestThatItsSuccessorsOvertookRepeatsNoTask) {
+  submit_tasks();
+  finish_task("b");
+  queue_.add_request(make_task(1, "b"), 10, {});
+  EXPECT_FALSE(queue_.add_request(make_task(0, "a"), 10, {}));
+  EXPECT_NE(queue_.find_result(make_task(0, "a")), nullptr);
+  EXPECT_EQ(queue_.submit_next_task(limits_).value().slice_index(), 3);
+  EXPECT_EQ(submit_tasks(), 0);
+}
+
 TEST_F(SweepQueueTest, NextAttemptStartsFromTheLastOutput) {
   submit_tasks();
   finish_task("b");
