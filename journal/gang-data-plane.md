@@ -50,6 +50,7 @@ therefore comes from earlier solves and is judged on later ones.
 
 ## Slow members
 
+This detector was removed, because it took a costly tile for a faulty member ([gang-coordinator.md](gang-coordinator.md)).
 The collector compares the members' busy times since the last heartbeat at which none stood out. It adds
 each other member's longest phase first: otherwise a member at half the speed would be named whenever one
 phase lasts longer than the failure timeout. A gang of one, and a hang in `create`, are left to the leader's timer.

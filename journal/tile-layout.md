@@ -24,6 +24,41 @@ A layout is computed whenever a gang forms or rebalances, so the last row's time
 The remaining 5% at 512 members would need tiles that are not rectangles, which every model would pay
 for in complexity.
 
+## Learning undeclared costs
+
+**Problem.** The balancer explained every busy time by the member's speed. A member with a costly region
+got a smaller tile, the region moved to its neighbour, and the layout changed every second slice for ever.
+
+`CostEstimator` fits a cost factor for each of at most 4,096 blocks, and a speed for each member, to the last
+12 layouts by iterative proportional fitting. One layout cannot separate the two, so five hypotheses divide
+each residual differently, and the one that has best predicted new layouts is used.
+
+The table is from a synthetic loop around `TileBalancer`: 32 solves, the mean of 8 seeds, with log-normal
+noise on each busy time. A cell gives the solve time over that of a perfect balance, for all solves and for the
+last 8, and the number of changes. "Corner" has half of the cost in 1/16 of the grid, and "4x" is smooth.
+
+| Balancer | Corner; 8 members, 32x32 | Corner; 64, 200x200 | 4x; 13 | 4x and speeds 2x; 13 | Speeds 2x; 13 | Only 10% noise; 13 | 4x, moving 2% of the grid per solve; 8 |
+|---|---|---|---|---|---|---|---|
+| Speeds only (156272f) | 3.39, 3.34, 16 | 8.88, 9.09, 16 | 1.68, 1.66, 16 | 1.68, 1.63, 16 | 1.03, 1.01, 1.4 | 1.00, 1.00, 0 | 1.72, 1.81, 16 |
+| Only the last layout | 1.69, 1.60, 19 | 1.62, 1.35, 18 | 1.07, 1.04, 6 | 1.38, 1.36, 19 | 1.02, 1.01, 1.4 | 1.03, 1.01, 2 | 1.17, 1.14, 14 |
+| 12 layouts | 1.26, 1.07, 6 | 1.37, 1.08, 11 | 1.05, 1.01, 4 | 1.10, 1.02, 8 | 1.02, 1.01, 1.4 | 1.04, 1.02, 2 | 1.21, 1.19, 16 |
+| Also smoothing between sweeps | 1.26, 1.08, 7 | 1.36, 1.06, 11 | 1.05, 1.01, 3 | 1.09, 1.02, 7 | 1.02, 1.01, 1.4 | 1.03, 1.02, 2 | 1.17, 1.15, 14 |
+| **Also learning from split probes**, whose time and changes are not counted | 1.10, 1.07, 3 | 1.10, 1.06, 8 | 1.02, 1.01, 2 | 1.03, 1.01, 3 | 1.01, 1.01, 0.4 | 1.04, 1.03, 2 | 1.15, 1.16, 13 |
+
+The price of reacting to a single solve is 3 to 4% under 10% noise. Nothing extrapolates a moving cost.
+
+Wrong guesses:
+
+- **That any large imbalance on a new layout justifies the next change at once.** Noise is measured between
+  two solves on one layout, so it never was: 32 changes in 32 solves at 5% noise on 64 members. Now a change
+  that did not improve the balance is followed by a second solve.
+- **That forgetting old layouts on a drift helps.** It changed no column by more than 1%. A hypothesis that
+  sees only two layouts took the moving case from 1.19 to 1.15.
+- **That the fit always recovers.** After contradictory times it saw no better layout at a load of 2.8. A
+  lasting imbalance now discards the older layouts, at doubling intervals.
+- **That a decaying sum of gains suffices to confirm a change.** With a threshold above the noise, 64 members
+  stayed at 1.03. A cumulative sum reaches 1.01.
+
 ## Interface
 
 - The halo helper is a pair of function pointers in `PararealGang`. A header-only helper would have

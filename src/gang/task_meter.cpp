@@ -48,7 +48,6 @@ void TaskMeter::finish_phase(double time_s) {
   const std::lock_guard lock(mutex_);
   const double duration_s = time_s - *std::exchange(phase_start_time_s_, std::nullopt);
   activity_.set_busy_time_s(activity_.busy_time_s() + duration_s);
-  activity_.set_longest_phase_s(std::max(activity_.longest_phase_s(), duration_s));
 }
 
 void TaskMeter::count_exchange() {

@@ -1,4 +1,4 @@
-// Messages with an optional file descriptor, between a daemon and a member or collector.
+// Messages with an optional file descriptor, between a daemon and a member or coordinator.
 #pragma once
 
 #include <array>
