@@ -96,3 +96,10 @@ def test_range_margin_covers_a_variable_with_a_larger_tolerance(model_cluster, t
 
     write_job(job, **keys, model={"name": "emptying", "fixed_margin": 1e-5})
     assert "[tolerances]" in get_run_error(model_cluster, job)["message"]
+
+
+def test_perturbation_keeps_the_margin_of_a_larger_tolerance(model_cluster, tmp_path):
+    ensemble = {"perturbation": {"amplitude": 1e-3, "count": 4}}
+    keys = {"tolerance": 1e-5, "tolerances": {"level": 1e-2}, "ensemble": ensemble}
+    job = write_job(tmp_path / "job.toml", **keys, model={"name": "emptying"})
+    assert "range from 0 to 1\n" in model_cluster.run("submit", job, exit_code=2).stderr

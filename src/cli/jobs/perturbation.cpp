@@ -94,20 +94,27 @@ void widen_inherited_bound(const pb::Problem& problem, std::span<const double> s
 }
 
 // A model may derive its range from the initial state, so `job` is the perturbed one.
-Result<void> check_value_range(ValueRange state_range, const Perturbation& perturbation,
-                               LoadedJob job) {
+Result<void> check_value_range(std::span<const ValueRange> variable_ranges,
+                               const Perturbation& perturbation, LoadedJob job) {
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
-  const double minimum = (*model)->get_value_range().minimum + job.get_problem().tolerance();
-  const double maximum = (*model)->get_value_range().maximum - job.get_problem().tolerance();
-  if (state_range.minimum >= minimum && state_range.maximum <= maximum) return {};
-  return job.attribute_error(
-      make_error(ErrorCode::kInvalidArgument,
-                 "ensemble.perturbation.amplitude={} gives initial values from {:g} to {:g}; "
-                 "expected values in the model's range from {:g} to {:g}",
-                 perturbation.amplitude > 0 ? fmt::format("{}", perturbation.amplitude)
-                                            : fmt::format("{}", perturbation.variable_amplitudes),
-                 state_range.minimum, state_range.maximum, minimum, maximum));
+  const ValueRange model_range = (*model)->get_value_range();
+  const std::vector<VariableSpan> variables =
+      list_variable_spans(job.get_problem(), (*model)->get_info().value_count);
+  for (size_t index = 0; index < variables.size(); ++index) {
+    const double margin = job.get_problem().tolerance() * variables[index].scale;
+    const auto [minimum, maximum] = variable_ranges[index];
+    if (minimum - margin >= model_range.minimum && maximum + margin <= model_range.maximum)
+      continue;
+    return job.attribute_error(
+        make_error(ErrorCode::kInvalidArgument,
+                   "ensemble.perturbation.amplitude={} gives initial values from {:g} to {:g}; "
+                   "expected values in the model's range from {:g} to {:g}",
+                   perturbation.amplitude > 0 ? fmt::format("{}", perturbation.amplitude)
+                                              : fmt::format("{}", perturbation.variable_amplitudes),
+                   minimum, maximum, model_range.minimum + margin, model_range.maximum - margin));
+  }
+  return {};
 }
 
 }  // namespace
@@ -129,7 +136,12 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   };
   std::vector<double> state = job.compute_initial_state();
   widen_inherited_bound(unperturbed->problem, state, job.job);
-  const auto [minimum, maximum] = std::ranges::minmax(state);
+  std::vector<ValueRange> variable_ranges;
+  for (const VariableSpan& variable :
+       list_variable_spans(unperturbed->problem, std::ssize(state))) {
+    const auto [minimum, maximum] = std::ranges::minmax(variable.select_values(state));
+    variable_ranges.push_back({minimum, maximum});
+  }
   const std::vector<int64_t> shape{std::ssize(state)};
   nlohmann::json document = format_job(job.job);
   document["model"]["inputs"][kInitialStateInputName] =
@@ -137,7 +149,7 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   Result<pb::Job> parsed_job = parse_job(document);
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
-  return check_value_range({minimum, maximum}, perturbation, job);
+  return check_value_range(variable_ranges, perturbation, job);
 }
 
 // Takes a copy of the job, because create_model completes it.
