@@ -13,7 +13,25 @@ slices used each program, and the run completed with an error bound of 0.
 | **Use the digest of the imported files as `coarse_version`** | Chosen. It is already part of the model ID, needs no new format, and leaves stored runs readable. |
 
 A worker executes the bytes that it hashed. Import statements are followed statically, so a module that a solver
-imports later counts too. Files that a method opens, installed libraries and compiled plug-ins are not hashed.
+imports later counts too. The files that a constructor reads depend on the job, so their digest is the default of
+the key `model.data_files_digest`. Installed libraries, and data that a solver reads outside `NAME.d/`, are not hashed.
+
+## Replacing a plug-in or an executable
+
+The same fault, with two differences: builds of one source differ in their bytes, and a warm worker starts the new
+executable. All verdicts are by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Each node compares with the digest that it saw at its start | Rejected: a restart mixes the programs again. |
+| Identify a build by the bits of a trial solve | Rejected: it misses a change of later steps. |
+| The adapter declares its programs | Rejected as the only way: existing adapters would stay wrong. `NAME.d/` remains for the rest. |
+| Hash every executable of the directory | Rejected: installing one model would fail the runs of all others. |
+| Hash every file whose name the model contains | Rejected: it would cover the model's logs and job files. |
+| **Hash the programs whose names it contains, transitively, and `stat` them around each solver call** | Chosen. `NAME.build-id` lets separate builds cooperate. |
+
+Refusing `fetch --step` for any other digest would have ended it with each rebuild. The client instead solves that
+slice once, and accepts files that reproduce its saved output.
 
 ## The range margin
 

@@ -21,8 +21,8 @@ weighted one: a model that copies temperature to salinity has L = 1,024 at the e
 | Option | Verdict |
 |---|---|
 | Link libpython | The daemon would need more than glibc, and one Python release. |
-| A child process with pipes | Needs a protocol for the config and the states, and a new child after each fork of the client's solver pool. |
-| Load libpython at run time, and build the model's table with ctypes | Chosen. Five C functions, no build dependency, and the rest of the service sees an ordinary model. |
+| A child process with pipes | Chosen second. Needs a protocol for the config and the states, and a new child after each fork of the client's solver pool. |
+| Load libpython at run time, and build the model's table with ctypes | Chosen first, for its five C functions, and wrong: the interpreter got the client's libstdc++ and OpenSSL, and lost its own library path. conda's SciPy, `ssl` and netCDF4 failed to import. |
 
 A node loads every model of its directory at start. The suffix is `.model.py`, so that it does not execute
 scripts that adapters of executables keep there.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -100,6 +101,37 @@ def test_edited_file_computes_nothing_for_a_stored_run(
     assert read_state(tmp_path / "raw/slice_00003.f64")[0] == 24
 
 
+def test_data_that_the_constructor_reads_belongs_to_the_run(start_cluster, environment, tmp_path):
+    job = write_model(tmp_path, statement="RATE = self.rate")
+    path = tmp_path / "source.model.py"
+    statement = "self.rate = np.loadtxt(pathlib.Path(__file__).with_name('rates.csv'))"
+    path.write_text(path.read_text().replace("config.add", f"{statement}; config.add"))
+    (tmp_path / "rates.csv").write_text("3")
+    cluster = start_cluster(2, environment=environment)
+    run_id = cluster.complete_run(job)
+
+    (tmp_path / "rates.csv").write_text("4")
+    assert "rates.csv was edited" in cluster.run("fetch", run_id, "--step", 1, exit_code=1).stderr
+    cluster.run("fetch", run_id, "--output", tmp_path / "run.nc")
+    cluster.run("fetch", cluster.complete_run(job), "--raw", tmp_path / "raw")
+    assert read_state(tmp_path / "raw/slice_00003.f64")[0] == 32
+
+
+def test_model_gets_the_shared_libraries_of_its_interpreter(environment, tmp_path):
+    # As in a conda environment, the library's name equals that of one that the client has loaded.
+    (tmp_path / "lib").mkdir()
+    for source, options in {
+        "int get_rate(void) { return 3; }": "-o lib/libstdc++.so.6 -Wl,-soname,libstdc++.so.6",
+        "int get_rate(void); int call_library(void) { return get_rate(); }": (
+            "-o lib/extension.so -Llib -l:libstdc++.so.6 -Wl,-rpath,$ORIGIN"
+        ),
+    }.items():
+        command = ["cc", "-shared", "-fPIC", "-xc", "-", *options.split()]
+        subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
+    header = f"import ctypes; RATE = ctypes.CDLL('{tmp_path}/lib/extension.so').call_library()"
+    assert solve_serially(environment, write_model(tmp_path, header)) == 24
+
+
 def test_edit_during_a_run_never_mixes_two_programs(start_cluster, environment, tmp_path):
     cost = {"step_cost_us": 1_000_000, "mode": "sleep"}
     job = write_model(tmp_path, "RATE = 3", cost=cost)
@@ -115,7 +147,7 @@ def test_edit_during_a_run_never_mixes_two_programs(start_cluster, environment, 
                     os.kill(int(worker_pid), signal.SIGKILL)
     cluster.run("wait", run_id, exit_code=1)
     status = cluster.read_json("status", run_id)
-    assert "source.model.py or a file that it imports was edited" in status["error"]["message"]
+    assert "source.model.py or a file that it uses was edited" in status["error"]["message"]
     cluster.run("fetch", run_id, "--partial", "--raw", tmp_path / "raw")
     values = [read_state(path)[0] for path in sorted((tmp_path / "raw").glob("*.f64"))]
     assert values == [6, 12, 18, 24][: status["accepted_count"]]

@@ -1,14 +1,16 @@
+set(loader_sources model_files.cpp model_loader.cpp python_model.cpp python_process.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
-                       EXCLUDE model_loader.cpp python_model.cpp)
+                       EXCLUDE ${loader_sources})
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_adapter.py)
 file(READ python_adapter.py python_adapter_source)
 configure_file(python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp @ONLY)
 
 # The client loads models too, and needs nothing else of this directory.
-add_library(parareal_model_loader STATIC model_loader.cpp python_model.cpp
+add_library(parareal_model_loader STATIC ${loader_sources}
             ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp)
-target_link_libraries(parareal_model_loader PUBLIC parareal_common parareal_ocean_heat ${CMAKE_DL_LIBS})
+target_link_libraries(parareal_model_loader PUBLIC parareal_scheme parareal_ocean_heat ${CMAKE_DL_LIBS}
+                      PRIVATE nlohmann_json::nlohmann_json)
 
 if(PARAREAL_BUILD_TESTS)
   set(test_model_directory ${PROJECT_BINARY_DIR}/test_models)

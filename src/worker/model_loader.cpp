@@ -5,10 +5,15 @@
 #include <algorithm>
 #include <cctype>
 #include <cstdlib>
+#include <cstring>
+#include <map>
+#include <mutex>
 #include <set>
 
 #include "ocean_heat/ocean_heat.h"
+#include "scheme/model/model_instance.h"
 #include "scheme/selection/model_id.h"
+#include "worker/model_files.h"
 #include "worker/python_model.h"
 
 namespace parareal {
@@ -17,8 +22,22 @@ namespace {
 constexpr size_t kMaxModelNameLength = 64;
 constexpr const char* kLibrarySuffix = ".so";
 constexpr const char* kPythonSuffix = ".model.py";
-// Of the coarse version that python_adapter.py gives a model.
-constexpr const char* kSourceDigestPrefix = "source-";
+constexpr int kRefusalExitCode = 2;
+constexpr size_t kDigestDigitCount = 16;
+
+struct LoadedModel {
+  PararealModel table;
+  ModelFiles files;
+  std::string coarse_version{};
+};
+
+// Guards get_loaded_models().
+std::mutex loaded_models_mutex;
+
+std::map<std::filesystem::path, LoadedModel>& get_loaded_models() {
+  static std::map<std::filesystem::path, LoadedModel> models;
+  return models;
+}
 
 // The name becomes a file name, so it has no slash or dot.
 bool is_valid_model_name(std::string_view name) {
@@ -45,6 +64,75 @@ Result<void> check_model_table(const PararealModel* model, const std::filesystem
   return {};
 }
 
+Result<LoadedModel> load_compiled_model(const std::string& name,
+                                        const std::filesystem::path& path) {
+  Result<ModelFiles> files = ModelFiles::collect_for_library(name, path);
+  if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
+  const Result<const PararealModel*> model = load_model_library(path);
+  RETURN_IF_ERROR(model);
+  RETURN_IF_ERROR(files->check_unwritten());
+  files->follow_library_inode();
+  if (name != (*model)->name) {
+    return make_error(ErrorCode::kInvalidArgument, "{} declares name={:?}; expected {:?}",
+                      path.string(), (*model)->name, name);
+  }
+  PararealModel table{};
+  // The table of ABI version 1 ends before `advance_tile`.
+  std::memcpy(&table, *model,
+              (*model)->abi_version == 1 ? offsetof(PararealModel, advance_tile) : sizeof(table));
+  table.abi_version = std::max(table.abi_version, 2);
+  return LoadedModel{table, *std::move(files)};
+}
+
+Result<LoadedModel> load_source_model(const std::string& name, const std::filesystem::path& path) {
+  const Result<PythonModel> model = load_python_model(name, path);
+  RETURN_IF_ERROR(model);
+  Result<ModelFiles> files = ModelFiles::collect_for_sources(
+      name, path.parent_path(), model->source_paths, model->source_digest);
+  if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
+  return LoadedModel{model->table, *std::move(files)};
+}
+
+// An error value would claim that the solve fails on every node, so the process exits instead.
+void exit_unless_files_pass(const PararealModel& model, auto check_files) {
+  const std::lock_guard lock(loaded_models_mutex);
+  for (auto& [path, loaded_model] : get_loaded_models()) {
+    if (&loaded_model.table != &model) continue;
+    if (const Result<void> outcome = std::invoke(check_files, loaded_model.files); !outcome) {
+      fmt::print(stderr, "error: {}\n", outcome.error().message);
+      std::_Exit(kRefusalExitCode);
+    }
+  }
+}
+
+// An adapter starts its executable anew in each solve.
+int32_t call_with_unchanged_files(const PararealModel& model,
+                                  const std::function<int32_t()>& call_solver) {
+  exit_unless_files_pass(model, &ModelFiles::check_contents);
+  const int32_t status = call_solver();
+  exit_unless_files_pass(model, &ModelFiles::check_unwritten);
+  return status;
+}
+
+Result<std::filesystem::path> find_model_path(const std::string& name,
+                                              const std::filesystem::path& model_directory) {
+  const std::vector<std::string> names = list_model_names(model_directory);
+  if (!std::ranges::binary_search(names, name)) {
+    return make_error(
+        ErrorCode::kInvalidArgument, "model.name={:?} is not installed in {}; expected one of: {}",
+        name.substr(0, kMaxModelNameLength), model_directory.string(), fmt::join(names, ", "));
+  }
+  std::error_code ignored_error;
+  // A model may change the working directory.
+  const auto directory = std::filesystem::absolute(model_directory, ignored_error);
+  const std::filesystem::path path = directory / (name + kLibrarySuffix);
+  const std::filesystem::path python_path = directory / (name + kPythonSuffix);
+  if (!std::filesystem::exists(python_path, ignored_error)) return path;
+  if (!std::filesystem::exists(path, ignored_error)) return python_path;
+  return make_error(ErrorCode::kInvalidArgument, "{} and {} both exist; expected one",
+                    path.string(), python_path.string());
+}
+
 }  // namespace
 
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path) {
@@ -62,40 +150,39 @@ Result<const PararealModel*> load_model_library(const std::filesystem::path& pat
 Result<const PararealModel*> load_model(const std::string& name,
                                         const std::filesystem::path& model_directory) {
   if (name == ocean_heat::get_model().name) return &ocean_heat::get_model();
-  const std::vector<std::string> names = list_model_names(model_directory);
-  if (!std::ranges::binary_search(names, name)) {
-    return make_error(
-        ErrorCode::kInvalidArgument, "model.name={:?} is not installed in {}; expected one of: {}",
-        name.substr(0, kMaxModelNameLength), model_directory.string(), fmt::join(names, ", "));
-  }
-  const std::filesystem::path path = model_directory / (name + kLibrarySuffix);
-  const std::filesystem::path python_path = model_directory / (name + kPythonSuffix);
-  if (std::error_code ignored_error; std::filesystem::exists(python_path, ignored_error)) {
-    if (!std::filesystem::exists(path, ignored_error)) return load_python_model(name, python_path);
-    return make_error(ErrorCode::kInvalidArgument, "{} and {} both exist; expected one",
-                      path.string(), python_path.string());
-  }
-  auto model = load_model_library(path);
-  if (model && name != (*model)->name) {
-    return make_error(ErrorCode::kInvalidArgument, "{} declares name={:?}; expected {:?}",
-                      path.string(), (*model)->name, name);
-  }
-  return model;
+  const Result<std::filesystem::path> path = find_model_path(name, model_directory);
+  RETURN_IF_ERROR(path);
+  const std::lock_guard lock(loaded_models_mutex);
+  auto& models = get_loaded_models();
+  if (models.contains(*path)) return &models.at(*path).table;
+  Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
+                                      ? load_compiled_model(name, *path)
+                                      : load_source_model(name, *path);
+  RETURN_IF_ERROR(new_model);
+  LoadedModel& model = models.emplace(*path, *std::move(new_model)).first->second;
+  // In the coarse version, the digest is part of the model ID, and stored runs outlive a rebuild.
+  model.coarse_version =
+      get_coarse_version(model.table) + kFileDigestPrefix +
+      format_hex(model.files.compute_combined_digest()).substr(0, kDigestDigitCount);
+  model.table.coarse_version = model.coarse_version.c_str();
+  set_solver_call_wrapper(call_with_unchanged_files);
+  return &model.table;
 }
 
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
                                                  const std::filesystem::path& model_directory) {
   auto model = load_model(specification.name(), model_directory);
-  const std::string& expected_digest = specification.coarse_version();
-  if (!model || !expected_digest.starts_with(kSourceDigestPrefix) ||
-      expected_digest == get_coarse_version(**model)) {
+  const std::string& expected_version = specification.coarse_version();
+  if (!model || expected_version.find(kFileDigestPrefix) == std::string::npos ||
+      expected_version == get_coarse_version(**model)) {
     return model;
   }
+  const Result<std::filesystem::path> path = find_model_path(specification.name(), model_directory);
+  RETURN_IF_ERROR(path);
   return make_error(ErrorCode::kConflict,
-                    "{} or a file that it imports was edited: the run needs {}, but the files are "
+                    "{} or a file that it uses was edited: the run needs {}, but the files are "
                     "{}; restore them, or restart the nodes and submit the job again",
-                    (model_directory / (specification.name() + kPythonSuffix)).string(),
-                    expected_digest, get_coarse_version(**model));
+                    path->string(), expected_version, get_coarse_version(**model));
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

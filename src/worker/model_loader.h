@@ -13,11 +13,12 @@
 namespace parareal {
 
 // Returns the built-in model `name`, or loads NAME.so or NAME.model.py from `model_directory`. The
-// model stays loaded until the process exits.
+// model stays loaded until the process exits, which it does if a solver is called after one of the
+// model's programs was replaced.
 Result<const PararealModel*> load_model(const std::string& name,
                                         const std::filesystem::path& model_directory);
 
-// As load_model. Fails if `specification` was completed with other source files of a Python model.
+// As load_model. Fails if `specification` was completed with other files; see ModelFiles.
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
                                                  const std::filesystem::path& model_directory);
 

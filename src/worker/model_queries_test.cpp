@@ -25,7 +25,9 @@ TEST(IdentifyModelsTest, UnusableLibraryDoesNotHideTheOthers) {
 
   const auto model_ids = identify_models({directory.get_path(), WORKER_EXECUTABLE});
   EXPECT_EQ(model_ids.size(), 4);
-  EXPECT_EQ(*model_ids.at("faulty"), fmt::format("faulty@3/scheme={}", kSchemeVersion));
+  EXPECT_THAT(*model_ids.at("faulty"),
+              testing::MatchesRegex(fmt::format("faulty@3/coarse=[+]files-[0-9a-f]{{16}}/scheme={}",
+                                                kSchemeVersion)));
   EXPECT_THAT(*model_ids.at("ocean-heat"), StartsWith("ocean-heat@"));
   EXPECT_THAT(model_ids.at("renamed").error().message, HasSubstr("declares name=\"faulty\""));
   EXPECT_THAT(model_ids.at("text").error().message, HasSubstr("cannot load"));

@@ -1,19 +1,22 @@
-"""Presents a Python class as a PararealModel. The structures mirror include/parareal/model.h."""
+"""Serves a Python model to python_model.cpp. The arguments are the model's name and path."""
 
 import ast
 import contextlib
-import ctypes
-import functools
 import hashlib
 import importlib.util
 import itertools
+import json
 import math
+import operator
 import os
+import select
 import signal
+import socket
+import struct
 import sys
+import threading
 import traceback
-from collections.abc import Callable, Mapping
-from ctypes import CFUNCTYPE, POINTER, c_char_p, c_double, c_int32, c_int64, c_void_p
+from collections.abc import Iterator, Mapping
 from importlib import machinery
 from pathlib import Path
 from types import CodeType
@@ -25,194 +28,156 @@ os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", MKL_NUM_THREADS
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-State = dict[str, NDArray[np.float64]]
-DoublePointer = POINTER(c_double)
+Values = NDArray[np.float64]
+State = dict[str, Values]
 
-ABI_VERSION = 2
 MAX_RANK = 4
-FIELD_STATE = 0
-FIELD_COORDINATE = 1
+# The size of a message's JSON header in bytes, and the count of the doubles that follow it.
+MESSAGE_SIZES = struct.Struct("QQ")
+DATA_DIGEST_KEY = "data_files_digest"
+REFUSAL_EXIT_CODE = 2
 
 
-class PararealConfig(ctypes.Structure):
-    _fields_ = (
-        ("host", c_void_p),
-        ("step_count", c_int64),
-        ("tolerance", c_double),
-        ("get_number", CFUNCTYPE(c_double, c_void_p, c_char_p, c_double, c_double, c_double)),
-        ("get_integer", CFUNCTYPE(c_int64, c_void_p, c_char_p, c_int64, c_int64, c_int64)),
-        ("get_boolean", CFUNCTYPE(c_int32, c_void_p, c_char_p, c_int32)),
-        ("get_integers", c_void_p),
-        ("get_text", CFUNCTYPE(c_char_p, c_void_p, c_char_p, c_char_p)),
-        ("get_input", CFUNCTYPE(c_void_p, c_void_p, c_char_p)),
-        ("report_error", CFUNCTYPE(None, c_void_p, c_char_p)),
-        ("slots_per_solve", c_int32),
-        ("first_step_index", c_int64),
-        ("get_variable_scale", CFUNCTYPE(c_double, c_void_p, c_char_p)),
-    )
+class Channel:
+    """The socket to the parent, which is standard input at first."""
 
+    def __init__(self) -> None:
+        self._socket = socket.socket(fileno=os.dup(0))
+        self._stream = self._socket.makefile("rwb")
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        threading.Thread(target=self._exit_with_parent, daemon=True).start()
 
-class PararealModelInfo(ctypes.Structure):
-    """The leading members."""
+    def _exit_with_parent(self) -> None:
+        poller = select.poll()
+        poller.register(self._socket, select.POLLHUP)
+        poller.poll()
+        os._exit(0)
 
-    class CoarseSolver(ctypes.Structure):
-        _fields_ = (
-            ("name", c_char_p),
-            ("relative_cost", c_double),
-            ("reduced_value_count", c_int64),
-        )
+    def _read_bytes(self, size_bytes: int) -> bytearray:
+        buffer = bytearray(size_bytes)
+        if self._stream.readinto(buffer) != size_bytes:
+            os._exit(0)
+        return buffer
 
-    _fields_ = (
-        ("value_count", c_int64),
-        ("minimum_value", c_double),
-        ("maximum_value", c_double),
-        ("coarse_solver_count", c_int32),
-        ("coarse_solvers", CoarseSolver * 8),
-        ("step_duration_s", c_double),
-    )
+    def send_message(self, header: object, values: ArrayLike = ()) -> None:
+        text = json.dumps(header, ensure_ascii=False).encode(errors="replace")
+        array = np.ascontiguousarray(values, np.float64)
+        self._stream.write(MESSAGE_SIZES.pack(len(text), array.size) + text)
+        self._stream.write(array.data)
+        self._stream.flush()
 
-
-class PararealArray(ctypes.Structure):
-    _fields_ = (("values", DoublePointer), ("rank", c_int32), ("shape", c_int64 * MAX_RANK))
-
-
-class PararealField(ctypes.Structure):
-    _fields_ = (
-        ("role", ctypes.c_int),
-        ("name", c_char_p),
-        ("units", c_char_p),
-        ("standard_name", c_char_p),
-        ("dimension_names", c_char_p * MAX_RANK),
-        ("array", PararealArray),
-    )
-
-
-FieldCallback = CFUNCTYPE(None, c_void_p, POINTER(PararealField))
-FUNCTION_TYPES: dict[str, Any] = {
-    "create": CFUNCTYPE(
-        c_int32, POINTER(PararealConfig), POINTER(PararealModelInfo), POINTER(c_void_p)
-    ),
-    "destroy": CFUNCTYPE(None, c_void_p),
-    "write_initial_state": CFUNCTYPE(c_int32, c_void_p, DoublePointer),
-    "advance_fine": CFUNCTYPE(c_int32, c_void_p, DoublePointer, c_int64, c_int64),
-    "advance_coarse": CFUNCTYPE(
-        c_int32, c_void_p, c_int32, DoublePointer, c_int64, c_int64, DoublePointer
-    ),
-    "get_error_bounds": CFUNCTYPE(
-        c_int32, c_void_p, c_int64, c_int64, DoublePointer, DoublePointer
-    ),
-    "restrict_state": c_void_p,
-    "prolong_state": c_void_p,
-    "describe_fields": CFUNCTYPE(c_int32, c_void_p, FieldCallback, c_void_p),
-}
-
-
-class PararealModel(ctypes.Structure):
-    _fields_ = (
-        ("abi_version", c_int32),
-        ("name", c_char_p),
-        ("version", c_char_p),
-        *FUNCTION_TYPES.items(),
-        ("advance_tile", c_void_p),
-        ("coarse_version", c_char_p),
-        ("estimate_coarse", c_void_p),
-    )
+    def receive_message(self) -> tuple[Any, Values]:
+        text_size, value_count = MESSAGE_SIZES.unpack(self._read_bytes(MESSAGE_SIZES.size))
+        header = json.loads(self._read_bytes(text_size))
+        return header, np.frombuffer(self._read_bytes(8 * value_count))
 
 
 class Config:
     """The argument of a model's constructor, valid until it returns."""
 
-    def __init__(self, pointer: Any) -> None:
-        self._pointer = pointer
-        self.tolerance: float = pointer.contents.tolerance
+    def __init__(self, channel: Channel, tolerance: float, slots_per_solve: int) -> None:
+        self._channel: Channel | None = channel
+        self.tolerance = tolerance
+        self.slots_per_solve = max(slots_per_solve, 1)
         self.shapes: dict[str, tuple[int, ...]] = {}
-        self.fields: list[PararealField] = []
+        self.fields: list[dict[str, object]] = []
+        self.coordinate_values: list[float] = []
 
     def invalidate(self) -> None:
-        self._pointer = None
+        self._channel = None
 
-    def _call_getter(self, getter_name: str, key: str, *arguments: object) -> Any:
-        if self._pointer is None:
+    def _call_getter(
+        self, getter_name: str, key: str, *arguments: int | str, values: ArrayLike = ()
+    ) -> tuple[Any, Values]:
+        if self._channel is None:
             raise RuntimeError(f"config.{getter_name}({key!r}) was called after Model.__init__")
-        return getattr(self._pointer.contents, getter_name)(self._pointer, key.encode(), *arguments)
+        query = {"getter": getter_name, "key": str(key), "arguments": arguments}
+        self._channel.send_message(query, values)
+        return self._channel.receive_message()
 
     def get_number(self, key: str, default: float, minimum: float, maximum: float) -> float:
-        return float(self._call_getter("get_number", key, default, minimum, maximum))
+        values = [float(default), float(minimum), float(maximum)]
+        return float(self._call_getter("get_number", key, values=values)[1][0])
 
     def get_integer(self, key: str, default: int, minimum: int, maximum: int) -> int:
-        return int(self._call_getter("get_integer", key, default, minimum, maximum))
+        int64_values = struct.unpack("3q", struct.pack("3q", default, minimum, maximum))
+        return int(self._call_getter("get_integer", key, *int64_values)[0])
 
     def get_boolean(self, key: str, default: bool) -> bool:
-        return bool(self._call_getter("get_boolean", key, default))
+        return bool(self._call_getter("get_boolean", key, int(default))[0])
 
     def get_text(self, key: str, default: str) -> str:
-        return str(self._call_getter("get_text", key, default.encode()), "utf-8")
+        return str(self._call_getter("get_text", key, str(default))[0])
 
-    def get_input(self, name: str) -> NDArray[np.float64] | None:
-        address = self._call_getter("get_input", name)
-        if address is None:
-            return None
-        array = PararealArray.from_address(address)
-        return np.ctypeslib.as_array(array.values, array.shape[: array.rank]).copy()
+    def get_input(self, name: str) -> Values | None:
+        shape, values = self._call_getter("get_input", name)
+        return None if shape is None else values.reshape(shape)
 
     def get_variable_scale(self, name: str) -> float:
-        return float(self._call_getter("get_variable_scale", name))
+        return float(self._call_getter("get_variable_scale", name)[1][0])
 
     def add_variable(
         self, name: str, dimensions: Mapping[str, int], units: str = "", standard_name: str = ""
     ) -> None:
-        self._add_field(FIELD_STATE, (name, units, standard_name), dimensions, None)
-        self.shapes[name] = tuple(dimensions.values())
+        self._add_field(name, dimensions, (units, standard_name), is_coordinate=False)
+        self.shapes[name] = tuple(map(operator.index, dimensions.values()))
 
     def add_coordinate(
         self, name: str, values: ArrayLike, units: str = "", standard_name: str = ""
     ) -> None:
         array = np.array(values, np.float64).ravel()
-        buffer = (c_double * array.size)(*array)
-        self._add_field(FIELD_COORDINATE, (name, units, standard_name), {name: array.size}, buffer)
+        self._add_field(name, {name: array.size}, (units, standard_name), is_coordinate=True)
+        self.coordinate_values.extend(array)
 
     def _add_field(
-        self, role: int, labels: tuple[str, str, str], dimensions: Mapping[str, int], values: object
+        self, name: str, dimensions: Mapping[str, int], labels: tuple[str, str], is_coordinate: bool
     ) -> None:
-        name = labels[0]
-        if any(field.name == name.encode() for field in self.fields):
+        if any(field["name"] == name for field in self.fields):
             raise ValueError(f"{name!r} is added twice")
         if not 1 <= len(dimensions) <= MAX_RANK or min(dimensions.values()) < 1:
             raise ValueError(f"{name!r} has {dimensions=}; expected 1 to {MAX_RANK} lengths >= 1")
-        array = PararealArray(values, len(dimensions), tuple(dimensions.values()))
-        dimension_names = tuple(map(str.encode, dimensions))
-        self.fields.append(PararealField(role, *map(str.encode, labels), dimension_names, array))
+        self.fields.append(
+            {
+                "name": str(name),
+                "units": str(labels[0]),
+                "standard_name": str(labels[1]),
+                "dimensions": [(str(key), int(length)) for key, length in dimensions.items()],
+                "is_coordinate": is_coordinate,
+            }
+        )
 
 
 class Instance:
-    """One object of the user's class. The public methods are those of PararealModel."""
+    """One object of the user's class. Each solver takes and returns the values of a message."""
 
-    def __init__(self, model_class: Any, config: Config, info: PararealModelInfo) -> None:
-        self._model = model = model_class(config)
-        self._config = config
+    def __init__(self, model: Any, config: Config, data_conflict: str) -> None:
         if not config.shapes:
             raise ValueError("the model has no variable; expected a call of config.add_variable")
+        self._model = model
+        self.config = config
+        self._data_conflict = data_conflict
         self._sizes = [math.prod(shape) for shape in config.shapes.values()]
-        info.value_count = sum(self._sizes)
-        info.minimum_value, info.maximum_value = getattr(model, "value_range", (0, 0))
-        info.step_duration_s = getattr(model, "step_duration_s", 0)
-        if hasattr(model_class, "advance_coarse"):
-            info.coarse_solver_count = 1
-            info.coarse_solvers[0].name = self._solver_name = b"coarse"
-            info.coarse_solvers[0].relative_cost = model.coarse_relative_cost
+        self.value_count = sum(self._sizes)
+        minimum, maximum = getattr(model, "value_range", (0, 0))
+        coarse_cost = model.coarse_relative_cost if hasattr(model, "advance_coarse") else 0
+        step_duration_s = getattr(model, "step_duration_s", 0)
+        self.info_values = list(map(float, (minimum, maximum, step_duration_s, coarse_cost)))
 
-    def _view_state(self, pointer: Any) -> State:
-        values = np.ctypeslib.as_array(pointer, (sum(self._sizes),))
+    def _get_solver(self, name: str) -> Any:
+        # An exception would claim that this solve fails on every node.
+        if self._data_conflict:
+            print(f"error: {self._data_conflict}", file=sys.stderr)
+            os._exit(REFUSAL_EXIT_CODE)
+        return getattr(self._model, name)
+
+    def _split_state(self, values: Values) -> State:
         parts = np.split(values, np.cumsum(self._sizes)[:-1])
-        shapes = self._config.shapes
+        shapes = self.config.shapes
         return {name: part.reshape(shapes[name]) for name, part in zip(shapes, parts, strict=True)}
 
-    def _read_state(self, pointer: Any) -> State:
-        # A copy, because the model may keep a reference or exchange two variables.
-        return {name: view.copy() for name, view in self._view_state(pointer).items()}
-
-    def _write_state(self, pointer: Any, state: object) -> None:
-        views = self._view_state(pointer)
+    def _join_state(self, state: object) -> Values:
+        joined_values = np.empty(self.value_count)
+        views = self._split_state(joined_values)
         if not isinstance(state, Mapping) or state.keys() != views.keys():
             actual = list(state) if isinstance(state, Mapping) else type(state).__name__
             raise TypeError(f"the model returned {actual}; expected a dict of {list(views)}")
@@ -221,90 +186,45 @@ class Instance:
             if values.shape != view.shape:
                 raise ValueError(f"{name!r} has shape={values.shape}; expected {view.shape}")
             np.copyto(view, values, casting="safe")
+        return joined_values
 
-    def write_initial_state(self, state: Any) -> None:
-        self._write_state(state, self._model.get_initial_state())
+    def get_initial_state(self, _values: Values) -> ArrayLike:
+        return self._join_state(self._get_solver("get_initial_state")())
 
-    def advance_fine(self, state: Any, first_step_index: int, step_count: int) -> None:
-        output = self._model.advance_fine(self._read_state(state), first_step_index, step_count)
-        self._write_state(state, output)
+    def advance_fine(self, values: Values, *steps: int) -> ArrayLike:
+        return self._join_state(self._get_solver("advance_fine")(self._split_state(values), *steps))
 
-    def advance_coarse(
-        self, _solver_index: int, state: Any, first_step_index: int, step_count: int, work: Any
-    ) -> None:
-        start_state = self._read_state(state)
-        output, work[0] = self._model.advance_coarse(start_state, first_step_index, step_count)
-        self._write_state(state, output)
+    def advance_coarse(self, values: Values, *steps: int) -> ArrayLike:
+        output, work = self._get_solver("advance_coarse")(self._split_state(values), *steps)
+        return np.append(self._join_state(output), float(work))
 
-    def get_error_bounds(
-        self, first_step_index: int, step_count: int, lipschitz_bound: Any, rounding_bound: Any
-    ) -> None:
-        bounds = self._model.get_error_bounds(first_step_index, step_count)
-        lipschitz_bound[0], rounding_bound[0] = bounds
-
-    def describe_fields(self, callback: Any, host: int) -> None:
-        for field in self._config.fields:
-            callback(host, field)
+    def get_error_bounds(self, _values: Values, *steps: int) -> ArrayLike:
+        lipschitz_bound, rounding_bound = self._model.get_error_bounds(*steps)
+        return float(lipschitz_bound), float(rounding_bound)
 
 
-instances: dict[int, Instance] = {}
-instance_handles = itertools.count(1)
-# By path: the table, or the error message. The service keeps pointers to both.
-loaded_models: dict[bytes, Any] = {}
-
-
-def format_error(error: BaseException) -> bytes:
+def format_error(error: BaseException) -> str:
     """Includes the last line of the model's file that was executed."""
     frames = traceback.extract_tb(error.__traceback__)
     locations = [f" at {f.filename}:{f.lineno}" for f in frames if f.filename.endswith(".model.py")]
-    return f"{type(error).__name__}{''.join(locations[-1:])}: {error}".encode(errors="replace")
+    return f"{type(error).__name__}{''.join(locations[-1:])}: {error}"
 
 
-def wrap_method(method_name: str) -> Callable[..., int]:
-    # ctypes would ignore an exception that leaves a callback, and return an undefined status.
-    def call_method(handle: int, *arguments: object) -> int:
-        try:
-            getattr(instances[handle], method_name)(*arguments)
-        except BaseException as error:
-            is_host_fault = isinstance(error, MemoryError | OSError)
-            with contextlib.suppress(BaseException):
-                traceback.print_exc()
-            if is_host_fault:
-                os.abort()  # The service retries the solve.
-            return 1
-        return 0
-
-    return call_method
+def print_solver_error(error: BaseException) -> None:
+    """Includes the output that `subprocess` captured from a failed program."""
+    with contextlib.suppress(BaseException):
+        for stream_name in ("stdout", "stderr"):
+            if output := getattr(error, stream_name, None):
+                print(os.fsdecode(output), file=sys.stderr)
+        frames = error.__traceback__
+        while frames and frames.tb_frame.f_globals is globals():
+            frames = frames.tb_next
+        traceback.print_exception(type(error), error, frames)
 
 
-def build_model_table(name: bytes, model_class: Any, source_digest: str) -> PararealModel:
-    def create_instance(config_pointer: Any, info: Any, handle: Any) -> int:
-        config = Config(config_pointer)
-        try:
-            handle[0] = next(instance_handles)
-            instances[handle[0]] = Instance(model_class, config, info.contents)
-        except BaseException as error:
-            config_pointer.contents.report_error(config_pointer, format_error(error))
-            return 1
-        finally:
-            config.invalidate()
-        return 0
-
-    def destroy_instance(handle: int) -> None:
-        del instances[handle]
-
-    for attribute in ("version", "get_initial_state", "advance_fine"):
-        if not hasattr(model_class, attribute):
-            raise TypeError(f"Model.{attribute} is missing")
-    method_names = ["write_initial_state", "advance_fine", "describe_fields"]
-    method_names += [n for n in ("advance_coarse", "get_error_bounds") if hasattr(model_class, n)]
-    functions: dict[str, Any] = {"create": create_instance, "destroy": destroy_instance}
-    functions |= {method_name: wrap_method(method_name) for method_name in method_names}
-    callbacks = {key: FUNCTION_TYPES[key](function) for key, function in functions.items()}
-    version = str(model_class.version).encode()
-    # As the coarse version, the digest is part of the model ID, and stored runs outlive an edit.
-    coarse_version = f"source-{source_digest[:16]}".encode()
-    return PararealModel(ABI_VERSION, name, version, coarse_version=coarse_version, **callbacks)
+def compute_digest(contents: Mapping[Path, bytes]) -> str:
+    digests = [hashlib.sha256(contents[path]).digest() for path in sorted(contents)]
+    return hashlib.sha256(b"".join(digests)).hexdigest()
 
 
 class SnapshotLoader(machinery.SourceFileLoader):
@@ -319,34 +239,35 @@ class SnapshotLoader(machinery.SourceFileLoader):
 
 
 class ModelImporter:
-    """Imports the models of one directory, and identifies each by the files that it uses there."""
+    """Imports a model, and identifies it by the files that it uses in its directory."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._contents: dict[Path, bytes] = {}
-        self._model_paths: set[Path] | None = None  # Of the model that is being imported.
+        self.contents: dict[Path, bytes] = {}
+        self._is_importing = False
+        self._opened_paths: set[Path] | None = None
         sys.path.insert(0, str(directory))
         finders: list[Any] = sys.meta_path
         finders.insert(finders.index(machinery.PathFinder), self)
         sys.addaudithook(self._record_opened_file)
 
-    def import_model(self, name: str, path: Path) -> tuple[Any, str]:
-        """Returns the class Model and the digest of its files."""
-        # A module that another model has imported runs again, so that its files are recorded.
-        for module_name, module in list(sys.modules.items()):
-            if isinstance(getattr(module, "__loader__", None), SnapshotLoader):
-                del sys.modules[module_name]
-        paths = self._model_paths = set()
+    def import_model_class(self, name: str, path: Path) -> Any:
+        self._is_importing = True
+        self._record_file(path)
+        loader = SnapshotLoader(f"parareal_model_{name}", path, self.contents[path])
+        spec: Any = importlib.util.spec_from_file_location(loader.name, path, loader=loader)
+        module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+        loader.exec_module(module)
+        self._is_importing = False
+        return module.Model
+
+    @contextlib.contextmanager
+    def collect_opened_paths(self) -> Iterator[set[Path]]:
+        self._opened_paths = set()
         try:
-            self._record_file(path)
-            loader = SnapshotLoader(f"parareal_model_{name}", path, self._contents[path])
-            spec: Any = importlib.util.spec_from_file_location(loader.name, path, loader=loader)
-            module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-            loader.exec_module(module)
+            yield self._opened_paths
         finally:
-            self._model_paths = None
-        digests = [hashlib.sha256(self._contents[path]).digest() for path in sorted(paths)]
-        return module.Model, hashlib.sha256(b"".join(digests)).hexdigest()
+            self._opened_paths = None
 
     def find_spec(self, name: str, search_path: Any, _target: object = None) -> Any:
         """The hook of sys.meta_path."""
@@ -354,13 +275,13 @@ class ModelImporter:
         if not spec or not spec.origin or not self._is_local(path := Path(spec.origin)):
             return spec
         self._record_file(path)
-        if path not in self._contents:
+        if path not in self.contents:
             raise RuntimeError(
                 f"{path} is not part of the model's source digest; expected an import statement "
                 f"for {name!r} at the top of the model's file"
             )
         if path.suffix == ".py":
-            spec.loader = SnapshotLoader(name, path, self._contents[path])
+            spec.loader = SnapshotLoader(name, path, self.contents[path])
         return spec
 
     def _is_local(self, path: Path) -> bool:
@@ -370,19 +291,22 @@ class ModelImporter:
         )
 
     def _record_opened_file(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event != "open" or self._model_paths is None or isinstance(arguments[0], int):
+        is_recording = self._is_importing or self._opened_paths is not None
+        if event != "open" or not is_recording or isinstance(arguments[0], int):
             return
         path = Path(os.path.abspath(os.fsdecode(arguments[0])))
         is_read_only = arguments[2] & os.O_ACCMODE == os.O_RDONLY
         if is_read_only and self._is_local(path) and path.is_file():
             self._record_file(path)
+            if self._opened_paths is not None and path not in self.contents:
+                self._opened_paths.add(path)
 
     def _record_file(self, path: Path) -> None:
         """Also records the modules that its import statements name, even inside functions."""
-        if self._model_paths is None or path in self._model_paths:
+        if not self._is_importing or path in self.contents:
             return
-        self._model_paths.add(path)
-        content = self._contents.setdefault(path, path.read_bytes())
+        self.contents[path] = b""  # The next line calls this method again, through the audit hook.
+        content = self.contents[path] = path.read_bytes()
         if path.suffix != ".py":
             return
         with contextlib.suppress(SyntaxError):  # An import of the file reports it.
@@ -411,34 +335,96 @@ class ModelImporter:
                     self._record_file(path)
 
 
-get_importer = functools.cache(ModelImporter)
+class ModelServer:
+    """Answers the requests of python_model.cpp."""
 
+    def __init__(self, channel: Channel, name: str, path: Path) -> None:
+        self._channel = channel
+        self._importer = ModelImporter(path.parent)
+        self._model_class = self._importer.import_model_class(name, path)
+        self._instances: dict[int, Instance] = {}
+        self._handles = itertools.count()
 
-def load_model(name: bytes, path: bytes, table: Any) -> int | None:
-    """Stores the address of the model's table in `table`, or returns that of an error message."""
-    if path not in loaded_models:
+    def describe_model(self) -> dict[str, object]:
+        for attribute in ("version", "get_initial_state", "advance_fine"):
+            if not hasattr(self._model_class, attribute):
+                raise TypeError(f"Model.{attribute} is missing")
+        return {
+            "version": str(self._model_class.version),
+            "has_advance_coarse": hasattr(self._model_class, "advance_coarse"),
+            "has_get_error_bounds": hasattr(self._model_class, "get_error_bounds"),
+            "source_paths": sorted(map(str, self._importer.contents)),
+            "source_digest": compute_digest(self._importer.contents),
+        }
+
+    def serve_request(self) -> None:
+        request, values = self._channel.receive_message()
         try:
-            model_path = Path(os.path.abspath(os.fsdecode(path)))
-            importer = get_importer(model_path.parent)
-            model_class, source_digest = importer.import_model(name.decode(), model_path)
-            loaded_models[path] = build_model_table(name, model_class, source_digest)
+            reply = self._handle_request(request, values)
         except BaseException as error:
-            loaded_models[path] = ctypes.create_string_buffer(format_error(error))
-    address = ctypes.addressof(loaded_models[path])
-    if not isinstance(loaded_models[path], PararealModel):
-        return address
-    table[0] = address
-    return None
+            if request["method"] != "create":
+                print_solver_error(error)
+                if isinstance(error, MemoryError | OSError):
+                    os._exit(1)  # The service retries the solve.
+            reply = {"error": format_error(error)}, ()
+        self._channel.send_message(*reply)
+
+    def _handle_request(self, request: Any, values: Values) -> tuple[object, ArrayLike]:
+        method_name = request["method"]
+        if method_name == "create":
+            handle = next(self._handles)
+            config = Config(self._channel, float(values[0]), request["slots_per_solve"])
+            instance = self._instances[handle] = self._create_instance(config)
+            return {"handle": handle, "value_count": instance.value_count}, instance.info_values
+        if method_name == "destroy":
+            del self._instances[request["handle"]]
+            return {}, ()
+        instance = self._instances[request["handle"]]
+        if method_name == "describe_fields":
+            return {"fields": instance.config.fields}, instance.config.coordinate_values
+        return {}, getattr(instance, method_name)(values, *request["arguments"])
+
+    def _create_instance(self, config: Config) -> Instance:
+        try:
+            with self._importer.collect_opened_paths() as data_paths:
+                model = self._model_class(config)
+            return Instance(model, config, find_data_conflict(config, data_paths))
+        finally:
+            config.invalidate()
 
 
-model_loader = CFUNCTYPE(c_void_p, c_char_p, c_char_p, POINTER(c_void_p))(load_model)
+def find_data_conflict(config: Config, paths: set[Path]) -> str:
+    """The files that a constructor reads depend on the job, so their digest is a key's default."""
+    if not paths:
+        return ""
+    digest = compute_digest({path: path.read_bytes() for path in paths})[:16]
+    expected_digest = config.get_text(DATA_DIGEST_KEY, digest)
+    if digest == expected_digest:
+        return ""
+    return (
+        f"{' or '.join(sorted(map(str, paths)))} was edited: the job has "
+        f'model.{DATA_DIGEST_KEY}="{expected_digest}"; restore the files, or submit it with '
+        f'"{digest}"'
+    )
 
 
-def export_loader(address: int) -> None:
-    """Stores a function pointer to `load_model` at `address`."""
-    sys.stdout = sys.stderr  # A command's standard output may be JSON.
-    sys.dont_write_bytecode = True
-    # Importing `signal` replaces the default action.
-    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
-    c_void_p.from_address(address).value = ctypes.cast(model_loader, c_void_p).value
+def main() -> None:
+    # The parent decides what an interrupt ends. Unlike SIG_IGN, a handler is not inherited.
+    signal.signal(signal.SIGINT, lambda *_: None)
+    name, path = sys.argv[1:]
+    del sys.argv[1:]
+    channel = Channel()
+    channel.send_message({})  # This interpreter can run models.
+    channel.receive_message()
+    try:
+        server = ModelServer(channel, name, Path(os.path.abspath(path)))
+        channel.send_message(server.describe_model())
+    except BaseException as error:
+        channel.send_message({"error": format_error(error)})
+        os._exit(1)
+    while True:
+        server.serve_request()
+
+
+if __name__ == "__main__":
+    main()

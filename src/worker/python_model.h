@@ -1,22 +1,23 @@
-// Models written in Python. They run in an embedded interpreter, whose library is loaded on first
-// use, so that the executables do not depend on Python.
+// Presents a model written in Python as a PararealModel.
 #pragma once
 
 #include <parareal/model.h>
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 
 namespace parareal {
 
-// Executes the file `path` with the interpreter PARAREAL_PYTHON, by default python3, and wraps its
-// class Model. The table stays valid until the process exits.
-Result<const PararealModel*> load_python_model(const std::string& name,
-                                               const std::filesystem::path& path);
+struct PythonModel {
+  PararealModel table;  // Stays valid until the process exits, also after a fork.
+  std::vector<std::string> source_paths;
+  std::string source_digest;
+};
 
-// The text of python_adapter.py.
-extern const char* const kPythonAdapterSource;
+// Imports the file `path` in a new PythonProcess, and wraps its class Model. Not thread-safe.
+Result<PythonModel> load_python_model(const std::string& name, const std::filesystem::path& path);
 
 }  // namespace parareal

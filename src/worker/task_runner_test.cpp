@@ -13,6 +13,7 @@
 #include "scheme/problem/task.h"
 #include "scheme/selection/scheme_parameters.h"
 #include "transport/test_peer.h"
+#include "worker/model_loader.h"
 #include "worker/suspendable_timer.h"
 
 namespace parareal {
@@ -66,6 +67,8 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
     problem.mutable_scheme()->set_version(kSchemeVersion);
     problem.mutable_model()->set_name("faulty");
     problem.mutable_model()->set_version("3");
+    problem.mutable_model()->set_coarse_version(
+        (*load_model("faulty", TEST_MODEL_DIRECTORY))->coarse_version);
     *problem.mutable_model()->add_parameters() = make_text_parameter("fault", fault);
     *problem.mutable_model()->add_parameters() = make_text_parameter("pid_file", pid_file_);
     return job;

@@ -25,6 +25,7 @@ Result<void> produce_states(const SavedResult& result, int slice_index,
       Result<std::vector<double>> start_state = result.download_start_state(slice_index);
       RETURN_IF_ERROR(start_state);
       state = *std::move(start_state);
+      RETURN_IF_ERROR(result.check_solvers(slice_index, state));
     }
     RETURN_IF_ERROR(result.get_solvers().advance_fine(state, state_step, step - state_step));
     state_step = step;

@@ -4,6 +4,7 @@
 
 #include "cli/client/run_checks.h"
 #include "cli/support/parallel.h"
+#include "scheme/problem/problem.h"
 #include "worker/model_loader.h"
 
 namespace parareal::cli {
@@ -66,12 +67,25 @@ Result<void> SavedResult::download_inputs() {
 Result<void> SavedResult::start_solvers(int solver_count) {
   RETURN_IF_ERROR(download_inputs());
   if (solver_count > 0) {
-    RETURN_IF_ERROR(load_unedited_model(job_.get_problem().model(), get_default_model_directory()));
+    const auto model =
+        load_unedited_model(job_.get_problem().model(), get_default_model_directory());
+    if (!model && model.error().code != ErrorCode::kConflict) return model.error();
+    if (!model) file_conflict_ = model.error();
   }
   Result<std::unique_ptr<SolverPool>> solvers = SolverPool::start(job_, solver_count);
   RETURN_IF_ERROR(solvers);
   solvers_ = *std::move(solvers);
   return {};
+}
+
+Result<void> SavedResult::check_solvers(int slice_index,
+                                        std::span<const double> start_state) const {
+  if (!file_conflict_) return {};
+  std::vector<double> state(start_state.begin(), start_state.end());
+  const StepRange steps = get_step_range(job_.get_problem(), slice_index);
+  RETURN_IF_ERROR(solvers_->advance_fine(state, steps.first_step_index, steps.step_count));
+  if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};
+  return *file_conflict_;
 }
 
 Result<void> SavedResult::load_model() {

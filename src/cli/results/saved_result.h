@@ -29,6 +29,10 @@ class SavedResult {
 
   // Starts the processes of get_solvers, under the conditions of SolverPool::start.
   Result<void> start_solvers(int solver_count);
+  // Set by start_solvers if this host's files of the model are not those of the run.
+  const std::optional<Error>& get_file_conflict() const { return file_conflict_; }
+  // Fails if such files do not reproduce the slice's output. Thread-safe.
+  Result<void> check_solvers(int slice_index, std::span<const double> start_state) const;
   void stop_solvers() { solvers_.reset(); }
   // Fails unless this host has the run's version of the fine solver.
   Result<void> load_model();
@@ -64,6 +68,7 @@ class SavedResult {
   LoadedJob job_;
   std::vector<SavedSlice> slices_;
   std::unique_ptr<SolverPool> solvers_;
+  std::optional<Error> file_conflict_;
   std::unique_ptr<ModelInstance> model_;
 };
 

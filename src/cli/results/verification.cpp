@@ -38,9 +38,9 @@ Result<void> recompute_output(const SavedResult& result, const SliceStates& slic
                          std::bind_front(&SolverPool::advance_fine, &result.get_solvers()));
   RETURN_IF_ERROR(diagnostics);
   if (compute_digest(state) != slice.certificate->output().digest()) {
-    return make_error(ErrorCode::kDataLoss,
-                      "slice_index={}: the output is not the fine solve of the start state",
-                      slice_index);
+    return result.get_file_conflict().value_or(make_error(
+        ErrorCode::kDataLoss, "slice_index={}: the output is not the fine solve of the start state",
+        slice_index));
   }
   if (are_certified_diagnostics(slice, *diagnostics)) return {};
   return make_error(

@@ -75,12 +75,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
                                const std::string& run_id, const pb::Job& job) {
   RETURN_IF_ERROR(check_failure_domains(context.membership));
   RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
-  if (find_version_failure(context.membership, job.problem())) {
-    return make_error(ErrorCode::kConflict,
-                      "the files of model.name={:?} changed after the nodes started; restart the "
-                      "nodes to run model_id={}",
-                      job.problem().model().name(), get_model_id(job.problem()));
-  }
+  RETURN_IF_ERROR(check_model_files(context.membership, job.problem()));
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
     if (!blobs.contains(input.blob().digest())) {
       return make_error(ErrorCode::kUnavailable,

@@ -12,4 +12,8 @@ namespace parareal {
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 
+// Refuses a new job unless, of the live nodes with its model's version, most have its files. The
+// others would silently take no part in the run.
+Result<void> check_model_files(const Membership& membership, const pb::Problem& problem);
+
 }  // namespace parareal

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <functional>
 #include <map>
@@ -19,6 +20,13 @@ namespace parareal {
 namespace {
 
 constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
+
+std::atomic<SolverCallWrapper> solver_call_wrapper = nullptr;
+
+int32_t call_solver(const PararealModel& model, auto solver, auto... arguments) {
+  const SolverCallWrapper wrapper = solver_call_wrapper;
+  return wrapper ? wrapper(model, [&] { return solver(arguments...); }) : solver(arguments...);
+}
 
 // What PararealConfig::host points to during `create`.
 struct ConfigHost {
@@ -236,6 +244,8 @@ void collect_field(void* host, const PararealField* field) {
 
 }  // namespace
 
+void set_solver_call_wrapper(SolverCallWrapper wrapper) { solver_call_wrapper = wrapper; }
+
 Result<void> visit_model_config(const pb::Problem& problem,
                                 std::span<const std::span<const double>> inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
@@ -419,22 +429,24 @@ Result<void> ModelInstance::write_initial_state(std::span<double> state) {
     std::ranges::copy(initial_state_, state.begin());
     return {};
   }
-  return check_status(model_.write_initial_state(instance_, state.data()), "write_initial_state");
+  return check_status(call_solver(model_, model_.write_initial_state, instance_, state.data()),
+                      "write_initial_state");
 }
 
 Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_step_index,
                                          int64_t step_count) {
   CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
   if (step_count == 0) return {};
-  return check_status(model_.advance_fine(instance_, state.data(), first_step_index, step_count),
+  return check_status(call_solver(model_, model_.advance_fine, instance_, state.data(),
+                                  first_step_index, step_count),
                       "advance_fine");
 }
 
 Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,
                                              int64_t first_step_index, int64_t step_count) {
   double work = 0;
-  RETURN_IF_ERROR(check_status(model_.advance_coarse(instance_, solver_index, state.data(),
-                                                     first_step_index, step_count, &work),
+  RETURN_IF_ERROR(check_status(call_solver(model_, model_.advance_coarse, instance_, solver_index,
+                                           state.data(), first_step_index, step_count, &work),
                                "advance_coarse"));
   return validate_work(work, "advance_coarse");
 }
@@ -485,8 +497,8 @@ Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_
   CHECK(can_split_solver(solver_index), "solver_index={} cannot be split", solver_index);
   double work = 0;
   RETURN_IF_ERROR(
-      check_status(model_.advance_tile(instance_, &gang, solver_index, tile_state.data(),
-                                       first_step_index, step_count, &work),
+      check_status(call_solver(model_, model_.advance_tile, instance_, &gang, solver_index,
+                               tile_state.data(), first_step_index, step_count, &work),
                    "advance_tile"));
   if (solver_index == PARAREAL_FINE_SOLVER_INDEX) return static_cast<double>(step_count);
   return validate_work(work, "advance_tile");

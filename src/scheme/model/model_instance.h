@@ -34,6 +34,11 @@ Result<void> visit_model_config(const pb::Problem& problem,
                                 std::span<const std::span<const double>> inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit);
 
+// Replaces each call of a model's solvers in this process. Returns the status of `call_solver`.
+using SolverCallWrapper = int32_t (*)(const PararealModel& model,
+                                      const std::function<int32_t()>& call_solver);
+void set_solver_call_wrapper(SolverCallWrapper wrapper);
+
 class ModelInstance {
  public:
   // `inputs[i]` holds the values of problem.model().inputs(i) and must outlive the instance.

@@ -10,6 +10,9 @@
 
 namespace parareal {
 
+// In the coarse version of a model that was loaded from files, precedes their digest.
+inline constexpr const char* kFileDigestPrefix = "+files-";
+
 // Empty if `model.version` covers the coarse solvers too.
 std::string get_coarse_version(const PararealModel& model);
 

@@ -1,0 +1,46 @@
+// A child interpreter that runs python_adapter.py. An embedded one would get this executable's
+// versions of libstdc++ and OpenSSL instead of its own.
+#pragma once
+
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "common/file.h"
+
+namespace parareal {
+
+struct PythonMessage {
+  nlohmann::json header;
+  std::vector<double> values{};
+};
+
+// The child exits when this object, and each forked copy of it, is gone.
+class PythonProcess {
+ public:
+  // Starts PARAREAL_PYTHON, by default python3, for the model `name` in the file `path`.
+  static Result<PythonProcess> start(const std::string& name, const std::filesystem::path& path);
+
+  // The result of describe_model in python_adapter.py.
+  const nlohmann::json& get_description() const { return description_; }
+  // False after a fork.
+  bool is_own_child() const;
+  // Sends a message and returns the child's next one. If the child has ended, this process ends in
+  // the same way, as it does when a compiled model crashes.
+  PythonMessage exchange_messages(const nlohmann::json& header,
+                                  std::span<const double> values = {}) const;
+
+ private:
+  bool send_bytes(std::span<const std::byte> bytes) const;
+  std::optional<PythonMessage> receive_message() const;
+
+  pid_t process_id_ = -1;
+  pid_t parent_process_id_ = -1;
+  FileDescriptor socket_;
+  nlohmann::json description_;
+};
+
+// The text of python_adapter.py.
+extern const char* const kPythonAdapterSource;
+
+}  // namespace parareal
