@@ -74,8 +74,6 @@ class AttemptSolver final : private GangChannel {
   Result<void> announce_readiness() {
     pb::GangControl control;
     pb::GangControl::Ready& ready = *control.mutable_ready();
-    *ready.mutable_hints() = describe_hints(history_.hints);
-    ready.set_work_per_second(history_.work_per_second);
     if (member_index_ == 0 && member_count_ > 1) describe_tiling(model_.get_info().tiling, ready);
     return attempt_.send_to_coordinator({attempt_.get_id()}, control);
   }
