@@ -174,6 +174,7 @@ def test_resizing_gangs_with_long_tasks_causes_no_failure(start_cluster, make_jo
     def sample_runs():
         time.sleep(0.25)
         assert sum_metric(cluster, "gang_failures_total") == 0
+        assert sum_metric(cluster, "hedged_tasks_total") == 0
         nodes = cluster.read_json("cluster", "status")["nodes"]
         assert [node for node in nodes if "model_faults" in node or not node["alive"]] == []
         runs = cluster.read_json("list")["runs"]

@@ -29,7 +29,7 @@ void ActivityMonitor::record_activity(const GangActivity& activity, Instant now)
   std::vector<Duration> times = busy_times_;
   const auto median = times.begin() + (std::ssize(times) - 1) / 2;
   std::ranges::nth_element(times, median);
-  if (kImbalanceFactor * *median >= std::ranges::max(times))
+  if (activity.is_solving_unsplit || kImbalanceFactor * *median >= std::ranges::max(times))
     std::ranges::fill(busy_times_, Duration(0));
 }
 

@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMaxSubmittedCount = 3;
 // A smaller change of size does not pay for its scatter.
 constexpr double kMinResizeFactor = 1.04;
+// The loss of a restart is certain, whereas the larger gang is less efficient and may not last.
+constexpr double kLostWorkWeight = 1.5;
+constexpr Intervals kMaxUrgentWait{2};
 constexpr int kSplitCheckCount = 3;
 // A task whose members keep exchanging halos is hedged only at this many times its deadline.
 constexpr int kEndlessTaskExpiryCount = 7;
@@ -36,11 +39,13 @@ int Gang::get_max_size(const pb::Task& task, int unmeasured_size) {
 }
 
 Duration Gang::estimate_task_time() const {
-  const auto solver = solvers_.find(queue_.get_current_task()->kind());
+  const pb::Task& task = *queue_.get_current_task();
+  const auto solver = solvers_.find(task.kind());
   const bool is_measured = solver != solvers_.end() && solver->second.slot_time > Duration(0);
-  const Duration slot_time = is_measured ? solver->second.slot_time : get_recent_solve_time(run_);
-  return (split_checks_.front() ? 2 : 1) * (1 + queue_.get_current_task()->extra_slice_count()) *
-         slot_time / get_size();
+  const double predicted_ratio = task.kind() == pb::TASK_KIND_COARSE && task.is_chain()
+          ? run_.get_problem().scheme().predicted_chain_ratio() : 1;
+  const Duration slot_time = is_measured ? solver->second.slot_time : limit_estimate(predicted_ratio * get_recent_solve_time(run_).count());
+  return (split_checks_.front() ? 2 : 1) * (1 + task.extra_slice_count()) * slot_time / get_size();
 }
 
 double Gang::estimate_task_progress() const {
@@ -91,14 +96,20 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
   const double size = get_size();
   const double new_size = std::ssize(ready_members);
   const Duration elapsed_time = get_elapsed_time();
+  // A task that has exceeded its estimate is expected to take its excess again.
+  const Duration remaining_time = std::chrono::abs(
+      (estimate_task_time() > Duration(0) ? estimate_task_time() : kUntimedDeadline / 2) -
+      elapsed_time);
+  const Runtime& runtime = context_.runtime;
   // Until the end of the task, the gang makes full use of the slots that it must release.
-  if (new_size <= size) return elapsed_time == Duration(0) || must_shrink_now || should_hedge();
+  if (new_size <= size) {
+    return elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8) ||
+           (must_shrink_now && remaining_time > runtime.get_duration(kMaxUrgentWait)) ||
+           should_hedge();
+  }
   if (new_size < kMinResizeFactor * size || recruiter_.has_pending_members()) return false;
-  // A restart loses the task's work so far, and waiting idles the new slots. A task that has
-  // exceeded its estimate is expected to take its excess again.
-  const Duration task_time =
-      estimate_task_time() > Duration(0) ? estimate_task_time() : kUntimedDeadline / 2;
-  return size * elapsed_time < (new_size - size) * std::chrono::abs(task_time - elapsed_time);
+  // A restart loses the task's work so far, and waiting idles the new slots.
+  return kLostWorkWeight * size * elapsed_time < (new_size - size) * remaining_time;
 }
 
 // A submitted check precedes every later result, so it stands for them too.
@@ -174,8 +185,7 @@ bool Gang::has_recent_progress() const {
 // retry is slow too, the cost is the task's own, and it continues while it makes progress.
 void Gang::retry_without_awaited_member() {
   if (!queue_.get_current_task() || !is_task_late()) return;
-  const bool has_unsplit_reference = split_checks_.front() && get_size() == 2;
-  if (has_unsplit_reference || retry_count_ >= (has_recent_progress() ? 1 : kMaxRetryCount)) return;
+  if (retry_count_ >= (has_recent_progress() ? 1 : kMaxRetryCount)) return;
   const std::optional<int> index = monitor_.find_awaited_member(
       std::max(context_.runtime.get_duration(kFailureTimeout), get_elapsed_time() / 4));
   if (!index) return;

@@ -1,6 +1,7 @@
 // The leader's side of a gang's membership: recruits slots, renews their leases and releases them.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -31,6 +32,7 @@ class GangRecruiter {
   bool has_pending_members() const;
   // Whether some member has a slot, ready or not.
   bool has_started_member() const;
+  bool has_reclaimed_member() const { return std::ranges::any_of(members_, &Member::is_reclaimed); }
   std::set<GangMemberId> list_member_ids() const;
   std::vector<uint32_t> get_node_hashes() const;
   // The best `size` of the members that are ready, or all of them.

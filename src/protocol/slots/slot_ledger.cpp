@@ -125,6 +125,21 @@ bool SlotLedger::has_priority_above(pb::Priority priority) const {
   });
 }
 
+bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
+  if (!has_priority_above(priority)) return false;
+  View& view = get_view();
+  double used_count = 0;
+  for (const auto& [key, entry] : entries_) {
+    const pb::SlotDemand& demand = entry.demand;
+    const bool is_above = get_priority_rank(demand.priority()) < get_priority_rank(priority);
+    used_count += is_above ? entry.grant : demand.member_node_hashes_size();
+    if (!is_above || !key.is_chain()) continue;
+    const SlotShare& share = view.runs[key.run_id].share;
+    used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
+  }
+  return used_count > view.slot_count;
+}
+
 std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {
   std::string best_id;
   std::pair best_rank(get_priority_rank(priority), 1);

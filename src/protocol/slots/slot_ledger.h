@@ -47,6 +47,8 @@ class SlotLedger {
   // The time in which the cluster could do all remaining work.
   double get_horizon_us() { return get_view().horizon_us; }
   bool has_priority_above(pb::Priority priority) const;
+  // Whether runs of a higher priority lack slots that they have been granted.
+  bool has_unmet_grant_above(pb::Priority priority);
   // Of the other runs with the highest priority, that with the largest gang; empty if none is at
   // least as urgent as `priority`.
   std::string find_blocking_run(const std::string& run_id, pb::Priority priority) const;
