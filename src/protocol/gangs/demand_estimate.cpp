@@ -29,8 +29,9 @@ void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
                                                              : scheme.predicted_chain_ratio();
   const double task_ratio =
       std::max(scheme.predicted_work_ratio() - scheme.predicted_chain_ratio(), 0.0);
-  // The last slice has no coarse solve, and that of the head has begun.
-  demand.set_gang_work(sequential_count + std::max(later_count - 2, 0) * chain_ratio);
+  // The last segment has no coarse solve.
+  const int last_count = slice_count - get_segment(problem, slice_count - 1).begin_index;
+  demand.set_gang_work(sequential_count + std::max(later_count - last_count, 0) * chain_ratio);
   demand.set_task_work((sequential_count > 0 ? later_count : unsaved_count) * task_ratio);
   int open_count = count_segments(problem, saved_count, head_index + 1);
   // The leader does not see an unsplit chain, which keeps about this many solves busy.

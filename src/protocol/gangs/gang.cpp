@@ -43,8 +43,11 @@ Duration Gang::estimate_task_time() const {
   const auto solver = solvers_.find(task.kind());
   const bool is_measured = solver != solvers_.end() && solver->second.slot_time > Duration(0);
   const double predicted_ratio = task.kind() == pb::TASK_KIND_COARSE && task.is_chain()
-          ? run_.get_problem().scheme().predicted_chain_ratio() : 1;
-  const Duration slot_time = is_measured ? solver->second.slot_time : limit_estimate(predicted_ratio * get_recent_solve_time(run_).count());
+                                     ? run_.get_problem().scheme().predicted_chain_ratio()
+                                     : 1;
+  const Duration slot_time =
+      is_measured ? solver->second.slot_time
+                  : limit_estimate(predicted_ratio * get_recent_solve_time(run_).count());
   return (split_checks_.front() ? 2 : 1) * (1 + task.extra_slice_count()) * slot_time / get_size();
 }
 

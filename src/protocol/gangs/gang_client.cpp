@@ -43,7 +43,9 @@ GangAnswer GangClient::request_task(const std::shared_ptr<Run>& run,
   }
   if (std::exchange(entry.has_input, request.has_input()) != request.has_input())
     entry.sent_at = kDistantPast;
-  if (context_.runtime.restart_if_elapsed(entry.sent_at, kRetryPeriod)) {
+  // A request that arrived after the next slice's would make the gang solve the task again.
+  if (context_.runtime.restart_if_elapsed(entry.sent_at,
+                                          entry.answer.result ? kFailureTimeout : kRetryPeriod)) {
     ++entry.unanswered_count;
     pb::Envelope message = run->make_envelope(slice_index);
     *message.mutable_sweep_request() = request;

@@ -173,7 +173,10 @@ void GangLeader::advance_gang() {
   update_demand();
   SlotLedger& ledger = services_.ledger;
   const int slot_count = ledger.get_grant(key_);
-  const bool must_shrink_now = recruiter_.has_reclaimed_member() ? ledger.has_priority_above(demand_.priority()) : slot_count < gang_.get_size() && ledger.has_unmet_grant_above(demand_.priority());
+  const bool must_shrink_now =
+      recruiter_.has_reclaimed_member()
+          ? ledger.has_priority_above(demand_.priority())
+          : slot_count < gang_.get_size() && ledger.has_unmet_grant_above(demand_.priority());
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
   if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input())
     unblocked_at_ = runtime.get_time();
@@ -287,8 +290,7 @@ int GangLeader::find_unmeasured_size() const {
 void GangLeader::update_demand() {
   const Runtime& runtime = context_.runtime;
   const bool expects_task =
-      next_slice_index_ < get_end_index() &&
-      !runtime.has_elapsed(busy_at_, kIdleTimeout);
+      next_slice_index_ < get_end_index() && !runtime.has_elapsed(busy_at_, kIdleTimeout);
   const bool is_busy = busy_at_ == runtime.get_time() || expects_task;
   if (queue_.get_current_task()) latest_task_ = *queue_.get_current_task();
   if (key_.is_chain()) {
