@@ -12,6 +12,9 @@ namespace {
 
 // A chain advances this many times faster than its run, so that enough segments are open.
 constexpr double kChainLeadFactor = 2;
+// Only this share of a run's open segments is solved at a time. A segment that ends thus hands its
+// slots to one that starts, and not to one that would have to wait for the end of a task.
+constexpr double kRunningSegmentShare = 0.5;
 // A gang keeps a slot that is contested until another has this much more claim to it.
 constexpr double kHolderAdvantage = 1.5;
 
@@ -50,16 +53,20 @@ int choose_gang_size(const SlotRequest& request, double needed_count) {
       is_close ? request.held_count : std::max(std::ceil(needed_count), 1.0), request.max_count));
 }
 
-// In slice order, each gang gets the fewest slots with which it ends with its run. The later ones
-// thus start when earlier ones end, without a resize. Further slots even out the sizes.
+// In slice order, each gang gets at least the slots with which it ends with its run. Further slots
+// even out the sizes.
 void divide_among_gangs(const RunRequests& run, int slot_count, RunGrants& grants) {
   const std::vector<SlotRequest> requests = list_gang_requests(run);
   const double slots_per_work =
       slot_count / std::max(requests[0].work + get_segment_work(run), 1e-9);
+  const double even_size = slot_count / std::max(kRunningSegmentShare * run.segments.size(), 1.0);
   std::vector<int> counts;
   for (const SlotRequest& request : requests) {
+    const double paced_count = request.work * slots_per_work;
+    const double min_segment_count =
+        request.held_count > 0 ? std::min<double>(request.held_count, 2 * even_size) : even_size;
     const double needed_count =
-        (counts.empty() ? kChainLeadFactor : 1) * request.work * slots_per_work;
+        counts.empty() ? kChainLeadFactor * paced_count : std::max(paced_count, min_segment_count);
     counts.push_back(std::min(choose_gang_size(request, needed_count), slot_count));
     slot_count -= counts.back();
   }

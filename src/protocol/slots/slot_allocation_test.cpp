@@ -88,12 +88,17 @@ TEST(SlotAllocationTest, SmallImbalanceResizesNoGang) {
   EXPECT_EQ(allocate_two_runs(first, second)[0].chain_slot_count, 21);
 }
 
-TEST(SlotAllocationTest, SegmentsGetTheFewestSlotsThatEndThemWithTheRunAndThenTheIdleOnes) {
-  RunRequests run{.fine_solve_us = 1e6, .segments = std::vector<SlotRequest>(4, {16, 64})};
-  EXPECT_THAT(allocate_slots({&run, 1}, 6)[0].segment_slot_counts, ElementsAre(2, 2, 2, 0));
-  run.tasks.work = 400;
-  EXPECT_THAT(allocate_slots({&run, 1}, 3)[0].segment_slot_counts, ElementsAre(1, 1, 1, 0));
-  EXPECT_THAT(allocate_slots({&run, 1}, 41)[0].segment_slot_counts, ElementsAre(11, 10, 10, 10));
+TEST(SlotAllocationTest, HalfOfTheSegmentsWaitUnlessSlotsWouldIdle) {
+  const RunRequests run{.tasks = {400}, .segments = std::vector<SlotRequest>(4, {16, 16})};
+  EXPECT_THAT(allocate_slots({&run, 1}, 6)[0].segment_slot_counts, ElementsAre(3, 3, 0, 0));
+  EXPECT_THAT(allocate_slots({&run, 1}, 60)[0].segment_slot_counts, ElementsAre(16, 16, 16, 12));
+}
+
+TEST(SlotAllocationTest, RunningSegmentGrowsOnlyToEndWithItsRun) {
+  RunRequests run{.tasks = {400}, .segments = {{16, 64, 1}, {4, 64}}};
+  EXPECT_THAT(allocate_slots({&run, 1}, 10)[0].segment_slot_counts, ElementsAre(1, 9));
+  run.tasks = {};
+  EXPECT_THAT(allocate_slots({&run, 1}, 10)[0].segment_slot_counts, ElementsAre(8, 2));
 }
 
 TEST(SlotAllocationTest, GrantsRespectEveryLimitAndLeaveNoUsableSlotIdle) {
