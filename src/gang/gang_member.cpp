@@ -144,6 +144,7 @@ class AttemptSolver final : private GangChannel {
 
   Result<GangHints> measure_hints(pb::Task task) {
     task.set_kind(pb::TASK_KIND_FINE);
+    task.clear_extra_slice_count();
     std::vector<double> state = state_;
     RETURN_IF_ERROR(execute_tile_task(model_, make_probe_problem(problem_, task.slice_index()),
                                       task, *gang_, state));
