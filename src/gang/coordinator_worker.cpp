@@ -270,14 +270,16 @@ class CoordinatorWorker {
     const bool has_output = solve.purpose == SolvePurpose::kOutput;
     free_buffer_ = solve.output.take_state();
     const GangTiming timing = evaluate_measurements(solve);
+    Result<void> start_status;
     if (has_output) {
       std::swap(last_output_, free_buffer_);
-      RETURN_IF_ERROR(start_solves());  // The members compute while it is hashed and written.
+      start_status = start_solves();  // The members compute while it is hashed and written.
     }
     const pb::TaskResult result =
         solve.output.compute_result(has_output ? last_output_ : free_buffer_);
     if (!solve.output.has_consistent_work() || !coordinator_.accept_result(result)) return false;
     if (has_output) RETURN_IF_ERROR(write_output(result, solve.output.get_diagnostics(), timing));
+    RETURN_IF_ERROR(start_status);
     return true;
   }
 

@@ -29,7 +29,6 @@ class GangSession : public std::enable_shared_from_this<GangSession> {
   GangSession(const boost::asio::any_io_executor& executor, WorkerPool& pool,
               std::shared_ptr<WorkerProcess> worker, FileDescriptor socket, Handlers handlers);
 
-  WorkerProcess& get_worker() const { return *worker_; }
   void queue_packet(SessionPacket packet);
   size_t get_queued_packet_count() const { return queued_packets_.size(); }
   // Returns the worker to the pool, or terminates it if it does not answer soon. Calls

@@ -152,15 +152,23 @@ TEST(CoordinatorTest, EachLayoutAndSolverIsProbedOnceFromOneState) {
                           IsSolve(kSplitProbe, 4, kProbeState), IsSolve(kOutput, 4, kLastOutput)));
 }
 
-TEST(CoordinatorTest, InitialOrOldProbeStateIsReplaced) {
-  for (const auto& [begin_index, end_index] : {std::pair(0, 1), {1, 22}}) {
-    TestGang gang(2);
-    for (int index = begin_index; index < end_index; ++index) gang.submit_task(index);
-    gang.finish_solves();
-    gang.start_attempt(4);
-    gang.submit_task(end_index);
-    EXPECT_THAT(gang.running_solves, ElementsAre(IsSolve(kUnsplitProbe, 1, kLastOutput)));
-  }
+TEST(CoordinatorTest, ProbeFromTheInitialStateCoversOnlyTheFirstSlice) {
+  TestGang gang(2);
+  gang.is_wrong = [](const GangSolve& solve) {
+    return solve.layout && solve.task.slice_index() > 0;
+  };
+  for (const int index : {0, 1}) gang.submit_task(index);
+  EXPECT_THAT(gang.finish_solves().back(), IsSolve(kSplitProbe, 2, kProbeState));
+  EXPECT_TRUE(gang.has_mismatch);
+}
+
+TEST(CoordinatorTest, OldProbeStateIsReplaced) {
+  TestGang gang(2);
+  for (int index = 1; index < 22; ++index) gang.submit_task(index);
+  gang.finish_solves();
+  gang.start_attempt(4);
+  gang.submit_task(22);
+  EXPECT_THAT(gang.running_solves, ElementsAre(IsSolve(kUnsplitProbe, 1, kLastOutput)));
 }
 
 TEST(CoordinatorTest, WrongLayoutOfTheBalancerSolvesNoTask) {

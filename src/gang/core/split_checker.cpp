@@ -16,22 +16,28 @@ SplitChecker::SplitChecker(const pb::Problem& problem)
 SolvePurpose SplitChecker::choose_purpose(const pb::Task& task, const LayoutPointer& layout,
                                           bool must_check_split) const {
   const auto entry = checked_layouts_.find(get_solver_key(task));
-  const bool is_checked = entry != checked_layouts_.end() && entry->second == layout;
+  const bool is_checked = entry != checked_layouts_.end() && entry->second == layout &&
+                          !is_past_initial_probe_state(task);
   if (!must_check_split && (is_split_proved_ || is_checked)) return SolvePurpose::kOutput;
   if (needs_new_probe_state(task) || !probe_state_->unsplit_probes.contains(get_solver_key(task)))
     return SolvePurpose::kUnsplitProbe;
   return is_checked ? SolvePurpose::kReference : SolvePurpose::kSplitProbe;
 }
 
+// An initial state is often uniform, which hides a wrong halo.
+bool SplitChecker::is_past_initial_probe_state(const pb::Task& task) const {
+  return probe_state_ && probe_state_->slice_index == 0 && task.slice_index() > 0;
+}
+
 bool SplitChecker::needs_new_probe_state(const pb::Task& task) const {
   if (!probe_state_) return true;
   if (probe_state_->slice_index == task.slice_index()) return false;
-  // An initial state is often uniform, which hides a wrong halo.
-  return probe_state_->slice_index == 0 ||
+  return is_past_initial_probe_state(task) ||
          probe_state_->unsplit_time_s <= kMaxUnsplitTimeShare * probe_state_->output_time_s;
 }
 
 void SplitChecker::replace_probe_state(const pb::Task& task) {
+  if (is_past_initial_probe_state(task)) checked_layouts_.clear();
   probe_state_ = ProbeState{task.slice_index()};
   checked_layouts_.erase(get_solver_key(task));
 }

@@ -61,6 +61,7 @@ class SplitChecker {
   static SolverKey get_solver_key(const pb::Task& task) {
     return {task.kind(), task.solver_index()};
   }
+  bool is_past_initial_probe_state(const pb::Task& task) const;
 
   const bool is_split_proved_;
   std::optional<ProbeState> probe_state_;

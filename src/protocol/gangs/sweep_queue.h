@@ -25,7 +25,7 @@ class SweepQueue {
     int requested_end_index = 0;  // One past the slices of its task.
     int submitted_count = 0;      // Tasks from `task` on that the gang has queued.
     Instant used_at{};
-    std::deque<pb::TaskRecord> results;  // From the latest requested one on.
+    std::deque<pb::TaskRecord> results;  // From the one before the latest requested on.
   };
   struct Limits {
     int lookahead_count = 0;  // Tasks beyond the latest request.
