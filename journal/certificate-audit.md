@@ -1,6 +1,6 @@
 # Audit of the certificate and of the cost accounting
 
-**Problem.** The promise rests on the proof in [mathematics.md](../docs/mathematics.md) and on
+**Problem.** The promise rests on the proof in [mathematics.md](../docs/internals/mathematics.md) and on
 `ocean-heat`'s L, r and range, and the headline W on what the coarse solvers report about themselves.
 Each was read against the code independently of its author, and then searched at random.
 

@@ -4,7 +4,7 @@
 slice passes the certificate only if the jumps average under 1e-3 / 512 = 2 µK. `imex1` has a defect
 of 110 to 170 µK with seasonal forcing and 2,500 to 3,200 µK with weather.
 
-**Decision.** One second-order method with a step per level ([docs/multirate.md](../docs/multirate.md)),
+**Decision.** One second-order method with a step per level ([docs/internals/multirate.md](../docs/internals/multirate.md)),
 used twice: with long steps on the chain, and with short steps as a parallel middle solver
 ([throughput-schedule.md](throughput-schedule.md)).
 

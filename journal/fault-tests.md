@@ -307,7 +307,7 @@ The last three rows are separate trials on the 29 remaining machines.
 | Takeovers during 30 s of spinning 2 s solves, without faults | 0, and none of 1,480 tasks ran twice |
 
 About 14 s of each repair is detection. A machine that holds many full-size states adds their transfers.
-The 3 s solve restarts so early because its run [bypasses a late node](../docs/architecture.md#membership). A
+The 3 s solve restarts so early because its run [bypasses a late node](../docs/internals/architecture.md#membership). A
 solve of 4.5 s or more waits until the node counts as dead, which takes about 6 s.
 
 A power loss on all machines can slow the runs that it interrupts. A node finds a torn intermediate state

@@ -2,7 +2,7 @@
 
 Every simulated fault used to heal, so nothing showed that a run could wait forever. On real processes,
 one broken link stalled 10 of 10 runs, and one node short of memory failed 18 of 18.
-[docs/faults.md](../docs/faults.md) has the resulting rules. Real timings below are single runs on a
+[docs/internals/faults.md](../docs/internals/faults.md) has the resulting rules. Real timings below are single runs on a
 shared 32-core machine with a load of 15 to 60, in `sleep` cost mode.
 
 ## Links: relay, not re-place

@@ -242,5 +242,5 @@ reports and long polls in two shared rounds a second it is 60 messages and 32 fs
 five holders. These are counts; `FastRunCostsTwoRoundsPerSecond` checks the rounds. A slow run, a plain status
 request and a record's memory and inputs cost about three to four times what they did.
 
-[simulator.md](../docs/simulator.md#large-losses) has the simulated nights. The one that failed lost 8 of one
+[simulator.md](../docs/internals/simulator.md#large-losses) has the simulated nights. The one that failed lost 8 of one
 run's 16 holders among its 13 machines.

@@ -4,7 +4,7 @@
 long as the serial solve. Gangs shorten a chain, but only one without corrections: a correction needs a
 gather, two hops and a scatter in every slice.
 
-**Decision.** A model that can be split gets the [single sweep](../docs/methods.md#the-single-sweep) if its
+**Decision.** A model that can be split gets the [single sweep](../docs/internals/methods.md#the-single-sweep) if its
 predicted W is at most 1.5, and otherwise the sequential method. Other models get the fastest of the
 correcting methods, with a reduced solver on the chain where the full-grid ones are too slow.
 

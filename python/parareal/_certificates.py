@@ -1,4 +1,4 @@
-"""Checks a node's description of a run against its digests. docs/mathematics.md has the bound."""
+"""Checks a node's description of a run against its digests (docs/internals/mathematics.md)."""
 
 import hashlib
 import math

@@ -1,4 +1,5 @@
-// The checksummed key-value table in a metadata file. docs/formats.md describes its format.
+// The checksummed key-value table in a metadata file. docs/internals/formats.md describes its
+// format.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The framing inside a TLS connection between nodes; see docs/formats.md.
+// The framing inside a TLS connection between nodes; see docs/internals/formats.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-"""Reads a data directory as docs/formats.md describes it, without asking its node."""
+"""Reads a data directory as docs/internals/formats.md describes it, without asking its node."""
 
 import contextlib
 import hashlib

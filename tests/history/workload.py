@@ -22,7 +22,7 @@ _EXTERNAL_MODELS = ("aquifer", "cooling")
 _STEPS_PER_SLICE = 390
 _SMALL_GRID = [16, 16, 6]
 # States above 256 KiB are compressed in transit, and those of 1 MiB or more are written to prepared
-# files (docs/formats.md). An odd cell count leaves the last chunk uncompressed.
+# files (docs/internals/formats.md). An odd cell count leaves the last chunk uncompressed.
 _LARGE_GRID = [48, 48, 16]
 _ODD_MEGABYTE_GRID = [97, 95, 15]
 # Prime sides give unequal tiles.

@@ -1,4 +1,4 @@
-// The framing of links between the workers of a gang; see docs/formats.md.
+// The framing of links between the workers of a gang; see docs/internals/formats.md.
 #pragma once
 
 #include <cstdint>

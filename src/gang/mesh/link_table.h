@@ -1,4 +1,5 @@
-// The links of a member or a coordinator, which outlive its attempts; see docs/formats.md.
+// The links of a member or a coordinator, which outlive its attempts; see
+// docs/internals/formats.md.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
-// The certificate's arithmetic. docs/mathematics.md has the proof. Nothing here depends on how a
-// start state was obtained.
+// The certificate's arithmetic. docs/internals/mathematics.md has the proof. Nothing here depends
+// on how a start state was obtained.
 #pragma once
 
 #include <span>

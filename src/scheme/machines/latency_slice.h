@@ -1,4 +1,4 @@
-// Policy: the latency schedule's three-level iteration, described in docs/mathematics.md.
+// Policy: the latency schedule's three-level iteration, described in docs/internals/mathematics.md.
 #pragma once
 
 #include <optional>

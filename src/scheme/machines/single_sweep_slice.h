@@ -1,4 +1,4 @@
-// Policy: Parareal that ends after its first iteration, described in docs/mathematics.md.
+// Policy: Parareal that ends after its first iteration, described in docs/internals/mathematics.md.
 #pragma once
 
 #include <optional>
