@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Names = std::set<std::string>;
 
+constexpr char kRequestId[] = "scenario";
+
 struct Blame {
   Names excluded_names;
   Names relaying_names;
@@ -103,17 +105,67 @@ TEST(BadLinksTest, FewBadLinksAreRelayedAndExcludeNoNode) {
   }
 }
 
+void slow_all_links(Scenario& scenario) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int first = 0; first < std::ssize(cluster.get_nodes()); ++first) {
+    for (int second = 0; second < std::ssize(cluster.get_nodes()); ++second)
+      cluster.get_network().set_link_fault(first, second, {.blob_delay = 3s});
+  }
+}
+
 TEST(BadLinksTest, UniformlySlowNetworkExcludesNoNode) {
   Scenario scenario(make_options(/*has_gang=*/false));
-  for (int first = 0; first < 8; ++first) {
-    for (int second = 0; second < 8; ++second)
-      scenario.get_cluster().get_network().set_link_fault(first, second, {.blob_delay = 3s});
-  }
+  slow_all_links(scenario);
   scenario.submit_job();
   scenario.get_loop().run_for(40s);
   expect_no_blame(scenario, 5min);
   scenario.wait_until_complete();
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// A blob takes 1.5 s in each direction, which fails every bulk probe.
+void exclude_slow_node(Scenario& scenario, int node_index) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int index = 0; index < std::ssize(cluster.get_nodes()); ++index) {
+    cluster.get_network().set_link_fault(index, node_index, {.blob_delay = 1500ms});
+    cluster.get_network().set_link_fault(node_index, index, {.blob_delay = 1500ms});
+  }
+  scenario.get_loop().run_for(40s);
+  EXPECT_EQ(get_blame(scenario).excluded_names, Names{scenario.get_node(node_index).get_name()});
+}
+
+TEST(BadLinksTest, ExcludedNodeAcceptsAJobWithAnInput) {
+  Scenario scenario({.has_input = true});
+  exclude_slow_node(scenario, 1);
+  const pb::ClientResponse response = scenario.get_cluster().execute_request(
+      scenario.get_node(1), make_submit_request(kRequestId, scenario.get_job()));
+  ASSERT_EQ(response.error_message(), "");
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(BadLinksTest, ExcludedNodeSolvesAJobThatFitsNoOtherNode) {
+  Scenario scenario({.problem = {.slots_per_solve = 4}, .solve_duration = 20s});
+  const int node_index = scenario.get_cluster().add_node({.solve_slot_count = 4}).get_index();
+  scenario.get_cluster().wait_until_formed();
+  scenario.submit_job();
+  exclude_slow_node(scenario, node_index);
+  ASSERT_EQ(scenario.get_status().state(), pb::RUN_STATE_RUNNING);
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// After the first node's report, the others have only one link to a node without a report.
+TEST(BadLinksTest, UniformlySlowNetworkOfThreeNodesExcludesNone) {
+  Scenario scenario({.node_count = 3});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    node.crash(CrashKind::kProcess);  // The restarts desynchronize the probes.
+    node.start();
+    scenario.get_loop().run_for(6s);
+  }
+  slow_all_links(scenario);
+  scenario.get_loop().run_for(40s);
+  expect_no_blame(scenario, 1min);
 }
 
 TEST(BadLinksTest, PartitionBlamesNothing) {

@@ -49,6 +49,26 @@ TEST_P(LinkDefectTest, RunPaysOnlyForTheDetection) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// Two defective links of five do not exclude n1. Some of these pairs include a link of the chain.
+TEST_P(LinkDefectTest, RelayedRunPaysOnlyForTheDetection) {
+  const double healthy_s = measure_healthy_run_s();
+  int relayed_link_count = 0;
+  for (const auto& peer_indexes : {std::array{0, 2}, std::array{3, 4}, std::array{5, 0}}) {
+    Scenario scenario(make_long_run_options());
+    for (const int index : peer_indexes) {
+      break_link(scenario.get_cluster(), 1, index, GetParam());
+      if (GetParam() == LinkDefect::kNoBlobs)
+        break_link(scenario.get_cluster(), index, 1, GetParam());
+    }
+    EXPECT_LT(measure_run_s(scenario), healthy_s + 60);
+    relayed_link_count += get_member_status(scenario, 1).unreachable_names_size();
+    EXPECT_FALSE(get_member_status(scenario, 1).has_bad_links());
+    wait_for_recovery(scenario.get_cluster());
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+  EXPECT_GT(relayed_link_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(AllDefects, LinkDefectTest, testing::ValuesIn(kLinkDefects));
 
 TEST(RelayTest, RepairedLinkIsUsedAgain) {

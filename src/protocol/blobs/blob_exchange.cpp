@@ -26,7 +26,7 @@ BlobExchange::BlobExchange(NodeContext& context, BlobTable& blobs)
 }
 
 FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::string>& source_names,
-                               DeferredCall& call) {
+                               DeferredCall& call, bool can_recompute) {
   Fetch* fetch = renew_fetch(digest, call);
   if (!fetch) return FetchState::kPresent;
   std::vector<const std::string*> candidates;
@@ -39,17 +39,16 @@ FetchState BlobExchange::fetch(const Digest& digest, const std::vector<std::stri
     }
   }
   if (candidates.empty()) return FetchState::kExhausted;
-  // A source with bad links is asked only if there is no other, and nothing waits for it.
   const auto has_bad_links = [&](const auto* name) {
     return context_.membership.has_bad_links(*name);
   };
-  const bool is_exhausted = std::ranges::all_of(candidates, has_bad_links);
-  if (!is_exhausted) std::erase_if(candidates, has_bad_links);
+  const bool has_good_source = !std::ranges::all_of(candidates, has_bad_links);
+  if (has_good_source) std::erase_if(candidates, has_bad_links);
   pb::Envelope request;
   request.mutable_blob_request()->set_digest(digest);
   const size_t index = fetch->attempt_count / kAttemptCountPerSource % candidates.size();
   request_blob(*fetch, *candidates[index], std::move(request));
-  return is_exhausted ? FetchState::kExhausted : FetchState::kInProgress;
+  return has_good_source || !can_recompute ? FetchState::kInProgress : FetchState::kExhausted;
 }
 
 FetchState BlobExchange::fetch_and_time(const pb::Blob& blob, const std::string& source_name,

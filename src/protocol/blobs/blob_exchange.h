@@ -14,7 +14,7 @@ namespace parareal {
 enum class FetchState {
   kPresent,
   kInProgress,
-  kExhausted,  // Every source is dead, has bad links or has answered that it lacks the blob.
+  kExhausted,  // Every source is dead, is not awaited or has answered that it lacks the blob.
 };
 
 // The fetch functions are level-triggered: call one again, on `call` and at least once per
@@ -25,9 +25,10 @@ class BlobExchange {
 
   BlobExchange(NodeContext& context, BlobTable& blobs);
 
-  // Prefers the earlier of `source_names`.
+  // Prefers the earlier of `source_names`. A source with bad links is asked only if there is no
+  // other, and is awaited only without `can_recompute`.
   FetchState fetch(const Digest& digest, const std::vector<std::string>& source_names,
-                   DeferredCall& call);
+                   DeferredCall& call, bool can_recompute = true);
   // As `fetch`, from a source that has the blob now and has not pushed it, so that the time until
   // its arrival is a sample for NodeContext::transfer_rate.
   FetchState fetch_and_time(const pb::Blob& blob, const std::string& source_name,

@@ -39,9 +39,8 @@ void LinkMonitor::probe_next_neighbour() {
   probed_at_ = context_.runtime.get_time();
   if (fast_probe_count_ > 0) --fast_probe_count_;
   const auto handle_result = [this, name = probed_name_, sent_at = probed_at_](bool has_succeeded) {
-    // A failure says nothing about this node if the peer is silent or has bad links itself.
-    if (has_succeeded || (context_.messenger.has_receipt_since(name, sent_at) &&
-                          !context_.membership.find(name)->process().has_bad_links())) {
+    // A failure says nothing about this node if the peer is silent.
+    if (has_succeeded || context_.messenger.has_receipt_since(name, sent_at)) {
       record_result(name, has_succeeded);
     }
     update_verdict();
@@ -59,13 +58,15 @@ void LinkMonitor::update_verdict() {
   const Runtime& runtime = context_.runtime;
   Membership& membership = context_.membership;
   std::erase_if(is_good_by_name_, [&](const auto& entry) {
-    const auto& [name, is_good] = entry;
-    return !neighbours_.contains(name) || !membership.is_alive(name) ||
-           (!is_good && membership.find(name)->process().has_bad_links());
+    return !neighbours_.contains(entry.first) || !membership.is_alive(entry.first);
   });
   const int64_t good_count =
       std::ranges::count_if(is_good_by_name_, [](const auto& entry) { return entry.second; });
-  const int64_t bad_count = std::ssize(is_good_by_name_) - good_count;
+  // A peer's own bad links explain a failure, unless no link of this node is good.
+  const int64_t bad_count = std::ranges::count_if(is_good_by_name_, [&](const auto& entry) {
+    const auto& [name, is_good] = entry;
+    return !is_good && (good_count == 0 || !membership.find(name)->process().has_bad_links());
+  });
   const bool is_failing = bad_count > good_count && bad_count >= kMinBadLinkCount;
   const bool is_published = membership.get_self().process().has_bad_links();
   if (is_published || !is_failing) {

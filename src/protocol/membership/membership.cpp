@@ -166,9 +166,14 @@ bool Membership::can_exclude_bad_links() const {
 }
 
 bool Membership::can_compute(const std::string& name, const std::string& model_id) const {
-  if (!is_eligible(name)) return false;
+  return can_compute_despite_links(name, model_id) && !has_bad_links(name);
+}
+
+bool Membership::can_compute_despite_links(const std::string& name,
+                                           const std::string& model_id) const {
+  if (!is_alive(name)) return false;
   const pb::Member& member = *find(name);
-  return has_model(member, model_id) &&
+  return accepts_data(member) && has_model(member, model_id) &&
          (!has_model_fault(member, model_id) || has_faulty_majority(model_id));
 }
 

@@ -45,6 +45,7 @@ class Membership {
   bool has_bad_links(const std::string& name) const;
   // Whether the node is eligible, has the model and is not avoided for a fault of it.
   bool can_compute(const std::string& name, const std::string& model_id) const;
+  bool can_compute_despite_links(const std::string& name, const std::string& model_id) const;
   // A retired disk never answers again: it was wiped, or its node was removed.
   bool is_retired(const pb::NodeReference& node) const;
   // Whether what that disk holds must move: it is retired, draining, or dead for kRepairDelay.

@@ -68,9 +68,17 @@ bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
 }
 
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
-  return membership.can_compute(name, get_model_id(problem)) &&
-         membership.find(name)->process().solve_slot_count() >= problem.slots_per_solve() &&
-         is_equipped(*membership.find(name), problem);
+  const auto is_capable = [&](const std::string& node_name) {
+    return membership.can_compute_despite_links(node_name, get_model_id(problem)) &&
+           membership.find(node_name)->process().solve_slot_count() >= problem.slots_per_solve() &&
+           is_equipped(*membership.find(node_name), problem);
+  };
+  if (!is_capable(name)) return false;
+  // A node with bad links solves only the jobs that no node with good links can.
+  return !membership.has_bad_links(name) ||
+         std::ranges::none_of(membership.get_roster(), [&](const pb::Member* member) {
+           return !membership.has_bad_links(member->name()) && is_capable(member->name());
+         });
 }
 
 std::vector<std::string> choose_placement(const Membership& membership, const std::string& run_id,

@@ -27,7 +27,8 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 int64_t get_required_memory_bytes(const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model and enough memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
-// Whether the node is equipped, and Membership::can_compute.
+// Whether the node is equipped, and Membership::can_compute. Its bad links are ignored if no node
+// with good links can solve the problem.
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
 
 // The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends

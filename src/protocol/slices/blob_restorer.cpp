@@ -46,8 +46,8 @@ class BlobRestorer::Attempt {
  private:
   FetchState fetch(const Digest& digest,
                    const google::protobuf::RepeatedPtrField<std::string>& source_names) {
-    return maker_.exchange_.fetch(digest, {source_names.begin(), source_names.end()},
-                                  advance_call_);
+    return maker_.exchange_.fetch(digest, {source_names.begin(), source_names.end()}, advance_call_,
+                                  /*can_recompute=*/request_.may_replay());
   }
 
   bool is_repair() const { return runtime_.has_elapsed(awaited_at_, kRequestLifetime); }

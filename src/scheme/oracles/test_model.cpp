@@ -173,6 +173,7 @@ pb::Problem make_incomplete_test_problem(const TestProblemOptions& options) {
   pb::Problem problem;
   problem.set_step_count(options.step_count);
   problem.set_slice_count(options.slice_count);
+  problem.set_slots_per_solve(options.slots_per_solve);
   problem.set_tolerance(options.tolerance);
   problem.set_schedule(options.schedule);
   problem.mutable_model()->set_name(get_test_model().name);

@@ -38,6 +38,7 @@ struct TestProblemOptions {
   std::vector<pb::ModelParameter> model_parameters = {};
   std::vector<pb::ModelParameter> scheme_options = {};
   bool has_output = false;  // Means of 250 steps, with samples that skip some slices.
+  int slots_per_solve = 0;
 };
 
 // A problem of the test model as a client submits it.
