@@ -49,7 +49,8 @@ def test_node_with_bad_links_gets_no_work_until_they_are_repaired(start_cluster,
         client = cluster.make_client(0)
         running_id = client.submit(make_job(**SLOW_JOB | {"steps": 300, "slices": 30}))
         proxies.rates_bytes_s.update(LINK_RATES[defect])
-        wait_until(lambda: list_excluded_names(client) == ["node-4"])
+        clients = [cluster.make_client(index) for index in range(4)]
+        wait_until(lambda: list(map(list_excluded_names, clients)) == 4 * [["node-4"]])
         client.run("wait", running_id)
         events = client.get_accepted_events(client.submit(make_job()))
         assert sum("node-4" in event["holders"] for event in events) == 0
