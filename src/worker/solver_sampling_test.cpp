@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <thread>
 
 #include "scheme/model/model_instance.h"
@@ -26,6 +27,39 @@ TEST(SolverSamplingTest, BlockingModelIsTimedOnAFewStepsOfALongSlice) {
   EXPECT_GT(sample->fine_step_s, 0.001);
   EXPECT_GT(sample->coarse_work_s, 0);
   EXPECT_LT(total_step_count, 1000);
+}
+
+TEST(SolverSamplingTest, OneSlowStartDoesNotDistortTheFit) {
+  for (const double delay_s : {0.05, 0.12, 0.3, 1.0}) {
+    for (int slow_index = 0; slow_index < 6; ++slow_index) {
+      int call_index = 0;
+      const auto time_call = [&](int64_t step_count) {
+        return 0.2 + 1e-3 * step_count + (call_index++ == slow_index ? delay_s : 0);
+      };
+      const CallCost cost = *fit_call_cost(time_call, 5000);
+      EXPECT_NEAR(cost.step_s, 1e-3, 2e-4) << delay_s << " s in call " << slow_index;
+      EXPECT_NEAR(cost.startup_s, 0.2, 0.01);
+    }
+  }
+}
+
+TEST(SolverSamplingTest, NoisyStartsGiveTheStepTimeWithinTheTimeout) {
+  std::mt19937 generator(1);
+  std::uniform_real_distribution<double> noise(1, 1.3);
+  for (const double startup_s : {0.0, 0.4, 1.5}) {
+    for (const double step_s : {1e-4, 0.01, 0.3, 2.0}) {
+      for (int trial_index = 0; trial_index < 100; ++trial_index) {
+        double total_time_s = 0;
+        const auto time_call = [&](int64_t step_count) {
+          const double time_s = noise(generator) * startup_s + step_s * step_count;
+          total_time_s += time_s;
+          return time_s;
+        };
+        ASSERT_NEAR(fit_call_cost(time_call, 100000)->step_s / step_s, 1, 0.35) << startup_s;
+        ASSERT_LT(total_time_s, 30);
+      }
+    }
+  }
 }
 
 }  // namespace
