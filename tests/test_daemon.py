@@ -5,6 +5,7 @@ import hashlib
 import http.client
 import json
 import os
+import resource
 import shutil
 import signal
 import ssl
@@ -190,3 +191,17 @@ def test_uploaded_input_reaches_workers_on_other_nodes(cluster, make_job):
     first_run_id = cluster.complete_run(make_job(**LARGE_STATE_JOB))
     run_id = cluster.complete_run(make_job(**LARGE_STATE_JOB, continue_from=first_run_id))
     assert cluster.read_json("status", run_id)["accepted_count"] == LARGE_STATE_JOB["slices"]
+
+
+def test_file_size_limit_fails_writes_and_not_the_daemon(start_cluster, make_job):
+    cluster = start_cluster(4)
+    pid = cluster.nodes[3]["pid"]
+    original_limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (20000, original_limits[1]))
+    job = make_job(steps=100, slices=4, model={"grid": [32, 24, 6]})
+    cluster.make_client(0).complete_run(job)
+    log_path = cluster.directory / "node-3/node.log"
+    wait_until(lambda: "File too large" in log_path.read_text(), 20)
+
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, original_limits)
+    cluster.make_client(3).complete_run(job)

@@ -10,6 +10,8 @@ namespace parareal {
 void configure_daemon_process() {
   // A worker's channel and the log are written without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
+  // A write past RLIMIT_FSIZE then fails with EFBIG.
+  std::signal(SIGXFSZ, SIG_IGN);
   // An inherited SIG_IGN would reap workers before their status is read.
   std::signal(SIGCHLD, SIG_DFL);
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {

@@ -3,7 +3,8 @@
 
 namespace parareal {
 
-// Ignores SIGPIPE, raises the descriptor limit and tunes malloc. Call it before starting threads.
+// Ignores SIGPIPE and SIGXFSZ, raises the descriptor limit and tunes malloc. Call it before
+// starting threads.
 void configure_daemon_process();
 
 }  // namespace parareal

@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include <cerrno>
+#include <cstring>
 
 namespace parareal {
 namespace {
@@ -88,8 +89,13 @@ Result<void> SqliteConnection::roll_back() {
 }
 
 Error SqliteConnection::get_error() const {
-  return make_error(classify_error(handle_.get()), "{}: {}", path_.string(),
-                    sqlite3_errmsg(handle_.get()));
+  Error error = make_error(classify_error(handle_.get()), "{}: {}", path_.string(),
+                           sqlite3_errmsg(handle_.get()));
+  if (sqlite3_errcode(handle_.get()) == SQLITE_IOERR) {
+    if (const int error_number = get_log_error_number(handle_.get()))
+      error.message += fmt::format(" ({})", std::strerror(error_number));
+  }
+  return error;
 }
 
 }  // namespace parareal
