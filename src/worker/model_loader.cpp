@@ -13,6 +13,7 @@
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/selection/model_id.h"
+#include "worker/model_environment.h"
 #include "worker/model_files.h"
 #include "worker/python_model.h"
 
@@ -155,6 +156,7 @@ Result<const PararealModel*> load_model(const std::string& name,
   const std::lock_guard lock(loaded_models_mutex);
   auto& models = get_loaded_models();
   if (models.contains(*path)) return &models.at(*path).table;
+  if (models.empty()) set_model_environment();
   Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
                                       ? load_compiled_model(name, *path)
                                       : load_source_model(name, *path);

@@ -20,23 +20,25 @@ constexpr int kKillPipeDescriptor = kWorkerDescriptorSocket + 1;
 
 // Returns 0 or an error number.
 int spawn_process(const WorkerCommand& command, int channel, int descriptor_socket, int kill_pipe,
-                  SpawnedProcess& process) {
+                  int output_pipe, SpawnedProcess& process) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   // Each descriptor was opened after both ends of the previous one, so no dup2 overwrites it.
   posix_spawn_file_actions_adddup2(&actions, channel, kWorkerChannelDescriptor);
   posix_spawn_file_actions_adddup2(&actions, descriptor_socket, kWorkerDescriptorSocket);
   posix_spawn_file_actions_adddup2(&actions, kill_pipe, kKillPipeDescriptor);
-  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output_pipe, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output_pipe, STDERR_FILENO);
   // Asio does not set FD_CLOEXEC on its sockets.
   posix_spawn_file_actions_addclosefrom_np(&actions, kKillPipeDescriptor + 1);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  sigset_t restored_signals;  // The daemon ignores SIGPIPE, and exec would inherit that.
+  sigset_t restored_signals;  // The daemon ignores them, and exec would inherit that.
   sigemptyset(&restored_signals);
   sigaddset(&restored_signals, SIGPIPE);
+  sigaddset(&restored_signals, SIGXFSZ);
   posix_spawnattr_setsigdefault(&attributes, &restored_signals);
   // Not a new session: its scheduler autogroup would cancel the effect of the worker's nice value.
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
@@ -73,11 +75,15 @@ Result<SpawnedProcess> spawn_worker(const WorkerCommand& command) {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_spawn_error();
   const FileDescriptor child_pipe(ends[0]);
   process.kill_pipe = FileDescriptor(ends[1]);
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return make_spawn_error();
+  process.output_pipe = FileDescriptor(ends[0]);
+  const FileDescriptor child_output(ends[1]);
+  if (fcntl(process.output_pipe.get(), F_SETFL, O_NONBLOCK) != 0) return make_spawn_error();
 
   if (command.directories != nullptr)
     process.temporary_directory = command.directories->make_path();
   errno = spawn_process(command, channels->back().get(), descriptor_sockets->back().get(),
-                        child_pipe.get(), process);
+                        child_pipe.get(), child_output.get(), process);
   if (errno != 0) return make_spawn_error();
   process.process_descriptor =
       FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id, 0)));

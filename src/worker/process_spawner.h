@@ -25,6 +25,7 @@ struct SpawnedProcess {
   pid_t process_id = -1;
   FileDescriptor channel;
   FileDescriptor descriptor_socket;
+  FileDescriptor output_pipe;         // Its standard output and error. Does not block.
   FileDescriptor process_descriptor;  // Readable once the child has exited.
   // When this closes, as it does if the daemon is killed, the kernel kills the whole group.
   FileDescriptor kill_pipe;

@@ -7,6 +7,7 @@
 
 #include "common/digest.h"
 #include "common/file.h"
+#include "worker/model_environment.h"
 
 namespace parareal {
 namespace {
@@ -40,15 +41,20 @@ std::filesystem::path WorkerDirectories::make_path() const {
 }
 
 void WorkerDirectories::request_removal(std::filesystem::path directory) const {
-  boost::asio::post(file_executor_, std::bind_front(remove_own_directory, std::move(directory)));
+  boost::asio::post(file_executor_, [directory = std::move(directory)] {
+    remove_own_directory(get_shared_memory_path(directory));
+    remove_own_directory(directory);
+  });
 }
 
 void WorkerDirectories::remove_directories() const {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(parent_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(name_prefix_)) {
-      remove_own_directory(entry->path());
+  for (const char* parent : {parent_.c_str(), kSharedMemoryRoot}) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(parent, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (entry->path().filename().string().starts_with(name_prefix_)) {
+        remove_own_directory(entry->path());
+      }
     }
   }
 }

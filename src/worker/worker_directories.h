@@ -1,4 +1,5 @@
-// Gives each worker a TMPDIR of its own, so that a killed model leaves no files behind.
+// Gives each worker its own TMPDIR and shared memory directory, so that a killed model leaves no
+// files behind.
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>

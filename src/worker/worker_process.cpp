@@ -15,6 +15,7 @@
 #include "protocol/core/environment.h"
 #include "protocol/core/timing.h"
 #include "transport/connection.h"
+#include "worker/process_tree.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -44,6 +45,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
   const std::filesystem::path temporary_directory = process->temporary_directory;
   auto worker = std::make_shared<WorkerProcess>(executor, *std::move(process));
   asio::co_spawn(executor, worker->read_responses(worker), propagate_exception);
+  worker->output_->start_forwarding();
   worker->wait_for_exit([directories = command.directories, temporary_directory] {
     if (directories != nullptr) directories->request_removal(temporary_directory);
   });
@@ -57,6 +59,7 @@ WorkerProcess::WorkerProcess(const asio::any_io_executor& executor, SpawnedProce
       process_descriptor_(executor, process.process_descriptor.release()),
       descriptor_socket_(std::move(process.descriptor_socket)),
       kill_pipe_(std::move(process.kill_pipe)),
+      output_(std::make_shared<WorkerOutput>(executor, std::move(process.output_pipe))),
       continue_timer_(executor),
       stop_timer_(executor) {}
 
@@ -115,6 +118,11 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   const ResponseHandler handle_response = std::move(response_handlers_.front());
   response_handlers_.pop_front();
   resident_size_bytes_ = response.resident_size_bytes();
+  const std::string output_suffix = output_->take_message_suffix();
+  if (!response.result().failure().empty())
+    response.mutable_result()->mutable_failure()->append(output_suffix);
+  if (response.error_code() == static_cast<int>(ErrorCode::kModelFailure))
+    response.mutable_error_message()->append(output_suffix);
   if (response.error_code() != 0) {
     handle_response(Error{static_cast<ErrorCode>(response.error_code()), response.error_message()});
   } else {
@@ -137,9 +145,12 @@ void WorkerProcess::handle_exit() {
   const int status = reap_process();
   channel_.close();
   stop_timer_.cancel();
-  const Error error =
+  Error error =
       make_error(exit_error_code_, "the model {}",
                  termination_reason_.empty() ? describe_wait_status(status) : termination_reason_);
+  const std::string output_suffix = output_->take_message_suffix();
+  output_->stop_forwarding();
+  if (!error.message.ends_with(kOutOfMemoryDescription)) error.message += output_suffix;
   for (const ResponseHandler& handle_response : std::exchange(response_handlers_, {})) {
     handle_response(error);
   }
@@ -155,7 +166,7 @@ int WorkerProcess::reap_process() {
 }
 
 void WorkerProcess::send_signal(int signal_number) const {
-  if (!is_reaped_) kill(-process_id_, signal_number);
+  if (!is_reaped_) signal_process_tree(process_id_, signal_number);
 }
 
 void WorkerProcess::suspend() {

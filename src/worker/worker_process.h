@@ -11,6 +11,7 @@
 
 #include "worker/process_spawner.h"
 #include "worker/worker.pb.h"
+#include "worker/worker_output.h"
 
 namespace parareal {
 
@@ -32,7 +33,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void send_request(const pb::WorkerRequest& request, ResponseHandler handle_response);
   // For a request that takes a descriptor. If this fails, so does the request.
   void pass_descriptor(FileDescriptor descriptor);
-  // All three act on the whole process group. `reason` completes the sentence "the model ...".
+  // All three act on the whole process tree. `reason` completes the sentence "the model ...".
   void suspend();
   void resume();
   void terminate(std::string reason = "was stopped");
@@ -60,6 +61,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   boost::asio::posix::stream_descriptor process_descriptor_;
   FileDescriptor descriptor_socket_;
   const FileDescriptor kill_pipe_;
+  const std::shared_ptr<WorkerOutput> output_;
   boost::asio::steady_timer continue_timer_;
   boost::asio::steady_timer stop_timer_;
   std::string queued_frames_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,7 +14,6 @@
 #include <set>
 
 #include "common/artificial_cost.h"
-#include "common/cpu_time.h"
 #include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
 #include "protocol/core/environment.h"
@@ -25,8 +23,10 @@
 #include "scheme/selection/problem_completion.h"
 #include "transport/frame.h"
 #include "worker/gang_roles.h"
+#include "worker/model_environment.h"
 #include "worker/model_loader.h"
 #include "worker/nice_values.h"
+#include "worker/process_tree.h"
 #include "worker/solver_sampling.h"
 #include "worker/worker_channel.h"
 
@@ -36,18 +36,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kOutOfMemoryScoreAdjustment = 500;
-
-// Includes the programs that the model ran and waited for.
-double get_model_cpu_time_s() {
-  return get_cpu_time_s(RUSAGE_SELF) + get_cpu_time_s(RUSAGE_CHILDREN);
-}
-
-int64_t get_resident_size_bytes() {
-  int64_t virtual_page_count = 0;
-  int64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
-  return resident_page_count * sysconf(_SC_PAGESIZE);
-}
 
 // A mapping follows its file: a page that is overwritten, or evicted and read again, can change
 // while it is in use. Whatever is computed from `arrays` therefore counts only if verify_inputs
@@ -129,11 +117,6 @@ InputReader make_file_reader(const WorkerInputs& inputs) {
   };
 }
 
-// If `directory` cannot be created, the model keeps the node's TMPDIR and meets the cause itself.
-void use_temporary_directory(const std::filesystem::path& directory) {
-  if (mkdir(directory.c_str(), S_IRWXU) == 0) setenv("TMPDIR", directory.c_str(), /*replace=*/1);
-}
-
 class WorkerServer {
  public:
   WorkerServer(std::filesystem::path model_directory, std::filesystem::path temporary_directory)
@@ -179,7 +162,7 @@ class WorkerServer {
     problem_ = request.problem();
     // The built-in model writes no files.
     if (problem_.model().name() != ocean_heat::get_model().name)
-      use_temporary_directory(temporary_directory_);
+      use_temporary_directories(temporary_directory_);
     const auto model = load_unedited_model(problem_.model(), model_directory_);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
@@ -217,11 +200,11 @@ class WorkerServer {
     auto inputs = map_inputs(request.inputs());
     RETURN_IF_ERROR(inputs);
 
-    const double start_cpu_time_s = get_model_cpu_time_s();
+    const double start_cpu_time_s = measure_process_tree().cpu_time_s;
     const auto start_time = Clock::now();
     TaskOutput output = execute_task(**model_, problem_, request.task(), inputs->arrays);
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
-    response.set_cpu_time_s(get_model_cpu_time_s() - start_cpu_time_s);
+    response.set_cpu_time_s(measure_process_tree().cpu_time_s - start_cpu_time_s);
     RETURN_IF_ERROR(verify_inputs(*inputs));
 
     for (int index = 0; index < std::ssize(output.arrays); ++index) {
@@ -280,6 +263,7 @@ int get_nice_increment(const pb::WorkerRequest& first_request) {
 void configure_process() {
   fcntl(kWorkerChannelDescriptor, F_SETFD, FD_CLOEXEC);
   fcntl(kWorkerDescriptorSocket, F_SETFD, FD_CLOEXEC);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // abort() does not flush.
   prctl(PR_SET_NAME, "parareal-worker");
   std::ofstream("/proc/self/oom_score_adj") << kOutOfMemoryScoreAdjustment;
 }
@@ -299,7 +283,7 @@ int serve_worker_requests(const std::filesystem::path& model_directory,
       response.set_error_code(static_cast<int>(outcome.error().code));
       response.set_error_message(outcome.error().message);
     }
-    response.set_resident_size_bytes(get_resident_size_bytes());
+    response.set_resident_size_bytes(measure_process_tree().resident_size_bytes);
     std::string frame;
     append_frame(response.SerializeAsString(), frame);
     if (!write_exactly(kWorkerChannelDescriptor, std::as_bytes(std::span(frame)))) break;

@@ -1,0 +1,43 @@
+#include "worker/model_environment.h"
+
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+namespace parareal {
+
+void set_model_environment() {
+  // With these, a launcher takes the whole Slurm allocation for its own, and a program takes itself
+  // for a rank of the job step that started the node.
+  for (const char* name : {"SLURM_JOBID", "SLURM_JOB_ID", "SLURM_STEPID", "SLURM_STEP_ID",
+                           "SLURM_NODELIST", "SLURM_JOB_NODELIST", "PMI_FD", "PMI_PORT",
+                           "PMI_JOBID", "PMI_RANK", "PMI_SIZE", "PMIX_NAMESPACE", "PMIX_RANK"}) {
+    unsetenv(name);
+  }
+  // Each runtime binds from the first core on, and so puts concurrent solves on the same cores.
+  for (const char* name : {"OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY", "KMP_AFFINITY"})
+    unsetenv(name);
+  setenv("OMPI_MCA_hwloc_base_binding_policy", "none", /*replace=*/1);     // Open MPI 4.
+  setenv("PRTE_MCA_hwloc_default_binding_policy", "none", /*replace=*/1);  // Open MPI 5.
+  setenv("HYDRA_BINDING", "none", /*replace=*/1);                          // MPICH.
+  setenv("I_MPI_PIN", "0", /*replace=*/1);
+  // Open MPI counts cores, whereas a solve slot may be a hardware thread.
+  setenv("OMPI_MCA_rmaps_base_oversubscribe", "1", /*replace=*/0);
+  setenv("PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe", /*replace=*/0);
+  // The default is one thread per core of the host, in every rank.
+  setenv("OMP_NUM_THREADS", "1", /*replace=*/0);
+}
+
+// If a directory cannot be created, the model keeps the default and meets the cause itself.
+void use_temporary_directories(const std::filesystem::path& directory) {
+  if (mkdir(directory.c_str(), S_IRWXU) == 0) setenv("TMPDIR", directory.c_str(), /*replace=*/1);
+  const std::filesystem::path shared_memory_path = get_shared_memory_path(directory);
+  if (mkdir(shared_memory_path.c_str(), S_IRWXU) != 0) return;
+  for (const char* name :
+       {"OMPI_MCA_btl_vader_backing_directory", "OMPI_MCA_btl_sm_backing_directory",
+        "OMPI_MCA_osc_sm_backing_directory", "OMPI_MCA_osc_rdma_backing_directory"}) {
+    setenv(name, shared_memory_path.c_str(), /*replace=*/1);
+  }
+}
+
+}  // namespace parareal

@@ -1,0 +1,22 @@
+// A process together with the programs that it has started, as /proc lists them. A process group
+// does not hold them all: mpirun gives each rank its own.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace parareal {
+
+// Signals the process group that `leader_id` leads, and all descendants of that process.
+void signal_process_tree(pid_t leader_id, int signal_number);
+
+// Sums over this process and its descendants.
+struct ProcessTreeUsage {
+  double cpu_time_s = 0;        // Includes the programs that have ended and were waited for.
+  double run_queue_time_s = 0;  // For which their main threads have waited for a core.
+  int64_t resident_size_bytes = 0;
+};
+ProcessTreeUsage measure_process_tree();
+
+}  // namespace parareal
