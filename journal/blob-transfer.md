@@ -60,7 +60,7 @@ steps. Differences are taken of the bit patterns, and each is stored without its
 The last row needs the array's shape, which the transport does not know. Encoding a state takes 4.3 ms
 and decoding it 3.5 ms; at `-O2` both take twice as long. By itself, compression shortened the mean
 transfer from 208 to 168 ms on idle machines and from 309 to 224 ms on busy ones, and did not raise the
-daemon's CPU time ([real-night.md](real-night.md#the-fixed-cost-of-a-hop)). We did not measure a 10 Gbit/s
+daemon's CPU time ([real-night-without-gangs.md](real-night-without-gangs.md#the-fixed-cost-of-a-hop)). We did not measure a 10 Gbit/s
 link, where it should gain nothing.
 
 A new framing version would have made every node restart at once. ALPN selects the encoding per
@@ -77,7 +77,7 @@ Timers in the sender showed that it took 160 ms to write a connection's first st
 CUBIC was no faster. The cause was the receive buffer, which starts at 128 KiB.
 
 With an initial window of 4 MiB the first state took 92, 103, 103 and 114 ms, against 136 to 174 ms
-without it ([the trials](real-night.md#the-rest-of-a-hop)). These links have packets of 60,000 bytes; we
+without it ([the trials](real-night-without-gangs.md#the-rest-of-a-hop)). These links have packets of 60,000 bytes; we
 did not measure an ordinary MTU.
 
 `SO_RCVBUF` would disable autotuning and is limited by `net.core.rmem_max`, which is 208 KiB on many

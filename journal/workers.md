@@ -58,13 +58,13 @@ busy one, so a chain task that preempted its own run's solve waited for a second
 one counts, and it is marked as just used. By itself this shortened a distance beside a fine solve from
 136 to 105 ms, and a coarse solve's overhead on busy machines from 183 to 151 ms. The latter is near the
 noise, and a hop on idle machines gained nothing
-([real-night.md](real-night.md#the-fixed-cost-of-a-hop)).
+([real-night-without-gangs.md](real-night-without-gangs.md#the-fixed-cost-of-a-hop)).
 
 A slice's first input was announced a hop ahead, but a later one only when it was ready. The new worker
 then shared the core with the transfer, and the profile showed it still creating its model 200 ms into
 the task. A slice that gets an input now sends its successor an empty push, unless it has pushed
 something in the last 10 s. By itself this took about 30 ms off the mean coarse solve, which is near the
-noise ([real-night.md](real-night.md#the-rest-of-a-hop)).
+noise ([real-night-without-gangs.md](real-night-without-gangs.md#the-rest-of-a-hop)).
 
 ## Spare files
 
