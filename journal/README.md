@@ -26,7 +26,8 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | Entry | Question |
 |---|---|
 | [scheduling](scheduling.md) | How is a night balanced without a coordinator? |
-| [real-night](real-night.md) | Where does the time go on real machines? |
+| [real-night-without-gangs](real-night-without-gangs.md) | What does a hop of the chain cost on 64 and 512 real machines? |
+| [real-night](real-night.md) | Why did the night with gangs take 9 h on real machines, and where does its slot time go? |
 | [recovery-by-lineage](recovery-by-lineage.md) | Why are lost states recomputed instead of snapshotted? |
 | [lasting-faults](lasting-faults.md) | How do runs finish while links stay broken and nodes stay faulty? |
 | [run-history](run-history.md) | What do 2,000 ended runs cost, and who counts the active ones? |
@@ -35,8 +36,10 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
 | [workers](workers.md) | How do models run in child processes? |
+| [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
 | [gang-scheduling](gang-scheduling.md) | Who runs a gang, and how large is it? |
 | [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
+| [gang-coordinator](gang-coordinator.md) | What does a gang's coordinator check, and how is it simulated? |
 
 ## Interfaces
 
@@ -47,8 +50,14 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [netcdf](netcdf.md) | Where is NetCDF converted, and how is it written at disk speed? |
 | [real-input](real-input.md) | How are dates, masks and divergent currents of real files interpreted? |
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
+| [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
+| [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
+| [own-models](own-models.md) | How do models get several variables, and run in Python? |
+| [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
+| [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |
+| [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
-| [tile-layout](tile-layout.md) | How are tiles laid out, and what does a model see of its gang? |
+| [tile-layout](tile-layout.md) | How are tiles laid out, how are undeclared costs learnt, and what does a model see of its gang? |
 
 ## Verification
 
@@ -61,8 +70,3 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [test-time](test-time.md) | Where does the time of `scripts/test` go? |
 | [library-audit](library-audit.md) | Does the code agree with its libraries' documentation? |
 | [stored-runs](stored-runs.md) | How do stored runs stay usable when the scheme and the coarse solvers change? |
-| [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
-| [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
-| [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
-| [own-models](own-models.md) | How do models get several variables, and run in Python? |
-| [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |

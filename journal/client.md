@@ -123,3 +123,25 @@ queued until its first slice is saved would be monotonic, but false for minutes 
 It has not been opened there: neither Debian 12 nor conda-forge packages the trace processor. Perfetto's
 issue tracker names two things that its JSON importer mishandles, overlapping complete events on one track
 (issue 4280) and process 0 (issue 394). A trace of 48,000 spans had neither, and a test now checks both.
+
+## Times of every command
+
+Wall time against 8 local nodes on a 32-core AMD EPYC virtual machine, as the range of three runs. The
+small run is `examples/small_basin.toml` (4 MB of results), and the full-size run
+`examples/full_size.toml` (8.2 GB).
+
+| Command | Small, s | Full size, s | Peak memory at full size, MB |
+|---|---|---|---|
+| `status`, `list`, `wait`, `cancel`, `watch`, `delete` on a complete run | 0.03 to 0.04 | 0.03 to 0.07 | 21 |
+| `submit`, `plan`, on a busy host | 0.04 to 0.09 | 0.32 to 0.42 | 84 |
+| `trace` | 0.03 to 0.04 | 0.07 | |
+| `fetch --step`, in the middle of a slice | 0.05 | 0.91 to 0.96 | 87 |
+| `fetch --raw` | 0.06 to 0.07 | 8.6 to 9.6 | 190 |
+| `fetch --output` | 0.07 to 0.08 | 5.5 to 5.7 | 354 |
+| `verify` | 0.06 | 16 to 17 | 462 |
+| `verify --serial` | 0.27 to 0.30 | 327, in one run | 465 |
+
+At full size, `fetch` reaches 74 to 99% (`--raw`) and 126 to 153% (`--output`) of the rate at which
+`dd oflag=direct conv=fsync` wrote the same volume just before, which was 1.0 to 1.2 GB/s. Its memory
+depends on the size of a state, not on the number of slices. `cluster up` takes 0.4 s for 8 nodes and
+24 s for 1,000.

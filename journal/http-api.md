@@ -79,3 +79,19 @@ real node processes with 200 active runs, at a load average of 155.
 - At 512 slices a column is one pixel wide, so the sweep chart follows the unsaved slices and shows
   the whole run as a strip. The record keeps only a saved slice's count of fine solves, so the chart
   cannot show in which sweeps those ran.
+
+## Times of the Python client and the page
+
+Measured with `benchmarks/clients RUN... --repeats 3` on complete runs of four local nodes, over
+loopback on a shared 32-core AMD EPYC VM. The figures are medians.
+
+| Operation | 32x32x8, 512 slices (34 MB) | 200x200x50, 64 slices (1 GB) |
+|---|---|---|
+| `get_status`, `list_runs` | 2 to 3 ms | 1 to 2 ms |
+| `iterate_slices` | 25 ms | 4 ms |
+| `read_state` | 1.4 ms | 34 ms |
+| `read_state` of each slice | 0.81 s | 1.84 s |
+| `iterate_states` | 0.99 s | 0.71 s |
+| `open_dataset` | 0.56 s | 1.4 s |
+| Status page: load until the map is drawn | 0.26 s | 0.30 s |
+| Status page: another slice's map | 46 ms | 136 ms |

@@ -156,3 +156,15 @@ once its source counts as dead.
 Keeping every blob after a failed fsync would be wrong: Linux marks the pages clean, so after a restart a
 file that never reached the disk would pass both the fsync and the verification. Trusting pinned blobs
 without a second fsync would skip the verification that a restart needs.
+
+## Nights with large losses
+
+`parareal-simulate losses`, with up to 16 record holders:
+
+| Options | Loss | Nights that finished |
+|---|---|---|
+| `--domains 512` | 51 of 512 machines | 100 of 100 |
+| `--nodes 128 --domains 3` | 13 of 128 | 99 of 100 |
+| `--nodes 128 --domains 4` | 13 of 128 | 100 of 100 |
+| `--nodes 128 --domains 16` | 13 of 128 | 100 of 100 |
+| `--nodes 128 --domains 4 --lost-share 0 --lost-domains 1` | One domain | 100 of 100 |

@@ -114,7 +114,7 @@ TEST(PhysicsTest, HeatContentChangesByTheSurfaceFlux) {
   State state = draw_state(grid, {0, 25}, 1);
   double expected = compute_heat_content(grid, state);
   for (int64_t step_index = 30000; step_index < 30200; ++step_index) {
-    // The forcing as docs/ocean-heat.md states it.
+    // The forcing as docs/internals/ocean-heat.md states it.
     constexpr double kTurn = 2 * std::numbers::pi;
     const double days = static_cast<double>(step_index) * 600 / 86400;
     const double flux_w_m2 = 80 * std::sin(kTurn * days / 365 + 0.5) + 200 * std::sin(kTurn * days);

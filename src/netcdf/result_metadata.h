@@ -1,4 +1,4 @@
-// The provenance and the certificate in a result file. docs/netcdf.md describes the format.
+// The provenance and the certificate in a result file; see docs/internals/formats.md.
 #pragma once
 
 #include <span>

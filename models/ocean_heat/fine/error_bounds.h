@@ -1,4 +1,4 @@
-// The model's side of the certificate. docs/ocean-heat.md has the derivation and uses these names.
+// The model's side of the certificate, with the names of docs/internals/ocean-heat.md.
 #pragma once
 
 #include <cstdint>

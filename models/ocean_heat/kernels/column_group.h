@@ -1,6 +1,7 @@
 // The physics of kLaneCount adjacent columns, shared by all kernels.
 //
-// The rounding bound in docs/ocean-heat.md counts the operations here and in explicit_step.h.
+// The rounding bound in docs/internals/ocean-heat.md counts the operations here and in
+// explicit_step.h.
 #pragma once
 
 #include <algorithm>

@@ -21,7 +21,7 @@ std::string get_model_id(const PararealModel& model);
 std::string get_model_id(const pb::Problem& problem);
 
 // Whether the model's growth bound and the exactness of its split are established, as those of the
-// built-in model are in docs/ocean-heat.md. Those of other models are probed at run time.
+// built-in model are in docs/internals/ocean-heat.md. Those of other models are probed at run time.
 inline bool has_proved_model(const pb::Problem& problem) {
   return problem.model().name() == "ocean-heat";
 }
