@@ -56,6 +56,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |
 | [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
+| [mpi-executables](mpi-executables.md) | How do MPI executables run, and why are ranks across nodes not planned? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |
 | [tile-layout](tile-layout.md) | How are tiles laid out, how are undeclared costs learnt, and what does a model see of its gang? |
 
