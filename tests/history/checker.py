@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import os
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -86,6 +87,25 @@ def _get_method(run: RunTimeline) -> str:
     return str(next(schemes)["method"])
 
 
+def _was_split(run: RunTimeline) -> bool:
+    """Returns whether some status showed a gang of several slots."""
+    return any(each.fields.get("gang_size", 0) > 1 for each in run.observations)
+
+
+def _count_segmented_runs(runs: Iterable[RunTimeline]) -> JsonObject:
+    runs = [run for run in runs if run.job.get("scheme", {}).get("segment_slices", 1) > 1]
+    return {
+        "total": len(runs),
+        "split": sum(map(_was_split, runs)),
+        "without_splitting": sum(not run.job.get("splitting", True) for run in runs),
+        "with_means": sum("output" in run.job for run in runs),
+        "with_jumps": sum(
+            any(certificate.get("jump", 0) > 0 for _, certificate in run.iterate_certificates())
+            for run in runs
+        ),
+    }
+
+
 def summarize_history(operations: list[Operation]) -> JsonObject:
     """Returns counts that show what the history covers."""
     runs = build_timelines(operations).values()
@@ -104,10 +124,9 @@ def summarize_history(operations: list[Operation]) -> JsonObject:
         "methods": collections.Counter(map(_get_method, runs)),
         # A lower bound: some status showed a gang of several slots.
         "split_runs": collections.Counter(
-            f"{run.job['model']['name']}/{_get_method(run)}"
-            for run in runs
-            if any(each.fields.get("gang_size", 0) > 1 for each in run.observations)
+            f"{run.job['model']['name']}/{_get_method(run)}" for run in runs if _was_split(run)
         ),
+        "segmented_runs": _count_segmented_runs(runs),
         "grids": collections.Counter(
             "x".join(map(str, run.job["model"]["grid"]))
             for run in runs

@@ -7,7 +7,14 @@ from .operations import Result
 from .oracle import Reference, compute_distance
 from .timeline import RunTimeline, is_successful
 
-_DETERMINISTIC_FIELDS = ("start_sha256", "predecessor_sha256", "jump", "error_bound")
+_DETERMINISTIC_FIELDS = (
+    "start_sha256",
+    "predecessor_sha256",
+    "jump",
+    "error_bound",
+    "work",
+    "fine_solve_count",
+)
 
 
 def check_error_bounds(run: RunTimeline, reference: Reference) -> Iterator[str]:

@@ -72,6 +72,13 @@ def test_history_covers_runs_that_a_gang_has_split(operations):
     assert summary["split_runs"]
 
 
+def test_history_covers_segments_with_and_without_splitting(operations):
+    counts = summarize_history(operations)["segmented_runs"]
+    assert counts["total"] > counts["without_splitting"] > 0
+    assert counts["with_means"] > 0
+    assert counts["with_jumps"] > 0
+
+
 class Falsifier:
     """Appends altered copies of the last operations on a complete run that was not deleted."""
 
@@ -162,6 +169,10 @@ def change_certificate_digest(history):
     history.repeat_slices()[1]["sha256"] = WRONG_DIGEST
 
 
+def count_repeated_solve(history):
+    history.repeat_slices()[1]["work"] *= 2
+
+
 def change_fetched_file(history):
     history.repeat_fetch()["slice_digests"][-1] = WRONG_DIGEST
 
@@ -245,6 +256,7 @@ FALSIFICATIONS = {
     swap_slices: "check_slice_order",
     omit_last_slice_from_watch: "check_slice_order",
     change_certificate_digest: "check_fault_free_bytes",
+    count_repeated_solve: "check_fault_free_bytes",
     change_fetched_file: "check_fault_free_bytes",
     change_blob: "check_fault_free_bytes",
     omit_partial_label: "check_completion",

@@ -30,8 +30,8 @@ _PLUME_GRID = [23, 17, 3]
 DEFAULT_LARGEST_GRID = (96, 96, 16)
 # Runs at zero tolerance or on a large grid take longer per slice, so they get fewer slices.
 _SHORT_RUN_SLICE_FRACTION = 0.2
-# The counts of variants, schemes and the clients' interruptions are coprime, so every combination
-# occurs.
+# The counts of variants, schemes, segment settings and the clients' interruptions are coprime, so
+# every combination occurs.
 _VARIANTS = (
     "night",
     "latency",
@@ -53,6 +53,8 @@ _SCHEMES: tuple[JsonObject, ...] = (
     {"max_gang_size": 2},
     {"scheme": {"method": "single-sweep", "max_work_ratio": 3}},
 )
+# `segment_slices` and `splitting` of a job with a [scheme] table. None keeps the defaults.
+_SEGMENT_SETTINGS = (None, None, (3, True), (2, False), (4, False), None, (2, True))
 # The periods end inside slices.
 _OUTPUT = {"means": 1000, "sampling": 70, "snapshots": 900}
 
@@ -72,7 +74,11 @@ class Workload:
             job = self._make_job(f"{name_prefix}-{index}", variant, generator)
             if index % 2 == 0:
                 job["output"] = _OUTPUT
-            yield job | _SCHEMES[index % len(_SCHEMES)]
+            job |= _SCHEMES[index % len(_SCHEMES)]
+            if "scheme" in job and (settings := _SEGMENT_SETTINGS[index % len(_SEGMENT_SETTINGS)]):
+                segment_slice_count, job["splitting"] = settings
+                job["scheme"] = job["scheme"] | {"segment_slices": segment_slice_count}
+            yield job
 
     def _make_job(self, name: str, variant: str, generator: random.Random) -> JsonObject:
         large_grids = {
