@@ -142,6 +142,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   task_time_ = timing.solve_time;
   Solver& solver = solvers_[task.kind()];
   solver.slot_time = timing.solve_time * get_size() / (1 + task.extra_slice_count());
+  if (task.kind() == pb::TASK_KIND_FINE) recruiter_.record_fine_solve(members_, timing);
   solver.sizer.record_task(timing, result.work());
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "protocol/gangs/member_speeds.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/placement/placement.h"
 #include "protocol/runs/task_deadline.h"
@@ -24,9 +25,6 @@ constexpr double kQueueDelayPerRefusal = 1.0 / 32;
 constexpr double kRecruitCountPerInterval = 128;
 // From this size on, the gathers need much of a core, so a one-slot leader takes no tile.
 constexpr int kDedicatedLeaderSize = 24;
-// A larger ratio comes from a costly slice rather than from a slow machine.
-constexpr double kMaxSolveTimeRatio = 3;
-
 }  // namespace
 
 pb::Envelope make_member_lease(GangMemberId member_id, bool is_needed) {
@@ -94,18 +92,32 @@ std::vector<const GangRecruiter::Member*> GangRecruiter::rank_members(int size) 
 std::vector<GangMemberAddress> GangRecruiter::choose_ready_members(int size) const {
   std::vector<const Member*> members = rank_members(size);
   std::erase_if(members, [](const Member* member) { return member->state != Report::STATE_READY; });
-  const bool has_speeds = std::ranges::all_of(members, [](const Member* member) {
-    return member->solve_time_ratio >= 1 && member->solve_time_ratio <= kMaxSolveTimeRatio;
-  });
+  std::vector<double> ratios(members.size());
+  std::ranges::transform(members, ratios.begin(), &Member::solve_time_ratio);
+  const std::vector<double> speeds = estimate_member_speeds(ratios);
   std::vector<GangMemberAddress> addresses;
   addresses.reserve(members.size());
   for (const Member* member : members) {
     addresses.push_back({context_.membership.find(member->node_name)->process().address(),
-                         member->member_id, has_speeds ? 1 / member->solve_time_ratio : 1});
+                         member->member_id, speeds[addresses.size()]});
   }
   // Consecutive members get adjacent tiles, whose halos then stay within a node.
   std::ranges::stable_sort(addresses, {}, &GangMemberAddress::node_address);
   return addresses;
+}
+
+void GangRecruiter::record_fine_solve(const std::vector<GangMemberAddress>& members,
+                                      const GangTiming& timing) {
+  std::map<GangMemberId, Member*> members_by_id;
+  for (Member& member : members_) members_by_id[member.member_id] = &member;
+  std::vector<double> ratios;
+  for (const GangMemberAddress& address : members) {
+    if (!members_by_id.contains(address.member_id)) return;
+    ratios.push_back(members_by_id[address.member_id]->solve_time_ratio);
+  }
+  ratios = measure_solve_time_ratios(timing, ratios);
+  for (size_t index = 0; index < members.size(); ++index)
+    members_by_id[members[index].member_id]->measured_ratio = ratios[index];
 }
 
 void GangRecruiter::expire_leases() {
@@ -221,8 +233,9 @@ void GangRecruiter::release_members(const std::function<bool(const Member&)>& pr
   std::erase_if(members_, [&](const Member& member) {
     if (!predicate(member)) return false;
     if (member.is_reclaimed) record_refusal(member.node_name);
-    context_.messenger.send(member.node_name,
-                            make_member_lease(member.member_id, /*is_needed=*/false));
+    pb::Envelope message = make_member_lease(member.member_id, /*is_needed=*/false);
+    message.mutable_member_lease()->set_solve_time_ratio(member.measured_ratio);
+    context_.messenger.send(member.node_name, std::move(message));
     return true;
   });
 }

@@ -38,6 +38,8 @@ class GangRecruiter {
   // The best `size` of the members that are ready, or all of them.
   std::vector<GangMemberAddress> choose_ready_members(int size) const;
 
+  // Measures the members' speeds, which their nodes then report to later gangs.
+  void record_fine_solve(const std::vector<GangMemberAddress>& members, const GangTiming& timing);
   void expire_leases();
   // Recruits or releases members. Those in `busy_members` stay.
   void resize(int size, const std::vector<GangMemberAddress>& busy_members);
@@ -58,7 +60,9 @@ class GangRecruiter {
     bool is_waiting_for_slot = false;
     bool is_reclaimed = false;
     pb::MemberReport::State state = pb::MemberReport::STATE_QUEUED;
+    // As in LoadSample: what its node reports, and what this gang has measured.
     double solve_time_ratio = 0;
+    double measured_ratio = 0;
   };
   struct Avoidance {
     Instant refusal_end_time = kDistantPast;

@@ -171,8 +171,9 @@ void SlotLeaseTable::handle_lease(const pb::Envelope& message) {
   const auto lease = leases_.find(message.member_lease().member_id());
   if (lease == leases_.end()) return;
   lease->second.confirmed_at = context_.runtime.get_time();
-  if (!message.member_lease().is_needed())
-    scheduler_.cancel(leases_.extract(lease).mapped().task_id);
+  if (message.member_lease().is_needed()) return;
+  scheduler_.record_solve_time_ratio(message.member_lease().solve_time_ratio());
+  scheduler_.cancel(leases_.extract(lease).mapped().task_id);
 }
 
 }  // namespace parareal

@@ -282,8 +282,12 @@ void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
   task.run->record_task_time(task.task, work, time, /*is_split=*/false);
   if (task.task.kind() != pb::TASK_KIND_FINE) return;
   context_.health.record_fine_solve(get_model_id(task.run->get_problem()));
-  const double ratio =
-      static_cast<double>(time.count()) / task.run->get_progress().fastest_solve_us();
+  record_solve_time_ratio(static_cast<double>(time.count()) /
+                          task.run->get_progress().fastest_solve_us());
+}
+
+void Scheduler::record_solve_time_ratio(double ratio) {
+  if (!std::isfinite(ratio) || ratio <= 0) return;
   // The weight of the latest solve in the moving average.
   const double weight = solve_time_ratio_ > 0 ? 0.5 : 1;
   solve_time_ratio_ += weight * (ratio - solve_time_ratio_);

@@ -49,6 +49,8 @@ class Scheduler {
   double get_solve_time_ratio() const { return std::max(solve_time_ratio_, 1.0); }
   // The same, but 0 before the first fine solve.
   double get_measured_solve_time_ratio() const { return solve_time_ratio_; }
+  // Ignores a value that is not positive and finite.
+  void record_solve_time_ratio(double ratio);
   FairShare& get_shares() { return shares_; }
   PriorityKey get_key(const ScheduledTask& task) const;
   // The time for which other tasks would keep the queued `task` from a slot.
