@@ -8,8 +8,6 @@ namespace {
 
 constexpr double kMaxRelativeWorkError = 0.1;
 constexpr int kMaxSavedCountError = 8;
-// A release of this share of the cluster's slots is announced at once.
-constexpr double kLargeReleaseShare = 0.02;
 
 }  // namespace
 
@@ -38,7 +36,11 @@ bool DemandPublisher::is_current() const {
 }
 
 void DemandPublisher::publish_changes() {
-  const bool is_urgent = must_spread_at_once();
+  const bool has_released =
+      demand_.member_node_hashes_size() < published_.member_node_hashes_size();
+  // Any node may have an urgent plain task to offer to the released slot.
+  const bool is_urgent =
+      must_spread_at_once() || (has_released && ledger_.has_priority_above(demand_.priority()));
   const bool has_changed =
       demand_.max_gang_size() != published_.max_gang_size() ||
       (demand_.fine_solve_us() > 0) != (published_.fine_solve_us() > 0) ||
@@ -57,20 +59,17 @@ void DemandPublisher::publish_changes() {
   published_ = demand_;
   published_at_ = runtime_.get_time();
   ledger_.merge(demand_, is_urgent);
+  if (has_released && !is_urgent) ledger_.announce_release(key_);
 }
 
 // Other gangs should make room at once for a gang that starts, and for an urgent one that grows.
-bool DemandPublisher::must_spread_at_once() {
-  const int released_count =
-      published_.member_node_hashes_size() - demand_.member_node_hashes_size();
+bool DemandPublisher::must_spread_at_once() const {
   return (published_at_ == kDistantPast && key_.is_chain()) ||
          demand_.has_failure() != published_.has_failure() ||
          demand_.unsplit_end_index() != published_.unsplit_end_index() ||
          (demand_.max_gang_size() > published_.max_gang_size() &&
           (demand_.priority() == pb::PRIORITY_URGENT || !demand_.has_gang_usage() ||
-           demand_.sequence() <= 1)) ||
-         (released_count > 0 && (released_count >= kLargeReleaseShare * ledger_.get_slot_count() ||
-                                 ledger_.has_priority_above(demand_.priority())));
+           demand_.sequence() <= 1));
 }
 
 }  // namespace parareal

@@ -20,7 +20,7 @@ class DemandPublisher {
   void publish_changes();
 
  private:
-  bool must_spread_at_once();
+  bool must_spread_at_once() const;
 
   const Runtime& runtime_;
   SlotLedger& ledger_;

@@ -51,7 +51,10 @@ SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
       send_call_(context.runtime, [this] { send_urgent_changes(); }) {
   context.messenger.set_handler(pb::Envelope::kSlotDemands, [this](const pb::Envelope& message) {
     for (const pb::SlotDemand& demand : message.slot_demands().demands())
-      merge(demand, /*is_urgent=*/true);
+      merge(demand, /*is_urgent=*/!message.slot_demands().is_release_notice());
+    if (!message.slot_demands().is_release_notice()) return;
+    view_.reset();
+    listener_();
   });
 }
 
@@ -95,6 +98,21 @@ void SlotLedger::send_demand(const GangKey& key, const std::string& node_name) c
   pb::Envelope message;
   *message.mutable_slot_demands()->add_demands() = *demand;
   context_.messenger.send(node_name, std::move(message));
+}
+
+void SlotLedger::announce_release(const GangKey& key) {
+  const pb::SlotDemand* demand = find(key);
+  if (!demand) return;
+  get_view();
+  std::set<std::string> leader_names;
+  for (const auto& [other_key, entry] : entries_) {
+    if (entry.grant > entry.demand.member_node_hashes_size())
+      leader_names.insert(entry.demand.leader_name());
+  }
+  pb::Envelope message;
+  *message.mutable_slot_demands()->add_demands() = *demand;
+  message.mutable_slot_demands()->set_is_release_notice(true);
+  for (const std::string& name : leader_names) context_.messenger.send(name, message);
 }
 
 Intervals SlotLedger::get_publication_period() const {

@@ -33,6 +33,8 @@ class SlotLedger {
   void merge(const pb::SlotDemand& demand, bool is_urgent);
   // Does nothing for an unknown key.
   void send_demand(const GangKey& key, const std::string& node_name) const;
+  // Sends the gang's demand to the leaders that have been granted more slots than they hold.
+  void announce_release(const GangKey& key);
   // `listener` is called after each urgent change.
   void set_listener(Callback listener) { listener_ = std::move(listener); }
   // The longest time between two publications of a demand. It bounds the traffic of many gangs.
