@@ -15,8 +15,10 @@
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/serial.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/segments.h"
 #include "scheme/problem/state_variables.h"
 #include "scheme/selection/method.h"
+#include "scheme/selection/scheme_description.h"
 #include "standard_cases/standard_cases.h"
 
 namespace parareal {
@@ -134,12 +136,17 @@ Result<Json> measure_job(const Options& options, cli::LoadedJob& job) {
   for (const auto& certificate : run->certificates) {
     fine_solve_count += certificate.fine_solve_count();
   }
-  const auto parallel_slice_count = std::ranges::count_if(
-      run->certificates, [](const pb::Certificate& certificate) { return certificate.jump() > 0; });
+  const auto parallel_slice_count =
+      std::ranges::count_if(run->certificates, [&](const pb::Certificate& certificate) {
+        return run->certificates[get_segment(problem, certificate.slice_index()).begin_index]
+                   .jump() > 0;
+      });
   const double serial_time_s = static_cast<double>(problem.step_count()) * options.timing.step_s;
   return Json{
       {"job", job.source},
       {"method", get_method_name(get_method(problem))},
+      {"chain_solver", describe_solvers(problem).front().name},
+      {"segment_count", get_segment_count(problem)},
       {"predicted_work_ratio", problem.scheme().predicted_work_ratio()},
       {"predicted_parallel_work_ratio", problem.scheme().predicted_parallel_work_ratio()},
       {"predicted_chain_ratio", problem.scheme().predicted_chain_ratio()},

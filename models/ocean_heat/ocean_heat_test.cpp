@@ -272,10 +272,10 @@ TEST_F(OceanHeatTest, LongRunTakesOneSweepAndItsPredictedWork) {
   EXPECT_NEAR(work_ratio, problem_.scheme().predicted_work_ratio(), 0.05);
 }
 
-TEST_F(OceanHeatTest, CoarsenedSolverPreservesConstantsAndCostsLess) {
+TEST_F(OceanHeatTest, MergedGridSolverPreservesConstantsAndCostsLess) {
   const auto instance = *create_instance();
   const auto& solvers = instance->get_info().coarse_solvers;
-  const int index = find_solver(*instance, "coarsened");
+  const int index = find_solver(*instance, "red-black");
   ASSERT_EQ(solvers[index].reduced_value_count, 11 * 7 * 6);
   const State mask = instance->describe_fields()->at(4).values;
   EXPECT_EQ(*instance->prolong_state(index, *instance->restrict_state(index, mask)), mask);

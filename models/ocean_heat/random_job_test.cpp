@@ -152,9 +152,11 @@ class RandomJob {
     const auto draw_option = [&](const pb::ModelParameter& option) {
       if (draw_boolean(0.5)) *problem_.add_scheme_options() = option;
     };
-    problem_.mutable_scheme_options(0)->set_text(draw_text({"windowed", "textbook", "multilevel"}));
+    problem_.mutable_scheme_options(0)->set_text(draw_text({"windowed", "multilevel"}));
+    *problem_.add_scheme_options() =
+        make_number_parameter("segment_slices", 1 + problem_.slice_count() % 3);
     draw_option(make_text_parameter(
-        "coarse_solver", draw_text({"imex1", "coarsened", "red-black", "multirate-middle"})));
+        "coarse_solver", draw_text({"imex1", "red-black-short", "red-black", "multirate-middle"})));
     draw_option(make_number_parameter("window", static_cast<double>(draw_count(64))));
     draw_option(make_boolean_parameter("adaptive_window", false));
     draw_option(make_number_parameter("reuse_factor", draw_logarithmic(0.01, 100)));

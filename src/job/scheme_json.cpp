@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scheme/problem/segments.h"
 #include "scheme/selection/method.h"
 #include "scheme/selection/scheme_description.h"
 
@@ -10,6 +11,8 @@ namespace parareal {
 nlohmann::json format_scheme(const pb::Problem& problem) {
   nlohmann::json document{{"method", get_method_name(get_method(problem))},
                           {"reason", describe_reason(problem)}};
+  if (get_method(problem) != Method::kSequential)
+    document["segment_count"] = get_segment_count(problem);
   for (const auto& [role, name] : describe_solvers(problem)) document["solvers"][role] = name;
   const pb::SchemeParameters& scheme = problem.scheme();
   for (const auto& [key, ratio] :
@@ -26,6 +29,8 @@ std::string summarize_scheme(const nlohmann::json& scheme) {
   for (const auto& [role, name] : scheme.at("solvers").items()) {
     if (role != "fine") text += fmt::format(", {} solver {}", role, name.get<std::string>());
   }
+  if (scheme.contains("segment_count"))
+    text += fmt::format(", {} segments", scheme.at("segment_count").get<int>());
   return fmt::format("{}: {}", text, scheme.at("reason").get<std::string>());
 }
 

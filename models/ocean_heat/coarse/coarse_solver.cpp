@@ -3,19 +3,22 @@
 #include <algorithm>
 #include <utility>
 
-#include "ocean_heat/coarse/coarsened_solver.h"
 #include "ocean_heat/coarse/imex_solver.h"
 #include "ocean_heat/coarse/multirate_solver.h"
 #include "ocean_heat/coarse/red_black_solver.h"
 
 namespace parareal::ocean_heat {
 
-SolveEstimate CoarseSolver::estimate_solve(int64_t /*first_step_index*/, int64_t step_count) const {
+SolveEstimate estimate_first_order_solve(const Basin& basin, double relative_cost,
+                                         double fine_steps_per_step, int64_t step_count) {
   constexpr double kFirstOrderDefectK = 1e-3;
-  constexpr double kMergedGridDefectK = 0.3;
-  const PararealCoarseSolver description = get_description();
-  return {1 + description.relative_cost * static_cast<double>(step_count),
-          description.reduced_value_count > 0 ? kMergedGridDefectK : kFirstOrderDefectK};
+  // A step of several days misses the switches of convection, and the corrections converge slowly.
+  const double days =
+      basin.mixing.has_convection()
+          ? std::max(1.0, fine_steps_per_step * basin.step_duration_s / kDayDurationS)
+          : 1;
+  return {1 + relative_cost * static_cast<double>(step_count),
+          kFirstOrderDefectK * days * days * days};
 }
 
 void CoarseSolver::restrict_state(std::span<const double> state, std::span<double> reduced_state) {
@@ -35,8 +38,9 @@ CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
     return static_cast<int>(solvers.size()) - 1;
   };
   add_multirate_solver(get_chain_settings(basin));
-  solvers.push_back(std::make_unique<ImexSolver>(integrator, ImexSolver::kFullGridMinStepRatio));
-  solvers.push_back(std::make_unique<CoarsenedSolver>(integrator));
+  solvers.push_back(std::make_unique<ImexSolver>(integrator));
+  solvers.push_back(std::make_unique<RedBlackSolver>(
+      basin, RedBlackSolver::choose_short_settings(integrator.get_level_rates().front())));
   solvers.push_back(std::make_unique<RedBlackSolver>(basin));
   const int relaxation_index = add_multirate_solver(get_relaxation_settings(basin));
   const int middle_index = add_multirate_solver(get_middle_settings(basin, tolerance_k));

@@ -16,14 +16,16 @@ struct SolveEstimate {
   double defect_k;
 };
 
+SolveEstimate estimate_first_order_solve(const Basin& basin, double relative_cost,
+                                         double fine_steps_per_step, int64_t step_count);
+
 // Constructors run for every job on every node, so solvers defer expensive setup to first use.
 class CoarseSolver {
  public:
   virtual ~CoarseSolver() = default;
 
   virtual PararealCoarseSolver get_description() const = 0;
-  // The default has the declared cost, and the defect of a first-order solver or a merged grid.
-  virtual SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const;
+  virtual SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const = 0;
   // Advances `state`, the reduced one if the solver has one. Returns the cost in physics cell
   // updates, which includes the solver's algebra at the price of algebra_cost.h.
   virtual int64_t advance_state(std::span<double> state, int64_t first_step_index,

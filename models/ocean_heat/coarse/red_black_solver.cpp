@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "ocean_heat/coarse/algebra_cost.h"
@@ -10,10 +12,10 @@
 namespace parareal::ocean_heat {
 namespace {
 
-// A longer solve is split, because the vertical step and the forcing are first order in it.
-constexpr int64_t kMaxFineStepsPerStep = 512;
 // The stability limit of the staggered leapfrog scheme.
 constexpr double kMaxCourantNumber = 2;
+// The mean of one step, with the repeated updates of fast cells and the Newton iterations.
+constexpr double kUpdatesPerCell = 1.4;
 constexpr double kUpwindSharePerDivergence = 4;
 constexpr std::array<int, 4> kXOffsets = {-1, 1, 0, 0};
 constexpr std::array<int, 4> kYOffsets = {0, 0, -1, 1};
@@ -32,7 +34,7 @@ struct MergedFaces {
 };
 
 void add_fine_cell(const Basin& basin, const FaceVelocities& currents, int x_index, int y_index,
-                   int level, MergedFaces& merged) {
+                   int level, std::initializer_list<int> faces, MergedFaces& merged) {
   const Stencil& stencil = basin.stencil;
   const RowCoefficients& row = stencil.rows[y_index];
   const double area_m2 = basin.grid.get_area_m2(x_index, y_index);
@@ -43,8 +45,7 @@ void add_fine_cell(const Basin& basin, const FaceVelocities& currents, int x_ind
   const std::array advections = {x_advection, -x_advection, row.south_advection,
                                  -row.north_advection};
   merged.wet_area_m2 += area_m2;
-  // Two of a fine cell's faces lie on the boundary of its merged cell.
-  for (const int face : {x_index % 2, 2 + y_index % 2}) {
+  for (const int face : faces) {
     const int neighbour_x = x_index + kXOffsets[face];
     const int neighbour_y = y_index + kYOffsets[face];
     if (level >= basin.grid.get_level_count(neighbour_x, neighbour_y)) continue;
@@ -64,7 +65,9 @@ MergedFaces merge_faces(const Basin& basin, const FaceVelocities& currents, int 
   for (const int y_index : {2 * merged_y, 2 * merged_y + 1}) {
     for (const int x_index : {2 * merged_x, 2 * merged_x + 1}) {
       if (level >= basin.grid.get_level_count(x_index, y_index)) continue;
-      add_fine_cell(basin, currents, x_index, y_index, level, merged);
+      // Two of a fine cell's faces lie on the boundary of its merged cell.
+      add_fine_cell(basin, currents, x_index, y_index, level, {x_index % 2, 2 + y_index % 2},
+                    merged);
     }
   }
   return merged;
@@ -165,19 +168,41 @@ class ColumnSolver {
 
 }  // namespace
 
+// Diffusion that mixes neighbouring cells within one step removes the errors that a merged grid
+// cannot represent. From the same rate on, it forces the full grid to repeat its updates.
+RedBlackSolver::Settings RedBlackSolver::choose_short_settings(
+    const HorizontalRates& surface_rates) {
+  constexpr int64_t kFullGridStepCount = 16;
+  const bool merges_cells = kFullGridStepCount * surface_rates.diffusion >= 1;
+  return {"red-black-short", merges_cells,
+          merges_cells ? kFullGridStepCount / 2 : kFullGridStepCount};
+}
+
+SolveEstimate RedBlackSolver::estimate_solve(int64_t /*first_step_index*/,
+                                             int64_t step_count) const {
+  constexpr double kCheapestDefectK = 0.3;
+  SolveEstimate estimate =
+      estimate_first_order_solve(get_fine_basin(), get_description().relative_cost,
+                                 static_cast<double>(settings_.max_fine_step_count), step_count);
+  if (settings_.max_fine_step_count == kCheapestSettings.max_fine_step_count)
+    estimate.defect_k = kCheapestDefectK;
+  return estimate;
+}
+
 PararealCoarseSolver RedBlackSolver::get_description() const {
-  return {.name = "red-black",
-          .relative_cost = 2 * compute_cell_ratio() / kMaxFineStepsPerStep,
-          .reduced_value_count = get_grid().get_cell_count()};
+  return {.name = settings_.name,
+          .relative_cost = kUpdatesPerCell * (settings_.merges_cells ? compute_cell_ratio() : 1) /
+                           static_cast<double>(settings_.max_fine_step_count),
+          .reduced_value_count = settings_.merges_cells ? grid_.get_cell_count() : 0};
 }
 
 int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t first_step_index,
                                       int64_t step_count) {
-  if (!forcing_) {
-    forcing_ = coarsen_forcing();
-    boundary_ = coarsen_boundary();
-  }
   const Basin& basin = get_fine_basin();
+  if (!forcing_) {
+    forcing_ = settings_.merges_cells ? coarsen_forcing() : basin.forcing;
+    boundary_ = settings_.merges_cells ? coarsen_boundary() : basin.boundary;
+  }
   int64_t update_count = 0;
   basin.visit_steady_intervals(
       first_step_index, step_count, [&](int64_t first_index, int64_t count) {
@@ -195,19 +220,20 @@ int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t f
 int64_t RedBlackSolver::advance_steady_interval(std::span<double> state, int64_t first_step_index,
                                                 int64_t step_count) {
   const double fine_duration_s = get_fine_basin().step_duration_s;
-  const int64_t split_count = (step_count + kMaxFineStepsPerStep - 1) / kMaxFineStepsPerStep;
+  const int64_t split_count = (step_count - 1) / settings_.max_fine_step_count + 1;
+  const double duration_s =
+      static_cast<double>(step_count) * fine_duration_s / static_cast<double>(split_count);
+  const std::vector<CellGroup> updates = schedule_updates(duration_s);
+  const int64_t cell_count = grid_.count_wet_cells();
   int64_t update_count = 0;
   for (int64_t index = 0; index < split_count; ++index) {
-    const double duration_s =
-        static_cast<double>(step_count) * fine_duration_s / static_cast<double>(split_count);
     const double time_s = static_cast<double>(first_step_index) * fine_duration_s +
                           (static_cast<double>(index) + 0.5) * duration_s;
     const ForcingSample sample = forcing_->compute_sample(time_s);
     write_open_columns(state, time_s);
     // As in an IMEX step, a cell's first horizontal and first vertical update count as one.
-    update_count += advance_horizontally(state, duration_s, sample.current_scale);
+    update_count += advance_horizontally(state, updates, duration_s, sample.current_scale);
     const int64_t vertical_count = advance_vertically(state, duration_s, sample);
-    const int64_t cell_count = get_grid().count_wet_cells();
     update_count += vertical_count - cell_count;
     // One more pass groups the cells by their number of horizontal steps.
     update_count += compute_algebra_cost(kTridiagonalPassCount, vertical_count) +
@@ -218,7 +244,7 @@ int64_t RedBlackSolver::advance_steady_interval(std::span<double> state, int64_t
 
 void RedBlackSolver::write_open_columns(std::span<double> state, double time_s) const {
   if (boundary_.rows.empty()) return;
-  const Grid& grid = get_grid();
+  const Grid& grid = grid_;
   const OpenBoundary::Sample sample = boundary_.get_sample(get_fine_basin().forcing.find_position(
       boundary_.record_times, boundary_.records.size(), time_s));
   for (int y_index = 0; y_index < grid.ny; ++y_index) {
@@ -232,23 +258,29 @@ void RedBlackSolver::write_open_columns(std::span<double> state, double time_s) 
 }
 
 void RedBlackSolver::build_cells(const FaceVelocities& velocities) {
-  const Grid& grid = get_grid();
+  const Grid& grid = grid_;
   cells_by_color_ = {};
   wet_areas_m2_.resize(grid.get_cell_count());
   grid.visit_wet_cells([&](int x_index, int y_index, int level) {
-    const MergedFaces merged = merge_faces(get_fine_basin(), velocities, x_index, y_index, level);
+    MergedFaces merged;
+    if (settings_.merges_cells) {
+      merged = merge_faces(get_fine_basin(), velocities, x_index, y_index, level);
+    } else {
+      add_fine_cell(get_fine_basin(), velocities, x_index, y_index, level, {0, 1, 2, 3}, merged);
+    }
     const int64_t state_index = grid.get_state_index(x_index, y_index, level);
     wet_areas_m2_[state_index] = merged.wet_area_m2;
     if (boundary_.is_open(x_index, y_index)) return;
     Cell& cell = cells_by_color_[(x_index + y_index) % 2].emplace_back();
     cell.index = static_cast<int32_t>(state_index);
-    const double upwind_share = compute_upwind_share(merged);
+    const double upwind_share = settings_.merges_cells ? compute_upwind_share(merged) : 1;
     double weight_sum = 0;
     double flushing_rate = 0;
     for (int face = 0; face < 4; ++face) {
       const FaceRates& rates = merged.faces[face];
       // Merged centres lie twice as far apart, which halves the diffusion.
-      const double diffusion = rates.diffusion / 2 / merged.wet_area_m2;
+      const double diffusion =
+          rates.diffusion / (settings_.merges_cells ? 2 : 1) / merged.wet_area_m2;
       const double advection =
           (upwind_share * rates.absolute_inflow + rates.inflow) / 2 / merged.wet_area_m2;
       const bool is_open = rates.diffusion + rates.absolute_inflow > 0;
@@ -264,46 +296,54 @@ void RedBlackSolver::build_cells(const FaceVelocities& velocities) {
   });
 }
 
-int64_t RedBlackSolver::advance_horizontally(std::span<double> state, double duration_s,
-                                             double current_scale) const {
-  // The cells of one color that take the same number of steps. No two are neighbours.
-  std::map<std::pair<int, int>, std::vector<const Cell*>> groups;
-  for (int color = 0; color < 2; ++color) {
-    for (const Cell& cell : cells_by_color_[color]) {
-      const int step_count = 1 + static_cast<int>(duration_s * cell.min_update_rate);
-      groups[{step_count, color}].push_back(&cell);
-    }
-  }
+std::vector<RedBlackSolver::CellGroup> RedBlackSolver::schedule_updates(double duration_s) {
+  const auto count_steps = [&](const Cell& cell) {
+    return 1 + static_cast<int>(duration_s * cell.min_update_rate);
+  };
   // Red cells update after 1/4 of each of their steps, and black cells after 3/4.
-  std::multimap<double, const decltype(groups)::value_type*> updates;
-  for (const auto& group : groups) {
-    const auto [step_count, color] = group.first;
-    for (int index = 0; index < step_count; ++index) {
-      updates.emplace((index + 0.25 + 0.5 * color) / step_count, &group);
+  std::map<std::tuple<double, int, int>, CellGroup> updates;
+  for (int color = 0; color < 2; ++color) {
+    std::ranges::sort(cells_by_color_[color], {},
+                      [&](const Cell& cell) { return std::pair(count_steps(cell), cell.index); });
+    for (std::span cells = cells_by_color_[color]; !cells.empty();) {
+      const int step_count = count_steps(cells.front());
+      const auto end = std::ranges::upper_bound(cells, step_count, {}, count_steps);
+      for (int index = 0; index < step_count; ++index) {
+        updates[{(index + 0.25 + 0.5 * color) / step_count, step_count, color}] = {
+            {cells.begin(), end}, step_count};
+      }
+      cells = {end, cells.end()};
     }
   }
+  const auto groups = std::views::values(updates);
+  return {groups.begin(), groups.end()};
+}
+
+int64_t RedBlackSolver::advance_horizontally(std::span<double> state,
+                                             std::span<const CellGroup> updates, double duration_s,
+                                             double current_scale) {
   int64_t update_count = 0;
-  for (const auto& [fraction, group] : updates) {
-    const double step_duration_s = duration_s / group->first.first;
-    for (const Cell* cell : group->second) {
+  for (const CellGroup& group : updates) {
+    const double step_duration_s = duration_s / group.step_count;
+    for (const Cell& cell : group.cells) {
       double tendency = 0;
       double weight_sum = 0;
       for (int face = 0; face < 4; ++face) {
-        const double weight = cell->diffusion[face] + current_scale * cell->advection[face];
-        tendency += weight * (state[cell->neighbour_indexes[face]] - state[cell->index]);
+        const double weight = cell.diffusion[face] + current_scale * cell.advection[face];
+        tendency += weight * (state[cell.neighbour_indexes[face]] - state[cell.index]);
         weight_sum += weight;
       }
       // The trapezoidal rule in the cell's own value.
-      state[cell->index] += step_duration_s * tendency / (1 + step_duration_s * weight_sum / 2);
+      state[cell.index] += step_duration_s * tendency / (1 + step_duration_s * weight_sum / 2);
     }
-    update_count += std::ssize(group->second);
+    update_count += std::ssize(group.cells);
   }
   return update_count;
 }
 
 int64_t RedBlackSolver::advance_vertically(std::span<double> state, double duration_s,
                                            const ForcingSample& sample) const {
-  const Grid& grid = get_grid();
+  const Grid& grid = grid_;
   const Stencil& stencil = get_fine_basin().stencil;
   const BlockLayout layout(grid);
   ColumnSolver solver(stencil, duration_s);

@@ -9,8 +9,7 @@
 
 namespace parareal::ocean_heat {
 
-// The cheapest solver, for the chain of the latency schedule. It needs about 1.2 updates per merged
-// cell for 400 fine steps of the default basin.
+// A first-order solver whose cost follows the mean speed of the cells, not that of the fastest.
 //
 // - A merged face sums the fine faces that it covers, so it keeps the fine scheme's coastline and
 //   its numerical diffusion. Upwind differences on the merged grid would double the latter.
@@ -19,9 +18,25 @@ namespace parareal::ocean_heat {
 // - One backward Euler step then applies the vertical flux and the surface terms.
 class RedBlackSolver final : public MergedGridSolver {
  public:
-  explicit RedBlackSolver(const Basin& fine_basin) : MergedGridSolver(fine_basin) {}
+  struct Settings {
+    const char* name;
+    bool merges_cells;
+    // A longer solve is split, because the vertical step and the forcing are first order in it.
+    int64_t max_fine_step_count;
+  };
+
+  // For the reduced chain: about 1.2 updates per merged cell for 400 steps of the default basin.
+  static constexpr Settings kCheapestSettings = {"red-black", true, 512};
+  // For the chain of the multilevel method.
+  static Settings choose_short_settings(const HorizontalRates& surface_rates);
+
+  explicit RedBlackSolver(const Basin& fine_basin, const Settings& settings = kCheapestSettings)
+      : MergedGridSolver(fine_basin),
+        settings_(settings),
+        grid_(settings.merges_cells ? get_grid() : fine_basin.grid) {}
 
   PararealCoarseSolver get_description() const override;
+  SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const override;
   int64_t advance_state(std::span<double> reduced_state, int64_t first_step_index,
                         int64_t step_count) override;
 
@@ -36,17 +51,27 @@ class RedBlackSolver final : public MergedGridSolver {
     float min_update_rate;  // Per second, for stability.
   };
 
+  // The cells of one color that take the same number of steps. No two are neighbours.
+  struct CellGroup {
+    std::span<const Cell> cells;
+    int step_count;
+  };
+
   // Within one record of the currents.
   int64_t advance_steady_interval(std::span<double> state, int64_t first_step_index,
                                   int64_t step_count);
   // Omits the cells of open columns.
   void build_cells(const FaceVelocities& velocities);
   void write_open_columns(std::span<double> state, double time_s) const;
-  int64_t advance_horizontally(std::span<double> state, double duration_s,
-                               double current_scale) const;
+  // The updates of one horizontal step, in order. They are valid until the next call.
+  std::vector<CellGroup> schedule_updates(double duration_s);
+  static int64_t advance_horizontally(std::span<double> state, std::span<const CellGroup> updates,
+                                      double duration_s, double current_scale);
   int64_t advance_vertically(std::span<double> state, double duration_s,
                              const ForcingSample& sample) const;
 
+  Settings settings_;
+  const Grid& grid_;
   // All are empty until the first solve.
   std::array<std::vector<Cell>, 2> cells_by_color_;
   std::vector<double> wet_areas_m2_;  // By state index.

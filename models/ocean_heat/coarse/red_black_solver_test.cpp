@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "ocean_heat/coarse/coarsened_solver.h"
 #include "ocean_heat/test_problems.h"
 #include "scheme/problem/state_algebra.h"
 
@@ -12,6 +11,7 @@ namespace parareal::ocean_heat {
 namespace {
 
 State restrict_state(CoarseSolver& solver, const State& state) {
+  if (solver.get_description().reduced_value_count == 0) return state;
   State reduced_state(solver.get_description().reduced_value_count);
   solver.restrict_state(state, reduced_state);
   return reduced_state;
@@ -33,7 +33,7 @@ TEST_P(RedBlackGridTest, StaysBoundedAndKeepsDryCellsZero) {
 }
 
 // The chain transports differences, so the response to a perturbation decides the convergence.
-TEST(RedBlackSolverTest, IsCheaperThanCoarsenedSolverAndTransportsPerturbationsBetter) {
+TEST(RedBlackSolverTest, EachCostlierVariantTransportsPerturbationsBetter) {
   constexpr int64_t kStepCount = 2000;
   const Problem problem = *make_problem({.grid = {64, 64, 8}, .convection = false});
   const Grid& grid = problem.basin.grid;
@@ -57,12 +57,21 @@ TEST(RedBlackSolverTest, IsCheaperThanCoarsenedSolverAndTransportsPerturbationsB
     const double error_sum =
         std::transform_reduce(estimate.begin(), estimate.end(), expected.begin(), 0.0, std::plus(),
                               [](double left, double right) { return std::abs(left - right); });
-    return std::pair(update_count, error_sum);
+    return std::pair(static_cast<double>(update_count) /
+                         static_cast<double>(kStepCount * grid.count_wet_cells()),
+                     error_sum / static_cast<double>(expected.size()));
   };
-  const auto [update_count, error_sum] = measure(RedBlackSolver(problem.basin));
-  const auto [coarsened_update_count, coarsened_error_sum] = measure(CoarsenedSolver(integrator));
-  EXPECT_LT(update_count, coarsened_update_count / 5);
-  EXPECT_LT(error_sum, coarsened_error_sum);
+  const auto [cheapest_cost, cheapest_error] = measure(RedBlackSolver(problem.basin));
+  const auto [merged_cost, merged_error] =
+      measure(RedBlackSolver(problem.basin, RedBlackSolver::choose_short_settings({0.1, 0, 0.1})));
+  const auto [full_cost, full_error] =
+      measure(RedBlackSolver(problem.basin, RedBlackSolver::choose_short_settings({})));
+  EXPECT_LT(cheapest_cost, 0.002);
+  EXPECT_LT(merged_cost, 0.05);
+  EXPECT_LT(full_cost, 0.1);
+  EXPECT_LT(cheapest_error, 0.01);
+  EXPECT_LT(merged_error, cheapest_error);
+  EXPECT_LT(full_error, merged_error / 10);
 }
 
 }  // namespace

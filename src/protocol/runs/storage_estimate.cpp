@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scheme/problem/segments.h"
+
 namespace parareal {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr int64_t kSavedStateCountPerSlice = 4;
 // In the links' logs and the solvers, while all slices of a latency run iterate at once.
 constexpr int64_t kTransientStateCountPerSlice = 32;
 constexpr int64_t kDiagnosticsCopyCount = 2;
+// Both ends of a link inside a segment keep two iterates: a fine output, its diagnostics and a
+// coarse output each. The last fine output is the saved one.
+constexpr int64_t kIteratedSegmentStateCountPerSlice = 6;
 
 }  // namespace
 
@@ -25,8 +30,13 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
   if (problem.scheme().has_latency()) {
     state_count += kTransientStateCountPerSlice * count_iterated_slices(problem);
   }
+  int64_t diagnostics_count = kDiagnosticsCopyCount;
+  if (!problem.scheme().has_single_sweep() && get_segment_count(problem) < problem.slice_count()) {
+    state_count += kIteratedSegmentStateCountPerSlice * count_iterated_slices(problem);
+    diagnostics_count += kDiagnosticsCopyCount;
+  }
   return state_count * problem.state_size_bytes() +
-         kDiagnosticsCopyCount * problem.output_plan().size_bytes();
+         diagnostics_count * problem.output_plan().size_bytes();
 }
 
 }  // namespace parareal

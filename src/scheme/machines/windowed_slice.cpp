@@ -16,6 +16,10 @@ namespace {
 // slices. Later ones only need a margin for the jumps of the corrected slices.
 constexpr double kFirstReuseReserve = 0.1;
 constexpr double kLaterReuseReserve = 0.01;
+// The chain may exceed max_chain_cost by this share of a serial solve, plus this many fine solves
+// for the short steps after the initial state.
+constexpr double kMaxExcessCostShare = 0.01;
+constexpr double kMaxExcessSolveCount = 2;
 
 pb::SliceMessage make_outgoing_message(int window_end, bool uses_fallback_solver,
                                        double projected_error_bound) {
@@ -34,10 +38,14 @@ const pb::Blob* find_state(const pb::SliceMessage& message) {
 
 bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext& context) {
   const pb::Blob* state = find_state(message);
+  pb::SliceMessage outgoing = make_outgoing_message(
+      message.window_end(), should_use_fallback_solver(message), message.error_bound());
+  outgoing.set_relative_cost(message.relative_cost());
   if (!begins_segment()) {
     if (message.is_reused()) return send_reused_output(message, context);
     if (!previous_visit_)
-      start_visit(state, /*has_fine_solve=*/true, /*needs_coarse_solve=*/state != nullptr, message);
+      start_visit(state, /*has_fine_solve=*/true, /*needs_coarse_solve=*/state != nullptr,
+                  outgoing);
   } else if (state == nullptr) {
     return true;
   } else if (!previous_visit_) {
@@ -46,21 +54,27 @@ bool WindowedSlice::handle_iterate(const pb::SliceMessage& message, TaskContext&
     if (visit_.fine_index && can_reuse(message, *jump)) {
       if (!wait_for_iterate(*get_iterate(), context)) return false;
       if (get_iterate()->get_output() != nullptr) {
-        return send_reused_output(
-            make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
-                                  project_error_bound(message, *jump)),
-            context);
+        outgoing.set_error_bound(project_error_bound(message, *jump));
+        return send_reused_output(outgoing, context);
       }
     }
     const bool has_fine_solve = visit_.fine_index || visit_.middle ||
                                 !get_problem().scheme().has_first_visit_solver_index();
     if (has_fine_solve) start_iterate(*state, *jump, context);
     // At the window's end, G(V) is not sent now, but the next correction needs it.
-    start_visit(state, has_fine_solve, /*needs_coarse_solve=*/has_next_segment(), message);
+    start_visit(state, has_fine_solve, /*needs_coarse_solve=*/has_next_segment(), outgoing);
   }
-  return finish_visit(make_outgoing_message(message.window_end(), message.uses_fallback_solver(),
-                                            message.error_bound()),
-                      context);
+  return finish_visit(outgoing, context);
+}
+
+// Only a segment's first visit reacts to the cost, because a change of solver loses a correction.
+bool WindowedSlice::should_use_fallback_solver(const pb::SliceMessage& message) const {
+  const pb::Problem& problem = get_problem();
+  const bool is_first_visit = begins_segment() && !visit_.fine_index && !visit_.middle;
+  return message.uses_fallback_solver() || visit_.uses_fallback_solver ||
+         (is_first_visit && problem.scheme().has_fallback_solver_index() &&
+          message.relative_cost() >
+              kMaxExcessSolveCount + kMaxExcessCostShare * problem.slice_count());
 }
 
 bool WindowedSlice::send_reused_output(pb::SliceMessage outgoing, TaskContext& context) {
@@ -84,7 +98,8 @@ bool WindowedSlice::handle_frontier(const pb::SliceMessage& message, pb::WindowH
   const Window window = choose_window(get_problem(), get_slice_index(), message.window_history());
   history = window.history;
   const bool uses_fallback_solver =
-      get_problem().scheme().has_fallback_solver_index() && history.serial_interval_count() > 0;
+      visit_.uses_fallback_solver ||
+      (get_problem().scheme().has_fallback_solver_index() && history.serial_interval_count() > 0);
   const pb::SliceMessage outgoing =
       make_outgoing_message(window.end, uses_fallback_solver, message.error_bound());
   if (!previous_visit_) {
@@ -150,10 +165,17 @@ void WindowedSlice::start_visit(const pb::Blob* start_state, bool has_fine_solve
   visit_.coarse.emplace(make_coarse_task(solver_index), sweep_end_index);
 }
 
-bool WindowedSlice::finish_visit(const pb::SliceMessage& outgoing, TaskContext& context) {
+bool WindowedSlice::finish_visit(pb::SliceMessage outgoing, TaskContext& context) {
   Visit& previous = *previous_visit_;
   const bool is_middle_finished = !previous.middle || previous.middle->poll(context);
   if ((visit_.coarse && !visit_.coarse->poll(context)) || !is_middle_finished) return false;
+  if (const double max_cost = get_problem().scheme().max_chain_cost();
+      visit_.coarse && max_cost > 0) {
+    const double cost =
+        visit_.coarse->get_work() /
+        static_cast<double>(get_step_range(get_problem(), get_slice_index()).step_count);
+    outgoing.set_relative_cost(std::max(0.0, outgoing.relative_cost() + cost - max_cost));
+  }
   if (!ends_segment()) {
     send_state(visit_.coarse ? visit_.coarse->get_output() : nullptr, outgoing);
   } else if (visit_.coarse && get_segment_end() < outgoing.window_end()) {

@@ -40,6 +40,7 @@ class WindowedSlice : public CertifiedSlice {
 
   bool poll_background_tasks(TaskContext& context) override;
 
+  bool should_use_fallback_solver(const pb::SliceMessage& message) const;
   // Whether F(U) may stand for the state in `message`, which lies `jump` from U.
   bool can_reuse(const pb::SliceMessage& message, double jump) const;
   double project_error_bound(const pb::SliceMessage& message, double jump) const;
@@ -49,7 +50,7 @@ class WindowedSlice : public CertifiedSlice {
                    const pb::SliceMessage& outgoing);
   const pb::Blob* get_parallel_output(const Visit& visit) const;
   // Sends the current visit's correction in `outgoing` if its window includes the successor.
-  bool finish_visit(const pb::SliceMessage& outgoing, TaskContext& context);
+  bool finish_visit(pb::SliceMessage outgoing, TaskContext& context);
   bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);
   void send_state(const pb::Blob* state, pb::SliceMessage outgoing);
 

@@ -7,6 +7,7 @@
 #include "scheme/oracles/idle_cluster_replay.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "scheme/oracles/test_model.h"
+#include "scheme/problem/segments.h"
 
 namespace parareal {
 namespace {
@@ -53,6 +54,42 @@ TEST(MultilevelTest, JumpsSlightlyAboveBudgetRepeatOnlySomeFineSolves) {
   const double count = compute_mean_fine_solve_count(*run_in_process(get_test_model(), problem));
   EXPECT_GT(count, 1);
   EXPECT_LT(count, 1.5);
+}
+
+InProcessRun run_segments(std::vector<pb::ModelParameter> options, pb::Problem& problem) {
+  options.push_back(make_text_parameter("method", "multilevel"));
+  options.push_back(make_number_parameter("segment_slices", 8));
+  problem = make_test_problem({.step_count = int64_t{kSliceCount} * kSliceStepCount,
+                               .slice_count = kSliceCount,
+                               .tolerance = 1e-4,
+                               .model_parameters = {make_boolean_parameter("middle_solver", true)},
+                               .scheme_options = options});
+  return *run_in_process(get_test_model(), problem);
+}
+
+TEST(MultilevelTest, SegmentsAreCorrectedAndSolvedConcurrently) {
+  pb::Problem problem;
+  const InProcessRun run = run_segments({}, problem);
+  for (int index = 0; index < kSliceCount; ++index) {
+    if (index == get_segment(problem, index).begin_index) continue;
+    EXPECT_EQ(run.certificates.at(index).jump(), 0) << "slice_index=" << index;
+  }
+  EXPECT_GT(compute_mean_fine_solve_count(run), 1.5);
+  EXPECT_LT(compute_mean_fine_solve_count(run), 3.5);
+  EXPECT_LT(compute_latency_s(problem, run), (0.1 * kSliceCount + 3 * 8) * kSliceStepCount);
+}
+
+TEST(MultilevelTest, CountedCostAboveTheLimitSelectsTheFallbackSolver) {
+  const auto measure_critical_path_ratio = [](double max_chain_cost) {
+    pb::Problem problem;
+    const InProcessRun run = run_segments({make_text_parameter("coarse_solver", "small-step"),
+                                           make_text_parameter("fallback_solver", "large-step"),
+                                           make_number_parameter("max_chain_cost", max_chain_cost)},
+                                          problem);
+    return compute_latency_s(problem, run) / (kSliceCount * kSliceStepCount);
+  };
+  EXPECT_GT(measure_critical_path_ratio(0.6), 0.5);
+  EXPECT_LT(measure_critical_path_ratio(0.2), 0.3);
 }
 
 TEST(MultilevelTest, UselessSolversCloseOpenWindow) {

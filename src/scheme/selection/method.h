@@ -7,8 +7,8 @@
 
 namespace parareal {
 
-enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain, kTextbook };
-inline constexpr int kMethodCount = 6;
+enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain };
+inline constexpr int kMethodCount = 5;
 
 // The value of the job key scheme.method.
 std::string get_method_name(Method method);

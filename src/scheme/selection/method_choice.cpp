@@ -10,6 +10,7 @@
 #include "scheme/selection/method_prediction.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
+#include "scheme/selection/segment_layout.h"
 
 namespace parareal {
 namespace {
@@ -17,8 +18,8 @@ namespace {
 // A time-parallel method must promise at most this fraction of the sequential method's time,
 // because only the latter is certain.
 constexpr double kMaxTimeRatio = 0.8;
-// The critical path and the parallel work overlap, but for this share of the shorter one.
-constexpr double kContentionShare = 0.25;
+// Later solvers in a model's order of preference are used only on request.
+constexpr int kMaxCandidateSolverCount = 3;
 // A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
 // coarse solver, which computes less between its exchanges.
 constexpr double kFineHalfEfficiencySlotCount = 220;
@@ -88,8 +89,7 @@ class MethodChooser {
     std::optional<pb::SchemeParameters> best;
     for (Result<pb::SchemeParameters>& candidate : list_candidates()) {
       RETURN_IF_ERROR(candidate);
-      if (!best || predict_time_ratio(*candidate) < predict_time_ratio(*best))
-        best = *std::move(candidate);
+      if (!best || compute_rank(*candidate) < compute_rank(*best)) best = *std::move(candidate);
     }
     const double sequential_time_ratio =
         1 / estimate_gang_speedup(problem_, kFineHalfEfficiencySlotCount);
@@ -108,42 +108,66 @@ class MethodChooser {
     }
     if (info.coarse_solver_count == 0) return candidates;
     if (is_latency()) candidates.push_back(make_scheme(Method::kReducedChain));
-    if (info.middle_solver_index > 0) candidates.push_back(make_scheme(Method::kMultilevel));
-    candidates.push_back(make_scheme(Method::kWindowed));
-    // Other solvers than the model's first are comparable only if it predicts their defects.
-    if (!estimates_.front().defect) return candidates;
-    std::optional<int> full_index;     // The cheapest, but for those that have another role.
-    std::optional<int> reduced_index;  // The first.
-    for (int index = 0; index < info.coarse_solver_count; ++index) {
-      if (index > 0 && (index == info.middle_solver_index || index == info.relaxation_solver_index))
-        continue;
-      if (model_.get_reduced_value_count(index) > 0) {
-        reduced_index = reduced_index.value_or(index);
-      } else if (!full_index ||
-                 estimates_[index].relative_cost < estimates_[*full_index].relative_cost) {
-        full_index = index;
+    const std::vector<int> solver_indexes = list_chain_solvers();
+    const int max_slice_count = get_default_segment_slice_count(problem_);
+    const bool has_long_segments = max_slice_count >= 4;
+    for (const int solver_index : solver_indexes) {
+      std::vector<pb::ModelParameter> options = make_solver_options(solver_index, solver_indexes);
+      for (const int slice_count : {max_slice_count, max_slice_count / 2}) {
+        if (slice_count < 2) continue;
+        options.push_back(make_number_parameter("segment_slices", slice_count));
+        candidates.push_back(make_scheme(Method::kMultilevel, options));
+        options.pop_back();
       }
-    }
-    const auto make_solver_option = [&](const char* key, int index) {
-      return make_text_parameter(key, info.coarse_solvers[index].name);
-    };
-    for (const std::optional<int> index : {full_index, reduced_index}) {
-      if (!index) continue;
-      candidates.push_back(make_scheme(
-          Method::kWindowed, {make_solver_option("coarse_solver", *index),
-                              make_solver_option("fallback_solver", full_index.value_or(*index))}));
+      // With many more jumps, the corrections converge more slowly than a later solver's defect
+      // suggests.
+      if (solver_index > 0 && has_long_segments) continue;
+      if (solver_index == 0 && info.middle_solver_index > 0) {
+        // Against segments, the middle solver pays only if it saves the second fine solve.
+        Result<pb::SchemeParameters> scheme = make_scheme(Method::kMultilevel, options);
+        if (!scheme || !has_long_segments || scheme->predicted_work_ratio() < 2)
+          candidates.push_back(std::move(scheme));
+      }
+      candidates.push_back(make_scheme(Method::kWindowed, options));
     }
     return candidates;
   }
 
+  std::vector<int> list_chain_solvers() const {
+    const PararealModelInfo& info = model_.get_info();
+    std::vector<int> indexes = {0};
+    // Other solvers than the model's first are comparable only if it predicts their defects.
+    if (!estimates_.front().defect) return indexes;
+    for (int index = 1; index < std::min(info.coarse_solver_count, kMaxCandidateSolverCount);
+         ++index) {
+      if (index != info.middle_solver_index && index != info.relaxation_solver_index)
+        indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // The last of `solver_indexes` replaces an earlier one that is too costly or does not converge.
+  // The first replaces it only if it does not converge.
+  std::vector<pb::ModelParameter> make_solver_options(
+      int solver_index, const std::vector<int>& solver_indexes) const {
+    const PararealModelInfo& info = model_.get_info();
+    const int fallback_index = solver_index == solver_indexes.back() ? 0 : solver_indexes.back();
+    const bool is_cheaper =
+        fallback_index > 0 && estimates_[fallback_index].relative_cost < kMaxCriticalPathRatio;
+    return {make_text_parameter("coarse_solver", info.coarse_solvers[solver_index].name),
+            make_text_parameter("fallback_solver", info.coarse_solvers[fallback_index].name),
+            make_number_parameter("max_chain_cost", is_cheaper ? kMaxCriticalPathRatio : 0)};
+  }
+
+  // Lower is better.
+  std::pair<double, double> compute_rank(const pb::SchemeParameters& scheme) const {
+    return {std::max(predict_time_ratio(scheme), is_latency() ? 0 : kMaxCriticalPathRatio),
+            scheme.predicted_work_ratio()};
+  }
+
   double predict_time_ratio(const pb::SchemeParameters& scheme) const {
     const MethodPrediction prediction = predict_method(problem_, scheme, estimates_);
-    if (!is_latency()) {
-      const double work_time_ratio = prediction.work_ratio / kNodeCountPerRun;
-      const auto [shorter, longer] = std::minmax(prediction.critical_path_ratio, work_time_ratio);
-      return longer + kContentionShare * shorter;
-    }
-    if (!scheme.has_single_sweep()) return prediction.critical_path_ratio;
+    if (!is_latency() || !scheme.has_single_sweep()) return prediction.critical_path_ratio;
     // The last segment has a gang too, and all work shares one core per slice.
     const double sequential_share =
         1.0 * scheme.single_sweep().opening_index() / problem_.slice_count();

@@ -6,8 +6,9 @@
 
 namespace parareal {
 
-// A run's share of a full cluster: 512 one-core nodes for 40 runs.
-inline constexpr double kNodeCountPerRun = 12.8;
+// The predicted critical path, over the serial time, up to which a model that cannot be split gets
+// the least work. Real ones are up to a quarter longer, so a run of 30 hours ends within a night.
+inline constexpr double kMaxCriticalPathRatio = 0.2;
 
 // `problem` is complete but for its scheme, and its budgets allow the whole tolerance from slice 0
 // on. The choice runs no solver.

@@ -28,10 +28,10 @@ double count_bits(double ratio) {
 }
 
 // The corrections that follow a sweep with this solver until its jumps fit the budget.
-double count_corrections(const pb::Problem& problem, const SolverEstimate& solver,
+double count_corrections(double segment_tolerance, const SolverEstimate& solver,
                          double default_count) {
   if (!solver.defect) return default_count;
-  return count_bits(*solver.defect * problem.slice_count() / problem.tolerance()) /
+  return count_bits(*solver.defect / segment_tolerance) /
          (solver.has_reduced_state ? kBitsPerReducedCorrection : kBitsPerCorrection);
 }
 
@@ -66,20 +66,24 @@ MethodPrediction predict_single_sweep(const pb::Problem& problem,
 
 MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemeParameters& scheme,
                                   std::span<const SolverEstimate> estimates) {
+  const double segment_count = count_scheme_segments(problem, scheme);
+  const double segment_tolerance = problem.tolerance() / segment_count;
   SolverEstimate chain = estimates[scheme.coarse_solver_index()];
   if (chain.defect && !chain.has_reduced_state && !scheme.has_first_visit_solver_index()) {
     *chain.defect *= kPeakDefectFactor;
   }
-  double sweep_count = 1 + count_corrections(problem, chain, kDefaultCorrectionCount);
+  double sweep_count = 1 + count_corrections(segment_tolerance, chain, kDefaultCorrectionCount);
   double parallel_cost = sweep_count;
   if (scheme.has_first_visit_solver_index()) {
     const SolverEstimate& middle = estimates[scheme.first_visit_solver_index()];
-    sweep_count = std::max(sweep_count, 2 + count_corrections(problem, middle, 0));
+    sweep_count = std::max(sweep_count, 2 + count_corrections(segment_tolerance, middle, 0));
     parallel_cost = middle.relative_cost + sweep_count - 1;
   }
-  const double width = std::min(scheme.max_window(), problem.slice_count());
+  // A window narrower than the run stalls the chain until its parallel solves have finished.
+  const double window_ratio =
+      scheme.max_window() < segment_count ? parallel_cost / scheme.max_window() : 0;
   return {parallel_cost + sweep_count * chain.relative_cost, chain.relative_cost,
-          chain.relative_cost + parallel_cost / width};
+          std::max(chain.relative_cost, window_ratio) + parallel_cost / segment_count};
 }
 
 MethodPrediction predict_reduced_chain(const pb::Problem& problem,

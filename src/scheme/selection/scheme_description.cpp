@@ -34,9 +34,9 @@ std::string describe_work_limit(const pb::Problem& problem) {
       kMaxWorkRatio);
 }
 
-std::string describe_fastest(const pb::Problem& problem, const std::string& cluster) {
+std::string describe_fastest(const pb::Problem& problem, const std::string& criterion) {
   if (get_method(problem) != Method::kSequential || problem.max_tile_count() > 1) {
-    return "it is predicted to end the run soonest on " + cluster;
+    return "it is predicted to " + criterion;
   }
   return fmt::format(
       "the coarse solvers of model {} are predicted to save too little with steps={} and slices={} "
@@ -87,10 +87,13 @@ std::string describe_reason(const pb::Problem& problem) {
     case pb::SCHEME_REASON_WORK_LIMIT:
       return describe_work_limit(problem);
     case pb::SCHEME_REASON_FASTEST_ON_SHARE:
-      return describe_fastest(
-          problem, fmt::format("{} one-core nodes, without splitting in space", kNodeCountPerRun));
+      return describe_fastest(problem,
+                              fmt::format("need the least work for a speed-up of {:g} without "
+                                          "splitting in space, or to come closest to that speed-up",
+                                          1 / kMaxCriticalPathRatio));
     case pb::SCHEME_REASON_FASTEST_ON_IDLE_CLUSTER:
-      return describe_fastest(problem, "an idle cluster with one core per slice");
+      return describe_fastest(problem,
+                              "end the run soonest on an idle cluster with one core per slice");
     default:
       return "an earlier release chose it";
   }

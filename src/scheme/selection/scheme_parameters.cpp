@@ -15,13 +15,11 @@
 namespace parareal {
 namespace {
 
+// The initial values are those of the windowed method.
 struct Defaults {
-  int coarse_solver_index;
-  int initial_window;
-  int max_window;
-  bool is_window_adaptive;
-  double reuse_factor;
-  double upfront_budget;
+  int initial_window = 8;
+  int max_window = 64;
+  double upfront_budget = 0.1;
   bool is_multilevel = false;  // Uses the model's middle solver, and reuses within the budget.
 };
 
@@ -29,58 +27,24 @@ std::span<const PararealCoarseSolver> get_solvers(const PararealModelInfo& info)
   return std::span(info.coarse_solvers, info.coarse_solver_count);
 }
 
-int get_default_solver_index(const PararealModelInfo& info) {
-  return info.coarse_solver_count > 0 ? 0 : -1;
-}
-
-Defaults get_windowed_defaults(const PararealModelInfo& info) {
-  return {.coarse_solver_index = get_default_solver_index(info),
-          .initial_window = 8,
-          .max_window = 64,
-          .is_window_adaptive = true,
-          .reuse_factor = 1,
-          .upfront_budget = 0.1};
-}
-
 // A middle solver makes convergence independent of the distance from the frontier, so the window
 // starts open and the chain never waits for a parallel solve. It is wide enough to stay open
 // through the first sweeps, which accept one slice each. Early slices have the largest jumps.
-Defaults get_multilevel_defaults(const PararealModelInfo& info, int slice_count) {
-  Defaults defaults = get_windowed_defaults(info);
-  defaults.initial_window = std::min(3 * slice_count, kMaxSliceCount);
-  defaults.max_window = kMaxSliceCount;
-  defaults.upfront_budget = 0.4;
-  defaults.is_multilevel = true;
-  return defaults;
+Defaults get_multilevel_defaults(int segment_count) {
+  return {.initial_window = std::min(3 * segment_count, kMaxSliceCount),
+          .max_window = kMaxSliceCount,
+          .upfront_budget = 0.4,
+          .is_multilevel = true};
 }
 
 // The two-level settings of the latency schedule, for a run that cannot use three levels.
-Defaults get_latency_defaults(const PararealModelInfo& info, int slice_count) {
-  Defaults defaults = get_windowed_defaults(info);
-  defaults.initial_window = slice_count;
-  defaults.max_window = slice_count;
-  defaults.upfront_budget = 0.7;
-  return defaults;
+Defaults get_latency_defaults(int segment_count) {
+  return {.initial_window = segment_count, .max_window = segment_count, .upfront_budget = 0.7};
 }
 
-// Every sweep reaches every slice, on the model's first coarsened grid if it has one.
-Defaults get_textbook_defaults(const PararealModelInfo& info) {
-  int solver_index = get_default_solver_index(info);
-  for (int index = info.coarse_solver_count - 1; index >= 0; --index) {
-    if (get_solvers(info)[index].reduced_value_count > 0) solver_index = index;
-  }
-  return {.coarse_solver_index = solver_index,
-          .initial_window = kMaxSliceCount,
-          .max_window = kMaxSliceCount,
-          .is_window_adaptive = false,
-          .reuse_factor = 0,
-          .upfront_budget = 0};
-}
-
-Defaults get_method_defaults(const PararealModelInfo& info, Method method, int slice_count) {
-  if (method == Method::kReducedChain) return get_latency_defaults(info, slice_count);
-  if (method == Method::kMultilevel) return get_multilevel_defaults(info, slice_count);
-  return method == Method::kTextbook ? get_textbook_defaults(info) : get_windowed_defaults(info);
+Defaults get_method_defaults(Method method, int segment_count) {
+  if (method == Method::kReducedChain) return get_latency_defaults(segment_count);
+  return method == Method::kMultilevel ? get_multilevel_defaults(segment_count) : Defaults();
 }
 
 Method read_method(const PararealModelInfo& info, pb::Schedule schedule, ParameterReader& reader) {
@@ -133,18 +97,19 @@ void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem&
                                pb::SchemeParameters& scheme) {
   const int segment_slice_count = read_segment_slice_count(problem, reader, 1);
   const int segment_count = set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
-  const Defaults defaults = get_method_defaults(info, method, segment_count);
-  scheme.set_coarse_solver_index(
-      reader.get_choice("coarse_solver", defaults.coarse_solver_index, list_solver_names(info)));
+  const Defaults defaults = get_method_defaults(method, segment_count);
+  scheme.set_coarse_solver_index(reader.get_choice(
+      "coarse_solver", info.coarse_solver_count > 0 ? 0 : -1, list_solver_names(info)));
   const int fallback_index =
       reader.get_choice("fallback_solver", scheme.coarse_solver_index(), list_solver_names(info));
   if (fallback_index != scheme.coarse_solver_index())
     scheme.set_fallback_solver_index(fallback_index);
+  scheme.set_max_chain_cost(reader.get_number("max_chain_cost", 0, 0, 100));
   scheme.set_initial_window(read_count(reader, "initial_window", defaults.initial_window));
   scheme.set_max_window(read_count(reader, "window", defaults.max_window));
-  scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", defaults.is_window_adaptive));
-  scheme.set_reuse_distance(reader.get_number("reuse_factor", defaults.reuse_factor, 0, 100) *
-                            problem.tolerance() / segment_count);
+  scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", true));
+  scheme.set_reuse_distance(reader.get_number("reuse_factor", 1, 0, 100) * problem.tolerance() /
+                            segment_count);
   scheme.set_upfront_budget(reader.get_number("upfront_budget", defaults.upfront_budget, 0, 1));
   scheme.set_reuses_within_budget(defaults.is_multilevel);
   if (defaults.is_multilevel && info.middle_solver_index > 0 && segment_slice_count == 1) {
