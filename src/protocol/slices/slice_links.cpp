@@ -67,7 +67,9 @@ void SuccessorLink::advance(const SliceOutput& output) {
   const int successor_index = log_.get_stored().slice_index() + 1;
   if (successor_index == run_.get_problem().slice_count()) return;
   // A successor starts with its predecessor's first input, and not before: it would start the next.
-  if (successor_index > 1 && log_.get_stored().inputs().empty()) return;
+  if (successor_index > 1 && log_.get_stored().inputs().empty() &&
+      log_.get_stored().segment_states().empty())
+    return;
 
   // A new peer gets every message, even acknowledged ones, so that it detects any difference.
   const bool is_new_peer = peer_.follow_owner(context_, run_, successor_index);
@@ -95,8 +97,7 @@ void SuccessorLink::advance(const SliceOutput& output) {
   CHECK(sent_count_ <= messages.size(), "run_id={} has sent_count={} of {} messages", run_.get_id(),
         sent_count_, messages.size());
   push.mutable_messages()->Add(messages.begin() + sent_count_, messages.end());
-  if (acknowledged_state_count_ < states.size())
-    push.mutable_segment_states()->Add(states.begin(), states.end());
+  push.mutable_segment_states()->Add(states.begin(), states.end());
   const TaskRecords& results = log_.get_stored().results();
   push.mutable_results()->Add(results.begin() + sent_result_count_, results.end());
   context_.messenger.send(peer_.get_name(), std::move(message));
