@@ -574,7 +574,7 @@ components:
       type: object
       required: [method, solvers, reason]
       properties:
-        method: { enum: [sequential, single-sweep, multilevel, windowed, reduced-chain] }
+        method: { enum: [sequential, single-sweep, multilevel, windowed, reduced-chain, textbook] }
         segment_count: { type: integer, description: The time intervals that are solved concurrently. }
         solvers:
           description: The names of the solvers with which the run starts.

@@ -7,7 +7,8 @@
 namespace parareal {
 namespace {
 
-// Two copies each of the output and of the start state.
+// Two copies each of the output and of the start state. Inside a segment, the start state is the
+// predecessor's output, and a single sweep's forwarded coarse state takes its space.
 constexpr int64_t kSavedStateCountPerSlice = 4;
 // In the links' logs and the solvers, while all slices of a latency run iterate at once.
 constexpr int64_t kTransientStateCountPerSlice = 32;

@@ -59,8 +59,6 @@ class CertifiedSlice : public SliceMachine {
   // The blobs of this slice's finished solves of unaccepted states, in order. A failed value, here
   // or earlier in the segment, has none. The schedule keeps those live that it needs.
   const std::vector<pb::SliceMessage>& get_iterate_outputs() const { return iterate_outputs_; }
-  // Including the unfinished ones.
-  size_t get_iterate_count() const { return iterate_outputs_.size() + unfinished_iterates_.size(); }
   // Returns whether `count` have finished.
   bool wait_for_iterate_outputs(size_t count, TaskContext& context);
   // Returns whether `iterate` has finished. Fails the slice, and never returns true, if the iterate

@@ -148,7 +148,7 @@ void WindowedSlice::start_visit(const pb::Blob* start_state, bool has_fine_solve
   if (visit_.uses_fallback_solver != previous_visit_->uses_fallback_solver)
     previous_visit_->coarse.reset();
   if (has_fine_solve) {
-    visit_.fine_index = begins_segment() ? get_iterate_count() - 1 : fine_visit_count_++;
+    visit_.fine_index = fine_visit_count_++;
   } else {
     pb::Task task = make_coarse_task(scheme.first_visit_solver_index());
     task.set_is_chain(false);

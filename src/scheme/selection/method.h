@@ -7,7 +7,8 @@
 
 namespace parareal {
 
-enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain };
+enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain, kTextbook };
+// Of those that a job can name. kTextbook is the windowed method without adaptation and reuse.
 inline constexpr int kMethodCount = 5;
 
 // The value of the job key scheme.method.

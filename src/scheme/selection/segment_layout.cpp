@@ -11,6 +11,8 @@ constexpr int kMinSegmentCount = 32;
 constexpr int kMaxSegmentSliceCount = 16;
 // The first and last segments are shorter by this factor.
 constexpr int kTaperFactor = 4;
+// An unsplit chain covers about this many slices during one fine solve.
+constexpr int kUnsplitTaperFactor = 8;
 
 }  // namespace
 
@@ -23,13 +25,19 @@ int set_segments(const pb::Problem& problem, int max_slice_count, int opening_in
   scheme.clear_segment_end_indexes();
   if (max_slice_count == 1) return problem.slice_count();
   if (opening_index > 0) scheme.add_segment_end_indexes(opening_index);
-  // Short segments let an idle cluster start sooner, and end soon after the chain.
-  const int min_slice_count = problem.schedule() == pb::SCHEDULE_LATENCY
-                                  ? std::max(max_slice_count / kTaperFactor, 1)
-                                  : max_slice_count;
+  // Short segments let an idle cluster start sooner, and a run end soon after its chain. On a busy
+  // cluster, a single sweep's last segments get larger gangs instead. Longer segments than the
+  // default are as the job requests them.
+  const bool is_latency = problem.schedule() == pb::SCHEDULE_LATENCY;
+  const bool has_tail =
+      !scheme.has_single_sweep() && max_slice_count <= get_default_segment_slice_count(problem);
+  const int min_slice_count =
+      is_latency || has_tail ? std::max(max_slice_count / kTaperFactor, 1) : max_slice_count;
+  const int end_taper_factor = scheme.has_single_sweep() ? kTaperFactor : kUnsplitTaperFactor;
   for (int index = opening_index; index < problem.slice_count();) {
     const int remaining_count = problem.slice_count() - index;
-    const int tapered_count = std::min(index - opening_index, remaining_count / kTaperFactor);
+    const int tapered_count = std::min(is_latency ? index - opening_index : max_slice_count,
+                                       remaining_count / end_taper_factor);
     index += std::min(remaining_count, std::clamp(tapered_count, min_slice_count, max_slice_count));
     scheme.add_segment_end_indexes(index);
   }

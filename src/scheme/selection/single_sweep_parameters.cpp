@@ -71,13 +71,14 @@ Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem
   const Result<std::vector<SolverEstimate>> estimates =
       estimate_solvers(model, problem, segment_slice_count);
   RETURN_IF_ERROR(estimates);
+  pb::SingleSweepParameters& parameters = *scheme.mutable_single_sweep();
   const double segment_tolerance =
       problem.tolerance() / set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
   const std::vector<SweepLevel> levels =
       list_levels(model.get_info(), *estimates, segment_tolerance);
   const int level_index = choose_level(levels, segment_tolerance).value_or(0);
   scheme.set_coarse_solver_index(levels[level_index].solver_index());
-  pb::SingleSweepParameters& parameters = *scheme.mutable_single_sweep();
+
   parameters.mutable_levels()->Assign(levels.begin(), levels.end());
   parameters.set_max_relative_cost(kCostLimitFactor * (max_work_ratio - 1));
   if (levels[level_index].relative_cost() > parameters.max_relative_cost()) return {};
