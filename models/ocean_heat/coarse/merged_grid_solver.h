@@ -10,9 +10,9 @@ namespace parareal::ocean_heat {
 class MergedGridSolver : public CoarseSolver {
  public:
   // The mean of the wet cells.
-  void restrict_state(std::span<const double> state, std::span<double> reduced_state) final;
+  void restrict_state(std::span<const double> state, std::span<double> reduced_state) override;
   // Bilinear interpolation between the wet merged cells.
-  void prolong_state(std::span<const double> reduced_state, std::span<double> state) final;
+  void prolong_state(std::span<const double> reduced_state, std::span<double> state) override;
 
  protected:
   // `fine_basin` must outlive the solver.

@@ -196,6 +196,17 @@ PararealCoarseSolver RedBlackSolver::get_description() const {
           .reduced_value_count = settings_.merges_cells ? grid_.get_cell_count() : 0};
 }
 
+void RedBlackSolver::restrict_state(std::span<const double> state,
+                                    std::span<double> reduced_state) {
+  if (settings_.merges_cells) return MergedGridSolver::restrict_state(state, reduced_state);
+  std::ranges::copy(state, reduced_state.begin());
+}
+
+void RedBlackSolver::prolong_state(std::span<const double> reduced_state, std::span<double> state) {
+  if (settings_.merges_cells) return MergedGridSolver::prolong_state(reduced_state, state);
+  std::ranges::copy(reduced_state, state.begin());
+}
+
 int64_t RedBlackSolver::advance_state(std::span<double> reduced_state, int64_t first_step_index,
                                       int64_t step_count) {
   const Basin& basin = get_fine_basin();

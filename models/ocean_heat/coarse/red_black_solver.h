@@ -39,6 +39,8 @@ class RedBlackSolver final : public MergedGridSolver {
   SolveEstimate estimate_solve(int64_t first_step_index, int64_t step_count) const override;
   int64_t advance_state(std::span<double> reduced_state, int64_t first_step_index,
                         int64_t step_count) override;
+  void restrict_state(std::span<const double> state, std::span<double> reduced_state) override;
+  void prolong_state(std::span<const double> reduced_state, std::span<double> state) override;
 
  private:
   // The weight of a neighbour (west, east, south, north) is diffusion + current scale * advection,

@@ -298,7 +298,7 @@ TEST_P(SliceMachineTest, IteratesThatContradictDeclaredBoundFailRun) {
 
 // At this tolerance every slice has one fine solve, so no two iterates are ever compared.
 TEST_P(SliceMachineTest, FalseBoundFailsRunBeforeAnySliceIsAccepted) {
-  for (const char* method : {"single-sweep", "multilevel", "windowed"}) {
+  for (const char* method : {"single-sweep", "multilevel", "windowed", "textbook"}) {
     // The true growth is 1.001 in a step and 1.1 in a slice.
     for (const double lipschitz_bound : {1.0, 1.09}) {
       pb::Problem problem =
@@ -375,11 +375,7 @@ TEST(PipelineTest, SweepsOverlapEachOtherAndFineSolves) {
       make_test_problem({.step_count = kSliceCount * 100,
                          .slice_count = kSliceCount,
                          .tolerance = 1e-6,
-                         .scheme_options = {make_number_parameter("initial_window", kSliceCount),
-                                            make_number_parameter("window", kSliceCount),
-                                            make_boolean_parameter("adaptive_window", false),
-                                            make_number_parameter("reuse_factor", 0),
-                                            make_number_parameter("upfront_budget", 0),
+                         .scheme_options = {make_text_parameter("method", "textbook"),
                                             make_text_parameter("coarse_solver", "large-step")}});
   problem.mutable_scheme()->clear_probes_growth_bound();
   const InProcessRun run = *run_against_serial(problem);

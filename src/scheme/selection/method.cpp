@@ -5,7 +5,7 @@
 namespace parareal {
 
 std::string get_method_name(Method method) {
-  constexpr std::array<const char*, kMethodCount + 1> kNames = {
+  constexpr std::array<const char*, kMethodCount> kNames = {
       "sequential", "single-sweep", "multilevel", "windowed", "reduced-chain", "textbook"};
   return kNames[static_cast<int>(method)];
 }

@@ -8,8 +8,7 @@
 namespace parareal {
 
 enum class Method { kSequential, kSingleSweep, kMultilevel, kWindowed, kReducedChain, kTextbook };
-// Of those that a job can name. kTextbook is the windowed method without adaptation and reuse.
-inline constexpr int kMethodCount = 5;
+inline constexpr int kMethodCount = 6;
 
 // The value of the job key scheme.method.
 std::string get_method_name(Method method);

@@ -44,6 +44,8 @@ Defaults get_latency_defaults(int segment_count) {
 
 Defaults get_method_defaults(Method method, int segment_count) {
   if (method == Method::kReducedChain) return get_latency_defaults(segment_count);
+  if (method == Method::kTextbook)
+    return {.initial_window = kMaxSliceCount, .max_window = kMaxSliceCount, .upfront_budget = 0};
   return method == Method::kMultilevel ? get_multilevel_defaults(segment_count) : Defaults();
 }
 
@@ -107,9 +109,10 @@ void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem&
   scheme.set_max_chain_cost(reader.get_number("max_chain_cost", 0, 0, 100));
   scheme.set_initial_window(read_count(reader, "initial_window", defaults.initial_window));
   scheme.set_max_window(read_count(reader, "window", defaults.max_window));
-  scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", true));
-  scheme.set_reuse_distance(reader.get_number("reuse_factor", 1, 0, 100) * problem.tolerance() /
-                            segment_count);
+  scheme.set_is_window_adaptive(reader.get_boolean("adaptive_window", method != Method::kTextbook));
+  scheme.set_reuse_distance(
+      reader.get_number("reuse_factor", method == Method::kTextbook ? 0 : 1, 0, 100) *
+      problem.tolerance() / segment_count);
   scheme.set_upfront_budget(reader.get_number("upfront_budget", defaults.upfront_budget, 0, 1));
   scheme.set_reuses_within_budget(defaults.is_multilevel);
   if (defaults.is_multilevel && info.middle_solver_index > 0 && segment_slice_count == 1) {
