@@ -43,8 +43,8 @@ void TaskExecution::advance(const TaskConditions& conditions) {
   const bool needs_plain_task = !has_gang_ || is_hedge;
   if (const ScheduledTask* task = scheduler.find_task(task_id_)) {
     // A plain task that has started gives way only to a gang that is at work and should be faster.
-    const bool is_overtaken =
-        answer_.result || (is_advancing() && (answer_.gang_size > 1 || !task->has_started()));
+    const bool is_overtaken = answer_.result || (is_advancing() && !task->is_hedge &&
+                                                 (answer_.gang_size > 1 || !task->has_started()));
     if (is_overtaken) {
       scheduler.cancel(std::exchange(task_id_, 0));
     } else {
