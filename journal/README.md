@@ -38,6 +38,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [workers](workers.md) | How do models run in child processes? |
 | [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
 | [gang-scheduling](gang-scheduling.md) | Who runs a gang, and how large is it? |
+| [execution](execution.md) | When does work move, and who gets which slots? |
 | [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
 | [gang-coordinator](gang-coordinator.md) | What does a gang's coordinator check, and how is it simulated? |
 

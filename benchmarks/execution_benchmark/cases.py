@@ -7,8 +7,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from night_benchmark.client import Document
-
 from execution_benchmark.testbed import COORDINATOR_NICE_LEVEL, MEMBER_NICE_LEVEL, Testbed
 
 Figures = dict[str, float]

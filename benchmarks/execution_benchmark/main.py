@@ -36,10 +36,15 @@ def run_case(name: str, build_directory: Path, directory: Path) -> None:
 
 def run_benchmark(arguments: list[str]) -> int:
     options = parse_options(arguments)
-    os.environ["PARAREAL_MODEL_DIRECTORY"] = str(options.build_directory.resolve() / "tiled_test_model")
+    os.environ["PARAREAL_MODEL_DIRECTORY"] = str(
+        options.build_directory.resolve() / "tiled_test_model"
+    )
     names = [name for pattern in options.patterns for name in fnmatch.filter(CASES, pattern)]
     with tempfile.TemporaryDirectory() as temporary, ThreadPoolExecutor(options.jobs) as executor:
-        paths = (options.build_directory.resolve(), (options.directory or Path(temporary)).resolve())
+        paths = (
+            options.build_directory.resolve(),
+            (options.directory or Path(temporary)).resolve(),
+        )
         for future in [executor.submit(run_case, name, *paths) for name in names]:
             future.result()
     return 0

@@ -44,7 +44,9 @@ class Testbed:
         deadline_s = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline_s:
             runs = {run["run_id"]: run for run in self.client.list_runs()}
-            self.stall_causes |= {run["stall_cause"] for run in runs.values() if "stall_cause" in run}
+            self.stall_causes |= {
+                run["stall_cause"] for run in runs.values() if "stall_cause" in run
+            }
             self.blamed_names |= {
                 node["name"]
                 for node in self.client.list_nodes()

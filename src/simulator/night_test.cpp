@@ -52,12 +52,14 @@ TEST_F(NightTest, SlowNodesDoNotLengthenAChain) {
   EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);
 }
 
-TEST_F(NightTest, SlowNodesDoNotLengthenASplitRun) {
+// A split run has no idle fast node to move to, and its first tasks must measure the speeds.
+TEST_F(NightTest, SlowNodesLengthenASplitRunByAFewPercent) {
   options_.node_count = 64;
   options_.run_count = 1;
+  options_.heartbeat_interval_s = 3;  // Shorter than a gang's task.
   const double equal_speeds_s = run_night(options_)->makespan_s;
   options_.speed_spread = 2;
-  EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);
+  EXPECT_LT(run_night(options_)->makespan_s, 1.05 * equal_speeds_s);
 }
 
 TEST_F(NightTest, LowPriorityLatencyRunDoesNotDelayOtherRuns) {
