@@ -24,6 +24,18 @@ TEST(RegressionTest, NodeThatMissedASubmissionListsIt) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// Member 0 hangs, and the hedge takes another member's slot.
+TEST(RegressionTest, HedgeOutlivesTheRestartOfItsGang) {
+  Scenario scenario({.node_count = 4,
+                     .problem = {.step_count = 1200, .slice_count = 12, .tolerance = 0.1},
+                     .max_tile_count = 8,
+                     .solve_duration = 10s});
+  scenario.get_node(0).set_worker_defect(WorkerDefect::kHangs);
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RegressionTest, BlobThatReplacesACorruptCopyIsSynced) {
   Scenario scenario;
   scenario.submit_job();
