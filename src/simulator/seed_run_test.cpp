@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <set>
+
+#include "simulator/test_jobs.h"
+
 namespace parareal::simulator {
 namespace {
 
@@ -12,6 +17,20 @@ INSTANTIATE_TEST_SUITE_P(FixedSeeds, SeedRunTest, testing::Range(0, 500));
 TEST_P(SeedRunTest, KeepsEveryGuarantee) {
   const int seed = GetParam();
   EXPECT_EQ(run_seed(seed).violation.value_or(""), "") << "parareal-simulate replay " << seed;
+}
+
+TEST(ProblemCatalogTest, SegmentsHaveJumpsWithEachMethodWithAndWithoutSplittingAndMeans) {
+  const ProblemCatalog& catalog = get_problem_catalog();
+  std::set<std::array<bool, 3>> combinations;
+  for (const pb::Problem* problem : catalog.problems) {
+    const auto& certificates = catalog.references.get_reference(*problem).get_certificates();
+    if (problem->scheme().segment_end_indexes().empty() || certificates.empty() ||
+        certificates.back().error_bound() == 0)
+      continue;
+    combinations.insert({problem->scheme().has_single_sweep(), problem->max_tile_count() > 0,
+                         certificates.back().has_diagnostics()});
+  }
+  EXPECT_EQ(combinations.size(), 8);
 }
 
 TEST(SeedReplayTest, SeedReplaysExactlyWithAndWithoutLog) {

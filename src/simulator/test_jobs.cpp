@@ -7,7 +7,8 @@
 namespace parareal::simulator {
 namespace {
 
-constexpr int kCatalogSize = 96;
+constexpr int kCatalogSize = 132;
+constexpr int kFirstSegmentedIndex = 96;
 constexpr int64_t kStepsPerSlice = 100;
 
 TestProblemOptions draw_problem_options(Random& random) {
@@ -40,6 +41,24 @@ TestProblemOptions draw_problem_options(Random& random) {
       options.scheme_options.push_back(make_text_parameter("method", "single-sweep"));
       options.scheme_options.push_back(make_number_parameter("max_work_ratio", 3));
     }
+  }
+  return options;
+}
+
+// At least three segments, so that one has both a jump and a successor.
+TestProblemOptions draw_segmented_problem_options(Random& random, bool is_single_sweep) {
+  static constexpr std::array kSingleSweepTolerances{10.0, 10.0, 1.0, 0.1};
+  TestProblemOptions options = draw_problem_options(random);
+  const int segment_slice_count = static_cast<int>(random.draw_integer(2, 4));
+  options.slice_count = 3 * segment_slice_count - 1 + static_cast<int>(random.draw_integer(0, 2));
+  options.step_count = options.slice_count * kStepsPerSlice;
+  options.scheme_options = {make_number_parameter("segment_slices", segment_slice_count),
+                            make_number_parameter("initial_window", 2),
+                            make_number_parameter("window", 3)};
+  if (is_single_sweep) {
+    options.tolerance = random.draw_element(kSingleSweepTolerances);
+    options.scheme_options.push_back(make_text_parameter("method", "single-sweep"));
+    options.scheme_options.push_back(make_number_parameter("max_work_ratio", 3));
   }
   return options;
 }
@@ -114,7 +133,10 @@ const ProblemCatalog& get_problem_catalog() {
     ProblemCatalog catalog;
     Random random(1);
     while (catalog.problems.size() < kCatalogSize) {
-      TestProblemOptions options = draw_problem_options(random);
+      TestProblemOptions options =
+          catalog.problems.size() < kFirstSegmentedIndex
+              ? draw_problem_options(random)
+              : draw_segmented_problem_options(random, catalog.problems.size() % 4 < 2);
       options.has_output = catalog.problems.size() % 3 == 0;
       const int max_tile_count = catalog.problems.size() % 2 == 0 ? 0 : 8;
       catalog.problems.push_back(

@@ -17,7 +17,8 @@ const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemO
 // A job whose fine solve of one slice takes `solve_duration` at speed 1.
 pb::Job make_job(const pb::Problem& problem, Duration solve_duration);
 
-// Small problems that cover both schedules, zero tolerance, bad coarse solvers and a failing model.
+// Small problems that cover both schedules, segments, zero tolerance, bad coarse solvers and a
+// failing model.
 struct ProblemCatalog {
   ReferenceSet references;
   std::vector<const pb::Problem*> problems;
