@@ -27,6 +27,10 @@ class RandomJob {
     if (draw_boolean(0.3)) draw_continuation();
     draw_steps();
     draw_scheme();
+    if (!problem_.scheme_options().empty() && draw_boolean(0.5)) {
+      *problem_.add_scheme_options() =
+          make_number_parameter("segment_slices", static_cast<double>(draw_count(7) + 1));
+    }
   }
 
   pb::Problem& get_problem() { return problem_; }
@@ -153,8 +157,6 @@ class RandomJob {
       if (draw_boolean(0.5)) *problem_.add_scheme_options() = option;
     };
     problem_.mutable_scheme_options(0)->set_text(draw_text({"windowed", "multilevel"}));
-    *problem_.add_scheme_options() =
-        make_number_parameter("segment_slices", 1 + problem_.slice_count() % 3);
     draw_option(make_text_parameter(
         "coarse_solver", draw_text({"imex1", "red-black-short", "red-black", "multirate-middle"})));
     draw_option(make_number_parameter("window", static_cast<double>(draw_count(64))));
