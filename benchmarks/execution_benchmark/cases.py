@@ -69,14 +69,15 @@ def list_stopped_pids(testbed: Testbed, target: str) -> list[int]:
     leader_pid = next(pid for pid in testbed.node_pids if testbed.is_leader(pid))
     other_pid = next(pid for pid in testbed.node_pids if pid != leader_pid)
     member_pids = testbed.list_workers(other_pid, MEMBER_NICE_LEVEL)
-    return {
+    pids_by_target: dict[str, list[int]] = {
         "nothing": [],
         "member": member_pids[:1],
         "members": member_pids,
         "coordinator": testbed.list_workers(leader_pid, COORDINATOR_NICE_LEVEL),
         "leader": [leader_pid],
         "node": [other_pid],
-    }[target]
+    }
+    return pids_by_target[target]
 
 
 def measure_stopped_process(testbed: Testbed, target: str, slice_count: int) -> Figures:

@@ -40,7 +40,7 @@ class Testbed:
         self.shapes[submitted["run_id"]] = (steps, slices)
         return str(submitted["run_id"])
 
-    def wait_until(self, run_id: str, predicate: Callable[[Document], bool]) -> Document:
+    def wait_until(self, run_id: str, predicate: Callable[[Document], object]) -> Document:
         deadline_s = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline_s:
             runs = {run["run_id"]: run for run in self.client.list_runs()}
