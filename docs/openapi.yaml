@@ -506,9 +506,11 @@ components:
         expected_finish_at_ms:
           $ref: "#/components/schemas/UnixTimeMs"
           description: >
-            While the run is active, once it has timed a solve. Before that, a request with
-            activity=1 samples its solvers.
-        gang_size: { type: integer, description: The slots of an active run's gang. }
+            While the run is running or queued, once it has timed a solve. Before that, a listing
+            or a request with activity=1 samples its solvers.
+        predecessor_name: { type: string, description: Of the run that a queued run waits for. Not in a list. }
+        gang_count: { type: integer, description: "An active run's gangs: one for its chain, and one per segment." }
+        gang_size: { type: integer, description: The slots in all of them. }
         gang_wasted_slot_s:
           type: number
           description: The time for which an active run's gangs have held slots without computing.
@@ -609,7 +611,7 @@ components:
         node: { type: string }
         phase:
           enum: [waiting_for_predecessor, fetching, queued, correcting, solving, saving, unreachable]
-        consumed_input_count: { type: integer, description: The sweeps that have reached it. }
+        consumed_input_count: { type: integer, description: "The sweeps that have reached it, or the extensions of a single sweep." }
         fine_solve_count: { type: integer }
         gang_size: { type: integer, description: The slots that solve it together. Absent without a gang. }
         blocking_run_id: { type: string, description: "Of a queued slice: the run that holds its node's slots." }

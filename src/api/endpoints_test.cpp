@@ -184,12 +184,45 @@ TEST_F(EndpointsTest, StatusSamplesAnUntimedRunOnce) {
   EXPECT_EQ(backend.sample_count, 1);
 }
 
+TEST_F(EndpointsTest, ListSamplesAnUntimedRunOnce) {
+  backend.costs.demands.clear();
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(call_endpoint("GET", "/v1/runs")["runs"][0].contains("expected_finish_at_ms"));
+  }
+  EXPECT_EQ(backend.sample_count, 1);
+}
+
+TEST_F(EndpointsTest, InputsOfALowPriorityRunAreFetchedForItsSample) {
+  backend.costs.demands.clear();
+  run.mutable_job()->set_priority(pb::PRIORITY_LOW);
+  run.mutable_job()->mutable_problem()->mutable_model()->add_inputs();
+  EXPECT_TRUE(call_endpoint("GET", "/v1/runs")["runs"][0].contains("expected_finish_at_ms"));
+  EXPECT_EQ(std::ranges::count_if(backend.requests, &pb::ClientRequest::has_fetch_blob), 1);
+}
+
+TEST_F(EndpointsTest, QueuedRunHasNoFinishWhileItsPredecessorIsStalled) {
+  pb::RunStatus queued_run = run;
+  queued_run.set_run_id("ffffffffffffffff");
+  queued_run.set_is_queued(true);
+  queued_run.mutable_job()->set_awaits_predecessor(true);
+  queued_run.mutable_job()->set_predecessor_run_id(kRunId);
+  backend.answer_request = [&, answer = backend.answer_request](const pb::ClientRequest& request) {
+    pb::ClientResponse response = answer(request);
+    *response.add_runs() = queued_run;
+    return response;
+  };
+  EXPECT_TRUE(call_endpoint("GET", "/v1/runs")["runs"][1].contains("expected_finish_at_ms"));
+  run.set_stall_cause("no node has the model");
+  EXPECT_FALSE(call_endpoint("GET", "/v1/runs")["runs"][1].contains("expected_finish_at_ms"));
+}
+
 TEST_F(EndpointsTest, StatusHasTheGangAndItsWaste) {
   pb::SlotDemand& demand = backend.costs.demands[kRunId];
   demand.mutable_member_node_hashes()->Resize(3, 0);
   demand.mutable_gang_usage()->set_task_count(2);
   demand.mutable_gang_usage()->set_wasted_slot_us(50e6);
   const json status = call_endpoint("GET", run_path);
+  EXPECT_EQ(status["gang_count"], 1);
   EXPECT_EQ(status["gang_size"], 3);
   EXPECT_EQ(status["gang_wasted_slot_s"], 50);
   EXPECT_EQ(status["gang_waste_ratio"], 0.25);

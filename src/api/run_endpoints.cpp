@@ -144,10 +144,15 @@ void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fie
     json document = format_run_with_forecast(
         run, is_active(run) ? service.workload.predict_finish_times() : WorkloadForecast{});
     if (run.has_job()) document["scheme"] = format_scheme(run.job().problem());
+    if (const std::string name = service.workload.get_run_name(run.predecessor_run_id());
+        run.is_queued() && !name.empty()) {
+      document["predecessor_name"] = name;
+    }
     document.update(extra_fields);
     respond(make_json_response(document));
   };
   if (!is_active(run)) return send_response();
+  service.workload.record_run(run);
   service.workload.refresh_cache(send_response);
 }
 
@@ -191,9 +196,13 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
       if (!includes_activity)
         return respond_with_run(service, run, std::move(extra_fields), respond);
       extra_fields["activity"] = format_activity(run);
-      service.workload.sample_untimed_run(run, [&service, run, extra_fields, respond] {
+      const auto finish = [&service, run, extra_fields, respond] {
         respond_with_run(service, run, extra_fields, respond);
-      });
+      };
+      if (!is_active(run)) return finish();
+      service.workload.record_run(run);
+      service.workload.refresh_cache(
+          [&service, finish] { service.workload.sample_untimed_runs(finish); });
     };
     if (!includes_job) return send_response(json::object());
     describe_job(service.backend, answer.run().job(), forward_errors<json>(respond, send_response));

@@ -146,17 +146,20 @@ json format_activity(const pb::RunStatus& run) {
 }
 
 json format_gang_usage(const pb::SlotDemand& chain, std::span<const pb::SlotDemand> segments) {
+  int gang_count = 0;
   int slot_count = 0;
   double serial_us = 0;
   double wasted_us = 0;
   const auto add_gang = [&](const pb::SlotDemand& demand) {
+    gang_count += demand.member_node_hashes_size() > 0;
     slot_count += demand.member_node_hashes_size();
     serial_us += static_cast<double>(demand.gang_usage().task_count()) * demand.fine_solve_us();
     wasted_us += demand.gang_usage().wasted_slot_us();
   };
   add_gang(chain);
   std::ranges::for_each(segments, add_gang);
-  return {{"gang_size", slot_count},
+  return {{"gang_count", gang_count},
+          {"gang_size", slot_count},
           {"gang_wasted_slot_s", wasted_us / 1e6},
           {"gang_waste_ratio", serial_us > 0 ? wasted_us / serial_us : 0}};
 }

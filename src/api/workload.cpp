@@ -15,6 +15,19 @@ constexpr std::chrono::seconds kMaxCacheAge{10};
 constexpr std::chrono::seconds kRefreshTimeout{1};
 constexpr std::chrono::seconds kSampleTimeout{3};
 
+// Returns a function whose call number `call_count` calls `callback`.
+std::function<void()> make_barrier(size_t call_count, std::function<void()> callback) {
+  return [pending_count = std::make_shared<size_t>(call_count), callback = std::move(callback)] {
+    if (--*pending_count == 0) callback();
+  };
+}
+
+pb::ClientRequest::ListRuns make_active_run_options() {
+  pb::ClientRequest::ListRuns options;
+  options.set_omit_ended_runs(true);
+  return options;
+}
+
 }  // namespace
 
 Workload::Workload(Backend& backend, Scheduler schedule)
@@ -22,6 +35,14 @@ Workload::Workload(Backend& backend, Scheduler schedule)
 
 void Workload::list_runs(const pb::ClientRequest::ListRuns& options,
                          Callback<pb::ClientResponse> callback) {
+  load_run_list(options, [this, callback = std::move(callback)](Result<pb::ClientResponse> list) {
+    if (!list) return callback(std::move(list));
+    sample_untimed_runs([callback, list = std::move(list)] { callback(list); });
+  });
+}
+
+void Workload::load_run_list(const pb::ClientRequest::ListRuns& options,
+                             Callback<pb::ClientResponse> callback) {
   last_listing_time_ = std::chrono::steady_clock::now();
   pb::ClientRequest request;
   *request.mutable_list_runs() = options;
@@ -34,49 +55,79 @@ void Workload::list_runs(const pb::ClientRequest::ListRuns& options,
 }
 
 void Workload::list_active_runs(Callback<pb::ClientResponse> callback) {
-  pb::ClientRequest::ListRuns options;
-  options.set_omit_ended_runs(true);
-  list_runs(options, std::move(callback));
+  list_runs(make_active_run_options(), std::move(callback));
 }
 
 void Workload::refresh_cache(const std::function<void()>& callback) {
   if (last_listing_time_ && std::chrono::steady_clock::now() - *last_listing_time_ < kMaxCacheAge) {
     return callback();
   }
-  list_active_runs([finish = add_timeout(kRefreshTimeout, callback)](
-                       const Result<pb::ClientResponse>&) { finish(); });
+  load_run_list(make_active_run_options(), [finish = add_timeout(kRefreshTimeout, callback)](
+                                               const Result<pb::ClientResponse>&) { finish(); });
 }
 
 void Workload::record_run(const pb::RunStatus& run) {
   if (run.is_unavailable()) return;
-  if (!is_active(run) || run.is_queued()) {
+  if (!is_active(run)) {
     active_runs_.erase(run.run_id());
     return;
   }
-  if (!run.has_job() && !active_runs_.contains(run.run_id())) return;
+  if (!active_runs_.contains(run.run_id())) {
+    if (!run.has_job()) return;
+    // The predecessor may have been submitted to another node since the last listing.
+    if (run.is_queued() && !active_runs_.contains(run.predecessor_run_id()))
+      last_listing_time_.reset();
+  }
   ActiveRun& active_run = active_runs_[run.run_id()];
   if (run.has_job()) active_run.input.job = run.job();
+  active_run.is_stalled = !run.stall_cause().empty();
   active_run.input.run_id = run.run_id();
   active_run.input.accepted_count = run.accepted_count();
   active_run.input.work_ratio = run.work_ratio();
 }
 
-void Workload::sample_untimed_run(const pb::RunStatus& run, const std::function<void()>& callback) {
-  record_run(run);
-  const auto entry = active_runs_.find(run.run_id());
-  if (entry == active_runs_.end() || entry->second.has_requested_sample ||
-      estimate_fine_solve_s(entry->second.input, backend_.get_cost_snapshot()) > 0) {
-    return callback();
+std::string Workload::get_run_name(const std::string& run_id) const {
+  const auto entry = active_runs_.find(run_id);
+  return entry == active_runs_.end() ? "" : entry->second.input.job.name();
+}
+
+void Workload::sample_untimed_runs(const std::function<void()>& callback) {
+  const CostSnapshot costs = backend_.get_cost_snapshot();
+  std::vector<ForecastInput> inputs;
+  for (auto& [run_id, run] : active_runs_) {
+    if (estimate_fine_solve_s(run.input, costs) == 0 &&
+        !std::exchange(run.has_requested_sample, true))
+      inputs.push_back(run.input);
   }
-  entry->second.has_requested_sample = true;
-  sampler_.sample_jobs(
-      {run.job()}, [this, run_id = run.run_id(), finish = add_timeout(kSampleTimeout, callback)](
-                       const SolverSampler::Samples& samples) {
-        const auto sampled_run = active_runs_.find(run_id);
-        if (samples[0] && sampled_run != active_runs_.end())
-          sampled_run->second.input.sample = *samples[0];
-        finish();
-      });
+  if (inputs.empty()) return callback();
+  const auto count_sample = make_barrier(inputs.size(), add_timeout(kSampleTimeout, callback));
+  for (const ForecastInput& input : inputs) sample_run(input, count_sample);
+}
+
+void Workload::sample_run(const ForecastInput& input, const std::function<void()>& callback) {
+  const auto record_sample = [this, run_id = input.run_id,
+                              callback](const SolverSampler::Samples& samples) {
+    const auto entry = active_runs_.find(run_id);
+    if (samples[0] && entry != active_runs_.end()) entry->second.input.sample = *samples[0];
+    callback();
+  };
+  // Only a low-priority run stays untimed for long enough to justify a transfer of its inputs.
+  std::vector<pb::Blob> blobs;
+  if (input.job.priority() == pb::PRIORITY_LOW && !input.job.awaits_predecessor()) {
+    for (const pb::ModelInput& model_input : input.job.problem().model().inputs())
+      blobs.push_back(model_input.blob());
+  }
+  const auto count_blob = make_barrier(blobs.size() + 1, [this, job = input.job, record_sample] {
+    sampler_.sample_jobs({job}, record_sample);
+  });
+  for (const pb::Blob& blob : blobs) {
+    pb::ClientRequest request;
+    request.mutable_fetch_blob()->set_run_id(input.run_id);
+    request.mutable_fetch_blob()->set_digest(blob.digest());
+    send_node_request(backend_, request,
+                      [count_blob](const Result<pb::ClientResponse>&) { count_blob(); });
+  }
+  count_blob();
 }
 
 WorkloadForecast Workload::predict_finish_times(
@@ -103,8 +154,20 @@ WorkloadForecast Workload::predict_finish_times(
     }
     ++forecast;
   }
+  erase_unknown_finish_times(result.finish_times_ms);
   result.additional_runs.assign(forecast, forecasts.end());
   return result;
+}
+
+void Workload::erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const {
+  const auto has_unknown_start = [&](const auto& entry) {
+    const pb::Job& job = active_runs_.at(entry.first).input.job;
+    const auto predecessor = active_runs_.find(job.predecessor_run_id());
+    return job.awaits_predecessor() && predecessor != active_runs_.end() &&
+           (predecessor->second.is_stalled || !finish_times_ms.contains(predecessor->first));
+  };
+  while (std::erase_if(finish_times_ms, has_unknown_start) > 0) {
+  }
 }
 
 void Workload::record_run_list(const pb::ClientResponse& list,
@@ -114,16 +177,16 @@ void Workload::record_run_list(const pb::ClientResponse& list,
   for (const pb::RunStatus& run : list.runs()) {
     listed_ids.insert(run.run_id());
     record_run(run);
-    if (is_active(run) && !run.is_queued() && !active_runs_.contains(run.run_id())) {
+    const auto entry = active_runs_.find(run.run_id());
+    // The job of a queued run is replaced when it starts.
+    if (is_active(run) && (entry == active_runs_.end() ||
+                           entry->second.input.job.awaits_predecessor() != run.is_queued())) {
       ids_without_job.push_back(run.run_id());
     }
   }
   std::erase_if(active_runs_, [&](const auto& entry) { return !listed_ids.contains(entry.first); });
 
-  const auto pending_count = std::make_shared<size_t>(ids_without_job.size() + 1);
-  const auto count_answer = [pending_count, callback] {
-    if (--*pending_count == 0) callback();
-  };
+  const auto count_answer = make_barrier(ids_without_job.size() + 1, callback);
   for (const std::string& run_id : ids_without_job) {
     pb::ClientRequest request;
     request.mutable_get_run()->set_run_id(run_id);

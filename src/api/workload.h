@@ -30,7 +30,7 @@ class Workload {
  public:
   Workload(Backend& backend, Scheduler schedule);
 
-  // Lists runs, and updates the cache from the answer before `callback` gets it.
+  // Lists runs. Updates the cache and samples the untimed runs before `callback` gets the answer.
   void list_runs(const pb::ClientRequest::ListRuns& options, Callback<pb::ClientResponse> callback);
   void list_active_runs(Callback<pb::ClientResponse> callback);
   // Lists the active runs unless the cache is recent. Calls `callback` within a second in any case.
@@ -38,9 +38,12 @@ class Workload {
   // `run` has its job, or is in the cache already.
   void record_run(const pb::RunStatus& run);
 
-  // Samples the solvers of `run`, which has its job, once, if it is active and has not timed a
-  // solve. Calls `callback` within a few seconds in any case.
-  void sample_untimed_run(const pb::RunStatus& run, const std::function<void()>& callback);
+  // Empty unless the run is in the cache.
+  std::string get_run_name(const std::string& run_id) const;
+
+  // Samples the solvers of each cached run that has not timed a solve, once. Calls `callback`
+  // within a few seconds in any case.
+  void sample_untimed_runs(const std::function<void()>& callback);
   SolverSampler& get_sampler() { return sampler_; }
 
   WorkloadForecast predict_finish_times(std::span<const ForecastInput> additional_jobs = {}) const;
@@ -49,8 +52,14 @@ class Workload {
   struct ActiveRun {
     ForecastInput input;
     bool has_requested_sample = false;
+    bool is_stalled = false;
   };
 
+  void load_run_list(const pb::ClientRequest::ListRuns& options,
+                     Callback<pb::ClientResponse> callback);
+  void sample_run(const ForecastInput& input, const std::function<void()>& callback);
+  // Removes the finish time of each queued run that follows a stalled or untimed one.
+  void erase_unknown_finish_times(std::map<std::string, int64_t>& finish_times_ms) const;
   void record_run_list(const pb::ClientResponse& list, const std::function<void()>& callback);
   void record_capacity(const pb::ClusterStatus& cluster);
   // Returns a function that calls `callback`, once; it is also called after `timeout`.

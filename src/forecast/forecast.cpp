@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "forecast/run_model.h"
 #include "protocol/runs/storage_estimate.h"
@@ -16,6 +17,7 @@ constexpr int kAllocationIterationCount = 3;
 // Events within this factor of the next one share an allocation, which bounds the running time.
 constexpr double kEventGroupingFactor = 1.01;
 constexpr double kDefaultFineSolveS = 1;
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 void assign_shares(const std::vector<RunModel*>& runs, int slot_count) {
   std::vector<RunRequests> requests(runs.size());
@@ -24,24 +26,66 @@ void assign_shares(const std::vector<RunModel*>& runs, int slot_count) {
   for (size_t index = 0; index < runs.size(); ++index) runs[index]->set_share(shares[index]);
 }
 
-void finish_runs(std::span<RunModel> models, int slot_count) {
-  std::vector<RunModel*> runs;
-  for (RunModel& model : models) {
-    if (model.has_work()) runs.push_back(&model);
-  }
+std::optional<size_t> find_predecessor_index(std::span<const ForecastInput> inputs,
+                                             const ForecastInput& input) {
+  if (!input.job.awaits_predecessor()) return std::nullopt;
+  const auto entry =
+      std::ranges::find(inputs, input.job.predecessor_run_id(), &ForecastInput::run_id);
+  if (entry == inputs.end()) return std::nullopt;
+  return entry - inputs.begin();
+}
+
+// Infinite while the predecessor has work.
+double get_start_time_s(std::span<const RunModel> models, std::optional<size_t> predecessor_index) {
+  if (!predecessor_index) return 0;
+  const RunModel& predecessor = models[*predecessor_index];
+  return predecessor.has_work() ? kInfinity : predecessor.get_finish_time_s();
+}
+
+void finish_runs(std::span<const ForecastInput> inputs, std::span<RunModel> models,
+                 int slot_count) {
+  std::vector<std::optional<size_t>> predecessor_indexes;
+  for (const ForecastInput& input : inputs)
+    predecessor_indexes.push_back(find_predecessor_index(inputs, input));
   double time_s = 0;
-  while (!runs.empty()) {
-    for (int iteration = 0; iteration < kAllocationIterationCount; ++iteration)
+  while (true) {
+    std::vector<RunModel*> runs;
+    double interval_s = kInfinity;
+    for (size_t index = 0; index < models.size(); ++index) {
+      if (!models[index].has_work()) continue;
+      const double delay_s = get_start_time_s(models, predecessor_indexes[index]) - time_s;
+      if (delay_s > 0) {
+        interval_s = std::min(interval_s, delay_s);
+      } else {
+        runs.push_back(&models[index]);
+      }
+    }
+    for (int iteration = 0; iteration < kAllocationIterationCount && !runs.empty(); ++iteration)
       assign_shares(runs, slot_count);
-    const double interval_s =
-        kEventGroupingFactor *
-        std::ranges::min(runs, {}, &RunModel::get_time_to_next_event_s)->get_time_to_next_event_s();
-    // Only a peer's demand of absurd size leaves every run without a share.
+    for (const RunModel* run : runs)
+      interval_s = std::min(interval_s, kEventGroupingFactor * run->get_time_to_next_event_s());
+    // All runs have ended, or a peer's demand of absurd size leaves every run without a share.
     if (!std::isfinite(interval_s) || interval_s <= 0) return;
     for (RunModel* run : runs) run->advance(time_s, interval_s);
     time_s += interval_s;
-    std::erase_if(runs, [](const RunModel* run) { return !run->has_work(); });
   }
+}
+
+// From the step time of `input` or of its nearest predecessor that has one; otherwise 0.
+double estimate_inherited_solve_s(std::span<const ForecastInput> inputs, const ForecastInput& input,
+                                  const CostSnapshot& costs) {
+  const auto get_steps_per_slice = [](const ForecastInput& run) {
+    return static_cast<double>(run.job.problem().step_count()) / run.job.problem().slice_count();
+  };
+  const ForecastInput* source = &input;
+  for (size_t depth = 0; depth < inputs.size(); ++depth) {
+    if (const double solve_s = estimate_fine_solve_s(*source, costs); solve_s > 0)
+      return solve_s * (get_steps_per_slice(input) / get_steps_per_slice(*source));
+    const std::optional<size_t> index = find_predecessor_index(inputs, *source);
+    if (!index) break;
+    source = &inputs[*index];
+  }
+  return 0;
 }
 
 double compute_mean_fine_solve_s(std::span<const ForecastInput> inputs, const CostSnapshot& costs) {
@@ -64,7 +108,7 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
   std::vector<RunModel> models;
   for (const ForecastInput& input : inputs) {
     const pb::Problem& problem = input.job.problem();
-    const double measured_solve_s = estimate_fine_solve_s(input, costs);
+    const double measured_solve_s = estimate_inherited_solve_s(inputs, input, costs);
     const double solve_s = measured_solve_s > 0 ? measured_solve_s : mean_solve_s;
     const double accepted_share = static_cast<double>(input.accepted_count) / problem.slice_count();
     models.emplace_back(input, costs, solve_s);
@@ -75,7 +119,7 @@ std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                          .result_size_bytes = problem.state_size_bytes() * problem.slice_count(),
                          .storage_size_bytes = estimate_storage_bytes(problem)});
   }
-  finish_runs(models, std::max(solve_slot_count, 1));
+  finish_runs(inputs, models, std::max(solve_slot_count, 1));
   for (size_t index = 0; index < models.size(); ++index)
     forecasts[index].remaining_s = models[index].get_finish_time_s();
   return forecasts;

@@ -32,7 +32,8 @@ struct RunForecast {
   int64_t storage_size_bytes = 0;  // What admission reserves.
 };
 
-// `inputs` are all unfinished runs, and the result has their order. `solve_slot_count` is the total
+// `inputs` are all unfinished runs, and the result has their order. A continuation of one of them
+// starts when that one ends, and has its step time unless sampled. `solve_slot_count` is the total
 // of the live, active nodes; a count below 1 is treated as 1. Takes O(inputs.size()^2) time.
 std::vector<RunForecast> compute_forecast(std::span<const ForecastInput> inputs,
                                           int solve_slot_count, const CostSnapshot& costs);

@@ -53,6 +53,22 @@ TEST(ForecastTest, UnsplitSequentialRunTakesItsSampledTimeWhateverItsArtificialC
   EXPECT_FALSE(compute_forecast({&input, 1}, 512, {})[0].is_measured);
 }
 
+TEST(ForecastTest, QueuedRunStartsWhenItsPredecessorEndsAndInheritsItsStepTime) {
+  std::vector<ForecastInput> inputs(3, make_sequential_run());
+  for (int index = 1; index >= 0; --index) {
+    inputs[index].run_id = std::to_string(index);
+    inputs[index].sample.reset();
+    inputs[index].job.set_awaits_predecessor(true);
+    inputs[index].job.set_predecessor_run_id(inputs[index + 1].run_id);
+  }
+  inputs[0].job.mutable_problem()->set_step_count(400000);
+  const std::vector<RunForecast> runs = compute_forecast(inputs, 512, {});
+  EXPECT_TRUE(runs[0].is_measured);
+  EXPECT_NEAR(runs[2].remaining_s / kSerialS, 1, 0.01);
+  EXPECT_NEAR(runs[1].remaining_s / kSerialS, 2, 0.02);
+  EXPECT_NEAR(runs[0].remaining_s / kSerialS, 4, 0.04);
+}
+
 TEST(ForecastTest, MeasuredSolveTimeSpeedAndTransferRateReplaceTheAssumptions) {
   CostSnapshot costs;
   costs.demands["run"].set_fine_solve_us(2e6 * kSolveS);

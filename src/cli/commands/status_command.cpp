@@ -9,7 +9,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxActivityLineCount = 12;
+constexpr size_t kMaxActivityLineCount = 24;
 
 // Each slice that waits for its predecessor also gets the node on which that one is.
 void add_dependencies(json& activity) {
@@ -23,32 +23,59 @@ void add_dependencies(json& activity) {
   }
 }
 
-std::string format_activity(const json& activity) {
-  std::vector<std::vector<std::string>> rows{{"SLICE", "NODE", "SWEEPS", "FINE SOLVES", "PHASE"}};
-  for (size_t index = 0; index < std::min(activity.size(), kMaxActivityLineCount); ++index) {
-    const json& slice = activity[index];
-    std::string phase = slice.at("phase");
-    if (slice.contains("waits_for")) {
-      phase = fmt::format("waiting for slice {} on {}", slice["waits_for"]["slice_index"].dump(),
-                          slice["waits_for"]["node"].get<std::string>());
-    }
-    if (slice.contains("gang_size")) phase += " on a gang of " + slice["gang_size"].dump();
-    if (slice.contains("blocking_run_id")) {
-      phase += " behind run " + slice["blocking_run_id"].get<std::string>();
-    }
-    rows.push_back({slice.at("slice_index").dump(), slice.at("node"),
-                    slice.at("consumed_input_count").dump(), slice.at("fine_solve_count").dump(),
-                    phase});
+bool is_waiting(const json& slice) { return slice.at("phase") == "waiting_for_predecessor"; }
+
+std::string describe_phase(const json& slice) {
+  std::string text = slice.at("phase");
+  if (is_waiting(slice)) {
+    text = fmt::format("{}waiting for {}", slice.at("fine_solve_count") > 0 ? "solved, " : "",
+                       slice.contains("waits_for")
+                           ? fmt::format("slice {} on {}", slice["waits_for"]["slice_index"].dump(),
+                                         slice["waits_for"]["node"].get<std::string>())
+                           : "its start state");
   }
-  return format_table(rows);
+  if (slice.contains("gang_size")) text += " on a gang of " + slice["gang_size"].dump();
+  if (slice.contains("blocking_run_id"))
+    text += " behind run " + slice["blocking_run_id"].get<std::string>();
+  return text;
+}
+
+// Consecutive slices that wait after equally many fine solves share the row of the first.
+bool can_share_row(const json& first, const json& slice) {
+  return is_waiting(first) && slice.contains("waits_for") &&
+         first.at("fine_solve_count") == slice.at("fine_solve_count");
+}
+
+std::string format_activity(const json& activity, bool is_single_sweep) {
+  std::vector<std::vector<std::string>> rows{{"SLICE", "NODE", "SWEEPS", "FINE SOLVES", "PHASE"}};
+  size_t index = 0;
+  while (index < activity.size() && rows.size() <= kMaxActivityLineCount) {
+    const json& first = activity[index];
+    std::string range = first.at("slice_index").dump();
+    std::string node_name = first.at("node");
+    for (++index; index < activity.size() && can_share_row(first, activity[index]); ++index) {
+      range = first.at("slice_index").dump() + "-" + activity[index].at("slice_index").dump();
+      node_name = "-";
+    }
+    // The later inputs of a single sweep only extend its window.
+    const int input_count = first.at("consumed_input_count");
+    const int sweep_count = is_single_sweep ? std::min(input_count, 1) : input_count;
+    rows.push_back({range, node_name, std::to_string(sweep_count),
+                    first.at("fine_solve_count").dump(), describe_phase(first)});
+  }
+  std::string text = format_table(rows);
+  if (index < activity.size()) text += fmt::format("\nand {} more slices", activity.size() - index);
+  return text;
 }
 
 std::string format_status(const json& status) {
   std::string text = format_run_summary(status);
   if (status.value("gang_size", 0) > 0 || status.value("gang_wasted_slot_s", 0.0) > 0) {
+    const int gang_count = status.value("gang_count", 1);
     text +=
-        fmt::format("\ngang of {} slots; gangs have wasted {} of slot time, {:.2f} beyond W",
-                    status.at("gang_size").dump(), format_duration(status.at("gang_wasted_slot_s")),
+        fmt::format("\n{} slots in {} gang{}; gangs have wasted {} of slot time, {:.2f} beyond W",
+                    status.at("gang_size").dump(), gang_count, gang_count == 1 ? "" : "s",
+                    format_duration(status.at("gang_wasted_slot_s")),
                     status.at("gang_waste_ratio").get<double>());
   }
   text +=
@@ -62,13 +89,17 @@ std::string format_status(const json& status) {
   }
   if (status.at("state") == "queued") {
     text += "\nwaits for run " + status.at("predecessor_run_id").get<std::string>();
+    if (status.contains("predecessor_name"))
+      text += fmt::format(" ({})", status["predecessor_name"].get<std::string>());
   }
   if (status.contains("stall_cause"))
     text += "\nstalled: " + status["stall_cause"].get<std::string>();
   if (const int count = status.at("degraded_slice_count"); count > 0) {
     text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
   }
-  if (!status.value("activity", json()).empty()) text += "\n" + format_activity(status["activity"]);
+  if (!status.value("activity", json()).empty())
+    text += "\n" +
+            format_activity(status["activity"], status.at("scheme").at("method") == "single-sweep");
   return text;
 }
 
