@@ -95,8 +95,10 @@ std::string format_response_header(const Response& response, size_t body_size_by
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
   message.set("X-Content-Type-Options", "nosniff");
+  // The status page loads the icon of other nodes to find one that answers.
   message.set("Content-Security-Policy",
-              "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
+              "default-src 'self'; img-src http: https:; base-uri 'none'; form-action 'none'; "
+              "frame-ancestors 'none'");
   if (response.status == 401) message.set(http::field::www_authenticate, "Bearer");
   std::ostringstream text;
   text << message.base();

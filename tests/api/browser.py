@@ -41,6 +41,21 @@ class Browser(webdriver.Chrome):
         self.get_log("browser")
         self.get(url)
 
+    @contextlib.contextmanager
+    def open_tab(self, link_selector):
+        """Clicks a link that opens a tab, and controls that tab until the context ends."""
+        original_handle = self.current_window_handle
+        self.execute_script("document.querySelector(arguments[0]).click()", link_selector)
+        (handle,) = WebDriverWait(self, TIMEOUT_S).until(
+            lambda _: set(self.window_handles) - {original_handle}
+        )
+        self.switch_to.window(handle)
+        try:
+            yield
+        finally:
+            self.close()
+            self.switch_to.window(original_handle)
+
     def get_element(self, selector):
         return self.find_element(By.CSS_SELECTOR, selector)
 

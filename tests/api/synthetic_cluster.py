@@ -17,10 +17,10 @@ LAND_WIDTH = 20
 PHASES = ("solving", "solving", "solving", "queued", "correcting", "waiting_for_predecessor")
 
 
-def make_node(index, generator):
+def make_node(index, api_url, generator):
     return {
         "name": f"node-{index}",
-        "api_url": f"https://node-{index}.example:7401",
+        "api_url": api_url,
         "address": f"node-{index}.example:7400",
         "failure_domain": f"rack-{index % 16}",
         "alive": index % 100 != 99,
@@ -112,12 +112,15 @@ class SyntheticCluster(ThreadingHTTPServer):
     def __init__(self, node_count, run_count, slice_count=512):
         super().__init__(("127.0.0.1", 0), RequestHandler)
         generator = random.Random(1)
-        self.nodes = [make_node(index, generator) for index in range(node_count)]
+        self.url = f"http://127.0.0.1:{self.server_port}/"
+        self.nodes = [
+            make_node(index, f"{self.url}down/{index}", generator) for index in range(node_count)
+        ]
         self.runs = [make_run(index, slice_count, generator) for index in range(run_count)]
         self.is_available = True
         self.reference_count = 1  # Of each draining node.
         self.targets = []  # Of all API requests.
-        self.url = f"http://127.0.0.1:{self.server_port}/"
+        self.make_surface = make_surface
 
     def __enter__(self):
         threading.Thread(target=self.serve_forever, args=(0.05,)).start()
@@ -146,7 +149,7 @@ class SyntheticCluster(ThreadingHTTPServer):
             return None
         slice_count, accepted_count = run["slice_count"], run["accepted_count"]
         if segments[2:3] == ["blobs"]:
-            return make_surface(int(segments[3], 16))
+            return self.make_surface(int(segments[3], 16))
         if segments[2:] == ["slices"]:
             indexes = range(int(dict(parse_qsl(url.query))["from"]), accepted_count)
             slices = [make_slice(index, slice_count) for index in indexes]
@@ -172,8 +175,11 @@ class SyntheticCluster(ThreadingHTTPServer):
 
 class RequestHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        if not self.path.startswith("/v1/"):
-            path = REPOSITORY / "src/api/status_page" / (self.path.split("/")[-1] or "index.html")
+        if self.path.startswith("/down/"):
+            self.send_error(502)
+        elif not self.path.startswith("/v1/"):
+            file_name = urlsplit(self.path).path.split("/")[-1] or "index.html"
+            path = REPOSITORY / "src/api/status_page" / file_name
             self.send_content(200, mimetypes.guess_type(path)[0], path.read_bytes())
         elif self.headers["Authorization"] != f"Bearer {TOKEN}":
             self.send_json(401, {"error": {"code": "unauthenticated", "message": "wrong token"}})

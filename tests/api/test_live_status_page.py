@@ -2,6 +2,7 @@
 
 import shlex
 import signal
+import time
 
 from harness import SLOW_JOB, read_state, start_daemon, wait_until
 from selenium.webdriver.common.keys import Keys
@@ -74,10 +75,10 @@ def test_https_page_reports_that_its_node_is_paused_or_killed(browser, start_clu
         daemon.kill()
     browser.wait_for_text("#error-banner", "node-0, which serves this page, does not answer")
     assert cluster.get_token() not in browser.page_source
-    (other_name, *_) = browser.get_texts("#error-banner a")
-    browser.get_element("#error-banner a").click()
-    browser.wait_for_text("#connection-status", other_name)
-    browser.wait_for_text("#detail-name", "basin")
+    with browser.open_tab("#error-banner a"):
+        browser.wait_for_text("#connection-status", "node-")
+        assert "node-0" not in browser.get_text("#connection-status")
+        browser.wait_for_text("#detail-name", "basin")
 
 
 def test_page_names_the_down_nodes_when_the_majority_is_lost(browser, start_cluster):
@@ -87,9 +88,11 @@ def test_page_names_the_down_nodes_when_the_majority_is_lost(browser, start_clus
     browser.wait_for_text("#health", "Healthy")
     cluster.kill_node(1)
     cluster.kill_node(2)
-    for _ in ("open page", "new page"):
+    for expected_run_count in ("0", ""):  # The open page, then a new one.
         browser.wait_for_text("#warnings", "Down (2 nodes): node-1, node-2")
-        browser.wait_for_text("#error-banner", "cannot list the runs")
+        browser.wait_for_text("#error-banner", "cannot list the runs: it reaches only 1 of 3")
+        assert browser.get_text("#health") == "No majority"
+        assert browser.get_text("#run-count") == expected_run_count
         assert "1 / 3" in browser.get_text("#summary")
         assert browser.is_dimmed("#run-rows") and not browser.is_dimmed("#node-rows")
         browser.open_page(url)
@@ -123,3 +126,44 @@ def test_page_withdraws_safe_to_stop_when_a_mode_changes(browser, start_cluster,
     for name in ("node-2", "node-3"):
         browser.wait_for_text(f"[data-key={name}] .details", "no majority")
         assert browser.get_text(f"[data-key={name}] .state") == "draining"
+
+
+def list_finish_times_s(cluster):
+    """Returns the remaining time by run ID, or None while a run has no forecast."""
+    runs = cluster.read_json("list")["runs"]
+    if not all("expected_finish_at_ms" in run for run in runs):
+        return None
+    return {run["run_id"]: run["expected_finish_at_ms"] / 1000 - time.time() for run in runs}
+
+
+def test_finish_includes_queued_continuations(browser, start_cluster, make_job):
+    cluster = start_cluster(3)
+    run_ids = [cluster.submit(make_job(**SLOW_JOB | {"steps": 50_000}, name="year-0"))]
+    for index in (1, 2):
+        job_keys = SLOW_JOB | {"steps": 200_000, "model": {}, "name": f"year-{index}"}
+        run_ids.append(cluster.submit(make_job(**job_keys, continue_from=run_ids[-1])))
+
+    times_s = wait_until(lambda: list_finish_times_s(cluster))
+    for index in (1, 2):  # Each has 200,000 steps of 20 ms.
+        assert times_s[run_ids[index]] - times_s[run_ids[index - 1]] >= 4000
+    status_text = cluster.make_client(2).run("status", run_ids[2]).stdout
+    assert f"waits for run {run_ids[1]} (year-1)" in status_text
+    open_run(browser, cluster, run_ids[2])
+    browser.wait_for_text("#detail-message", "Queued until run year-1 is complete.")
+    browser.wait_for_text("#detail-facts", "≈")
+    browser.wait_for_text("#run-summary", " h ")
+
+
+def test_runs_behind_an_urgent_run_name_it_and_have_a_finish(browser, start_cluster, make_job):
+    cluster = start_cluster(3, "--solve-slots", 1)
+    job_keys = SLOW_JOB | {"steps": 50_000, "splitting": True}
+    urgent_id = cluster.submit(make_job(**job_keys, name="storm", priority="urgent"))
+    cluster.wait_for_slices(urgent_id, 1)
+    low_id = cluster.submit(make_job(**job_keys | {"steps": 1_500_000}, priority="low"))
+
+    times_s = wait_until(lambda: list_finish_times_s(cluster))
+    assert times_s[low_id] >= 10_000  # 30,000 s of work on 3 slots.
+    open_run(browser, cluster, urgent_id)
+    browser.wait_for_text("#run-summary", " h ")
+    open_run(browser, cluster, low_id)
+    browser.wait_for_text("#detail-message", "behind the urgent run storm")

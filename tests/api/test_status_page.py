@@ -1,12 +1,20 @@
 """The status page in Chromium, with 512 nodes and 200 runs of generated data."""
 
+import math
 import time
 
 import pytest
 from harness import wait_until
 from openapi_document import get_response_content, validate_json
 from selenium.webdriver.common.keys import Keys
-from synthetic_cluster import GRID_SIZE, LAND_WIDTH, TOKEN, SyntheticCluster, make_activity
+from synthetic_cluster import (
+    GRID_SIZE,
+    LAND_WIDTH,
+    TOKEN,
+    SyntheticCluster,
+    make_activity,
+    make_surface,
+)
 
 MARKUP = '<img src=x onerror="document.title=1"><b>&amp;'
 
@@ -48,7 +56,7 @@ def test_every_run_and_node_is_shown_without_horizontal_scrolling(browser, serve
     assert "Down (5 nodes): node-99, node-199" in browser.get_text("#warnings")
     assert "507 / 512" in browser.get_text("#summary")
     assert "≈" in browser.get_text("#run-rows tr td:last-child")
-    assert browser.count_elements("#sweep-chart .cells.correcting") == 1
+    assert browser.count_elements("#sweep-chart .cells.correcting") == 2  # With the overview.
     assert browser.count_elements("#error-chart .line") == 2
     assert browser.execute_script("return document.body.scrollWidth <= innerWidth")
     assert browser.get_log("browser") == []
@@ -139,12 +147,16 @@ def test_filter_combines_terms_and_matches_a_whole_owner_exactly(browser, server
     for index, owner in {0: "mira", 1: "amira", 3: "amira"}.items():
         server.runs[index]["owner"] = owner
     server.runs[2]["name"] = "mirage"
+    server.runs[5].update(owner="Chen Wei", run_id="abcd" * 4)
     open_dashboard(browser, server)
     for text, expected_names in {
         "mira": ["basin-0"],
         "amira running": ["basin-1"],
         "owner:amira": ["basin-1", "basin-3"],
         "name:mira": ["mirage"],
+        "owner:chen": ["basin-5"],
+        "owner:wei": ["basin-5"],
+        "id:abc": ["basin-5"],
     }.items():
         browser.replace_input("#run-filter", text)
         assert get_run_names(browser) == expected_names
@@ -182,10 +194,10 @@ def test_card_of_a_complete_run_has_units_scheme_and_fetch_command(browser, serv
 
 def test_card_of_an_active_run_names_its_gang_or_the_run_that_blocks_it(browser, server):
     frontier = make_activity(server.runs[0]["accepted_count"])[0]
-    server.runs[0]["activity"] = [frontier | {"gang_size": 12}]
+    server.runs[0].update(activity=[frontier | {"gang_size": 12}], gang_count=3, gang_size=30)
     open_dashboard(browser, server)
     assert "solving on a gang of 12 slots" in browser.get_text("#detail-message")
-    assert "12 slots" in browser.get_texts("#detail-facts dd")
+    assert "3, with 30 slots" in browser.get_texts("#detail-facts dd")
     server.runs[0]["activity"] = [frontier | {"phase": "queued", "blocking_run_id": f"{4:016x}"}]
     browser.wait_for_text("#detail-message", "node-0, behind the urgent run basin-4 of analyst-4")
 
@@ -228,7 +240,7 @@ def test_node_is_found_by_typing_or_by_its_square(browser, server):
     browser.replace_input("#node-filter", "node-399")
     assert browser.get_texts("#node-rows :is(.name, .state)") == ["node-399", "down"]
     browser.get_element("#node-grid .draining").click()
-    assert browser.get_text("#node-rows .name") == "node-7"
+    assert browser.get_texts("#node-rows .name") == ["node-7"]
 
 
 def test_phone_shows_every_column_and_scrolls_to_the_selected_run(browser, server):
@@ -240,6 +252,9 @@ def test_phone_shows_every_column_and_scrolls_to_the_selected_run(browser, serve
         wait_until(lambda: browser.is_in_viewport("#detail-facts"))
         assert browser.get_text("#detail-name") == "basin-1"
         assert browser.is_in_viewport("#health")
+        browser.back()
+        browser.wait_for_text("#detail-name", "basin-0")
+        wait_until(lambda: browser.is_in_viewport("#run-rows .finish"))
 
 
 def test_long_history_is_not_polled_and_a_new_run_keeps_the_focus(browser, server):
@@ -288,3 +303,86 @@ def test_safe_to_stop_does_not_outlive_its_drain(browser, server):
         return browser.get_text("[data-key=node-7] .state") == "draining"
 
     wait_until(is_withdrawn)
+
+
+def test_filter_finds_busy_and_idle_nodes(browser, server):
+    server.nodes = [
+        node | {"load": load} for node, load in zip(server.nodes[:3], (0, 0.9, 0.1), strict=True)
+    ]
+    open_dashboard(browser, server)
+    for text, expected_names in {"busy": ["node-1"], "idle": ["node-0", "node-2"]}.items():
+        browser.replace_input("#node-filter", text)
+        assert browser.get_texts("#node-rows .name") == expected_names
+
+
+def test_banner_links_to_the_surviving_node_without_a_token_in_the_url(browser, server):
+    server.nodes = server.nodes[:24]
+    with SyntheticCluster(node_count=3, run_count=7) as survivor:
+        server.nodes[20]["api_url"] = survivor.url.rstrip("/")
+        open_dashboard(browser, server)
+        server.is_available = False
+        wait_until(lambda: browser.get_texts("#error-banner a") == ["node-20"])
+        with browser.open_tab("#error-banner a"):
+            browser.wait_for_text("#run-count", "7")
+            script = "return performance.getEntriesByType('navigation')[0].name"
+            assert browser.execute_script(script) == survivor.url
+
+
+def test_map_scale_covers_a_seasonal_year(browser, server):
+    def compute_warming(boundary_index):
+        return 8 * math.sin(2 * math.pi * boundary_index / 64)
+
+    server.runs[3].update(slice_count=64, accepted_count=64)
+    server.make_surface = lambda index: make_surface(100 * compute_warming(index))
+    open_dashboard(browser, server, f"&run={3:016x}")
+    browser.get_element("#map-slider").send_keys(Keys.HOME)
+    browser.wait_for_text("#map-label", "start state")
+    limits = [float(text.split()[0]) for text in browser.get_texts(".map-scale span")]
+    assert limits == pytest.approx([38, 2.1], abs=0.3)
+    for key_count, label in ((16, "end of slice 15"), (32, "end of slice 47")):
+        browser.get_element("#map-slider").send_keys(Keys.RIGHT * key_count)
+        browser.wait_for_text("#map-label", label)
+    assert browser.get_texts(".map-scale span") == ["38.0 °C", "2.10 °C"]
+
+
+@pytest.mark.parametrize(
+    ("start_date", "expected_time"),
+    [
+        ("2021-01-01T03:00:00+09:00", "2020-12-31 18:00"),
+        ("2024-02-28 22:00 -0330", "2024-03-01 01:30"),
+        ("2021/7", "2021-07-01 00:00"),
+    ],
+)
+def test_map_shows_the_start_date_in_utc(browser, server, start_date, expected_time):
+    server.runs[0]["job"] = {"model": {"name": "ocean-heat", "dt_s": 600, "start_date": start_date}}
+    open_dashboard(browser, server)
+    browser.get_element("#map-slider").send_keys(Keys.HOME)
+    browser.wait_for_text("#map-time", expected_time)
+
+
+def test_queued_and_solved_slices_are_not_shown_as_solving(browser, server):
+    queued, solved = make_activity(server.runs[0]["accepted_count"])[:2]
+    server.runs[0]["activity"] = [
+        queued | {"phase": "queued", "gang_size": 4, "fine_solve_count": 0},
+        solved | {"phase": "waiting_for_predecessor"},
+    ]
+    open_dashboard(browser, server)
+    assert browser.get_text("#detail-message").endswith(
+        "its gang of 4 slots. Solves in progress: 0; slices solved but not yet accepted: 1."
+    )
+    for class_name, expected_count in {"solving": 0, "waiting": 2, "solved": 2}.items():
+        assert browser.count_elements(f"#sweep-chart .{class_name}") == expected_count
+
+
+def test_warning_names_only_the_first_runs(browser, server):
+    for run in server.runs[:41]:
+        run["degraded_slice_count"] = 1
+    open_dashboard(browser, server)
+    assert browser.count_elements("#warnings a") == 5
+    assert browser.get_text("#warnings").endswith(" and 36 more")
+
+
+def test_finish_is_a_lower_bound_while_a_run_has_no_forecast(browser, server):
+    del server.runs[1]["expected_finish_at_ms"]
+    open_dashboard(browser, server)
+    assert browser.get_texts("#run-summary strong")[1].startswith("after ")

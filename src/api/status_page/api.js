@@ -46,3 +46,8 @@ export function hasEnded(run) {
 export function isActive(run) {
   return run.state === "queued" || run.state === "running";
 }
+
+// Whether a slice of a run's activity has a fine solution and waits to be accepted.
+export function isSolved(slice) {
+  return slice.phase === "waiting_for_predecessor" && slice.fine_solve_count > 0;
+}

@@ -1,29 +1,18 @@
 // The verdict in the header, the banner for stale data, and the list of warnings.
 
-import { getToken } from "./api.js";
 import { createElement, getElement, joinNodes, setText, updateChildren } from "./dom.js";
 import { formatClock, formatQuantity } from "./format.js";
+import { createNodeLinks } from "./node_links.js";
 import { listWarnings } from "./warnings.js";
 
-const MAX_NODE_LINK_COUNT = 5;
-
-// The token is added only on a click, so that a copied link does not contain it.
-function createNodeLink(node) {
-  const link = createElement("a", { href: `${node.api_url}/${location.hash}` }, node.name);
-  link.addEventListener("click", (event) => {
-    event.preventDefault();
-    location.assign(
-      `${node.api_url}/#token=${encodeURIComponent(getToken())}&${location.hash.slice(1)}`);
-  });
-  return link;
-}
-
-// One link per failure domain, since the nodes of one domain may have failed together.
-function createNodeLinks(cluster) {
-  const candidates = cluster.nodes.filter((node) =>
-    node.alive && node.name !== cluster.answering_node && /^https?:\/\//.test(node.api_url));
-  const domains = [...Map.groupBy(candidates, (node) => node.failure_domain).values()];
-  return domains.slice(0, MAX_NODE_LINK_COUNT).map(([node]) => createNodeLink(node));
+// Returns "" unless the runs are missing or stale while at most half of the nodes are alive.
+function describeLostMajority(clusterPoller, runPoller) {
+  if (!clusterPoller.value || clusterPoller.isStale) return "";
+  if (runPoller.value && !runPoller.isStale) return "";
+  const members = clusterPoller.value.nodes.filter((node) => node.mode !== "removed");
+  const liveCount = members.filter((node) => node.alive).length;
+  if (2 * liveCount > members.length) return "";
+  return `it reaches only ${liveCount} of ${members.length} nodes, and needs a majority`;
 }
 
 function describeAge(poller) {
@@ -32,13 +21,15 @@ function describeAge(poller) {
 
 // Returns the banner's content, which is empty while both pollers are current.
 function describeStaleness(clusterPoller, runPoller) {
-  const poller = [clusterPoller, runPoller].find((candidate) => candidate.isStale);
+  const lostMajority = describeLostMajority(clusterPoller, runPoller);
+  const poller =
+    lostMajority ? runPoller : [clusterPoller, runPoller].find((candidate) => candidate.isStale);
   if (!poller) return [];
   const name = clusterPoller.value?.answering_node ?? location.host;
   const subject = poller === clusterPoller ? "nodes" : "runs";
   const silence = poller === clusterPoller ? "does not answer" : "has not listed the runs";
-  const fault =
-    poller.error?.status ? `cannot list the ${subject}: ${poller.error.message}` : silence;
+  const cause = lostMajority || (poller.error?.status && poller.error.message);
+  const fault = cause ? `cannot list the ${subject}: ${cause}` : silence;
   const links = clusterPoller.value ? createNodeLinks(clusterPoller.value) : [];
   return [
     `${name}, which serves this page, ${fault}.${describeAge(poller)}`,
@@ -53,6 +44,7 @@ export function showBanner(content) {
 
 // Returns [text, class name].
 function getVerdict(pollers, warningCount) {
+  if (describeLostMajority(...pollers)) return ["No majority", "failed"];
   if (pollers.some((poller) => poller.isStale)) return ["Out of date", "failed"];
   if (warningCount > 0) return [formatQuantity(warningCount, "warning"), "stalled"];
   return pollers.every((poller) => poller.value) ? ["Healthy", "complete"] : ["Loading", "queued"];
@@ -62,10 +54,11 @@ export function renderHealth(clusterPoller, runPoller, nodes, runs) {
   const warnings = listWarnings(nodes, runs);
   const items = warnings.map((content) => createElement("li", {}, ...content));
   updateChildren(getElement("warnings"), items);
-  showBanner(describeStaleness(clusterPoller, runPoller));
+  const staleness = describeStaleness(clusterPoller, runPoller);
+  showBanner(staleness);
   const { classList } = getElement("dashboard");
   classList.toggle("stale-nodes", clusterPoller.isStale);
-  classList.toggle("stale-runs", clusterPoller.isStale || runPoller.isStale);
+  classList.toggle("stale-runs", staleness.length > 0);
 
   const [verdict, className] = getVerdict([clusterPoller, runPoller], warnings.length);
   setText("health", verdict);

@@ -4,6 +4,7 @@ import { clearToken, fetchJson, getToken, setToken } from "./api.js";
 import { getElement } from "./dom.js";
 import { renderHealth, showBanner } from "./health.js";
 import { addConditions, loadDrainStatuses } from "./node_conditions.js";
+import { startTokenExchange } from "./node_links.js";
 import { NodeList } from "./node_list.js";
 import { Poller } from "./poller.js";
 import { RunDetail } from "./run_detail.js";
@@ -21,7 +22,7 @@ const STALENESS_CHECK_INTERVAL_MS = 500;
 let nodes = [];
 let runs = [];
 const nodeList = new NodeList();
-const runTable = createRunTable(openRun);
+const runTable = createRunTable(navigateToRun);
 const runDetail = new RunDetail((runId) => runs.find((run) => run.run_id === runId));
 const clusterPoller = new Poller({
   load: () => fetchJson("v1/cluster"),
@@ -54,7 +55,7 @@ function writeFragment(runId) {
 
 function selectRun(runId) {
   runDetail.select(runId);
-  runTable.update(runs, runId);
+  if (runPoller.value) runTable.update(runs, runId);
   if (getToken() !== null) runDetail.poller.start();
 }
 
@@ -62,6 +63,16 @@ function openRun(runId) {
   writeFragment(runId);
   selectRun(runId);
   runDetail.scrollIntoView();
+}
+
+// Adds a history entry, so that Back returns to the previous selection and scroll position.
+function navigateToRun(runId) {
+  if (readFragment().get("run") !== runId) history.pushState(null, "");
+  openRun(runId);
+}
+
+function selectFirstRun() {
+  selectRun(runs.find((run) => run.state !== "unavailable")?.run_id ?? null);
 }
 
 function updateHealth() {
@@ -81,8 +92,8 @@ function handleUpdate(poller) {
   if (poller === runPoller) {
     runs = sortRuns(runPoller.value?.runs ?? []);
     if (runDetail.runId === null && runPoller.value) {
-      selectRun(runs.find((run) => run.state !== "unavailable")?.run_id ?? null);
-    } else {
+      selectFirstRun();
+    } else if (runPoller.value) {
       runTable.update(runs, runDetail.runId);
     }
   } else {
@@ -121,8 +132,12 @@ function applyFragment() {
   const fragment = readFragment();
   if (fragment.has("token")) signIn(fragment.get("token"));
   const runId = fragment.get("run")?.trim().toLowerCase();
-  if (runId) openRun(runId);
-  else writeFragment(null);
+  if (runId) {
+    openRun(runId);
+  } else {
+    writeFragment(null);
+    if (runPoller.value) selectFirstRun();
+  }
   updatePolling();
 }
 
@@ -143,3 +158,7 @@ addEventListener("hashchange", applyFragment);
 document.addEventListener("visibilitychange", updatePolling);
 setInterval(updateHealth, STALENESS_CHECK_INTERVAL_MS);
 applyFragment();
+startTokenExchange((token) => {
+  signIn(token);
+  updatePolling();
+});

@@ -10,6 +10,7 @@ const CONDITIONS =
 const CONDITION_NOTES = {
   draining: "not yet safe to stop", drained: "safe to stop", stopped: "no run refers to it",
 };
+const MIN_BUSY_LOAD = 0.5;
 
 function describeNode(node) {
   return [
@@ -19,6 +20,12 @@ function describeNode(node) {
     node.bad_links && "most of its links are broken or slow",
     node.relayed_peers && `no direct link to ${node.relayed_peers.join(", ")}`,
   ].filter(Boolean).join(" · ") || node.api_url;
+}
+
+// In the words of the legend.
+function describeLoad(node) {
+  if (!node.alive) return "";
+  return node.load >= MIN_BUSY_LOAD ? "busy" : "idle";
 }
 
 function createTextColumn(label, className, getText) {
@@ -55,8 +62,9 @@ export class NodeList {
     idPrefix: "node",
     columns: COLUMNS,
     getKey: (node) => node.name,
-    getSearchFields: (node) =>
-      ({ name: node.name, state: node.condition, domain: node.failure_domain }),
+    getSearchFields: (node) => ({
+      name: node.name, state: node.condition, domain: node.failure_domain, load: describeLoad(node),
+    }),
   });
 
   constructor() {

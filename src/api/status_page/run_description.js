@@ -1,6 +1,6 @@
 // A run's facts and progress in words. Each `run` has its job's details and its activity.
 
-import { isActive } from "./api.js";
+import { isActive, isSolved } from "./api.js";
 import { createRunLink } from "./dom.js";
 import {
   MISSING_VALUE, formatCount, formatDuration, formatErrorBound, formatFinishTime, formatQuantity,
@@ -8,7 +8,10 @@ import {
 } from "./format.js";
 
 function describeQueuedSlice(run, slice, findRun) {
-  const text = `Slice ${slice.slice_index} waits for a solve slot on ${slice.node}`;
+  const resource = slice.gang_size > 0
+    ? `its gang of ${formatQuantity(slice.gang_size, "slot")}`
+    : `a solve slot on ${slice.node}`;
+  const text = `Slice ${slice.slice_index} waits for ${resource}`;
   const blockingId = slice.blocking_run_id;
   if (!blockingId) return [text];
   if (blockingId === run.run_id) return [`${text}, behind another task of this run`];
@@ -30,12 +33,15 @@ export function describeProgress(run, findRun) {
   if (run.stall_cause) return [`Stalled: ${run.stall_cause}.`];
   if (run.state === "queued") {
     const predecessorId = run.predecessor_run_id;
-    return ["Queued until run ", createRunLink(predecessorId, predecessorId), " is complete."];
+    const label = findRun(predecessorId)?.name || predecessorId;
+    return ["Queued until run ", createRunLink(predecessorId, label), " is complete."];
   }
   const frontier = run.activity.find((slice) => slice.phase !== "saving") ?? run.activity[0];
   if (!frontier) return [`Slice ${run.accepted_count} has not reported its activity.`];
   const solvingCount = run.activity.filter((slice) => slice.phase === "solving").length;
-  const suffix = `. Fine solves in progress: ${solvingCount}.`;
+  const solvedCount = run.activity.filter(isSolved).length;
+  const suffix = `. Solves in progress: ${solvingCount}` +
+    (solvedCount > 0 ? `; slices solved but not yet accepted: ${solvedCount}.` : ".");
   if (frontier.phase === "queued") return [...describeQueuedSlice(run, frontier, findRun), suffix];
   const hasGang = frontier.phase === "solving" && frontier.gang_size > 1;
   return [
@@ -66,7 +72,6 @@ function describeErrorBound(run) {
 // Returns [term, value] pairs.
 export function listFacts(run) {
   const savedPercent = Math.floor((100 * run.accepted_count) / run.slice_count);
-  const gangSize = Math.max(0, ...run.activity.map((slice) => slice.gang_size ?? 0));
   return Object.entries({
     Owner: run.owner,
     Model: `${run.job.model.name} ${run.state_shape.toReversed().join("×")}`,
@@ -78,7 +83,8 @@ export function listFacts(run) {
     "Work ratio": formatWorkRatio(run),
     Elapsed: formatDuration((run.finished_at_ms ?? Date.now()) - run.submitted_at_ms),
     Finish: formatFinishTime(run),
-    Gang: isActive(run) && (gangSize > 0 ? formatQuantity(gangSize, "slot") : "none"),
+    Gangs: isActive(run) &&
+      (run.gang_count ? `${run.gang_count}, with ${formatQuantity(run.gang_size, "slot")}` : "none"),
   }).filter(([, value]) => value);
 }
 

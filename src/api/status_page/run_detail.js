@@ -112,7 +112,8 @@ export class RunDetail {
   #renderCharts() {
     if (!this.poller.value || !getElement("detail-content").checkVisibility()) return;
     const { run, slices } = this.poller.value;
-    renderSweepChart(run.slice_count, slices, isActive(run) ? run.activity : []);
+    const activity = isActive(run) ? run.activity : [];
+    renderSweepChart(run.slice_count, slices, activity, run.scheme.method === "single-sweep");
     renderErrorChart(run, slices);
   }
 }

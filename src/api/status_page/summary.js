@@ -35,9 +35,12 @@ function createFinishTile(runs) {
     return createTile("Expected finish", "unknown", `${blockedCount} stalled or unavailable`, true);
   }
   const unknownCount = runs.filter((run) => isActive(run) && !run.expected_finish_at_ms).length;
+  if (expectedMs > 0 && unknownCount > 0) {
+    const note = `${unknownCount} without a forecast`;
+    return createTile("Expected finish", `after ${formatTime(expectedMs)}`, note);
+  }
   if (expectedMs > 0) {
-    const note = `in ${formatDuration(expectedMs - Date.now())}` +
-      (unknownCount > 0 ? `; ${unknownCount} without a forecast` : "");
+    const note = `in ${formatDuration(expectedMs - Date.now())}`;
     return createTile("Expected finish", formatTime(expectedMs), note);
   }
   if (unknownCount > 0) return createTile("Expected finish", "unknown", "no forecast yet");

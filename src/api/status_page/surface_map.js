@@ -12,9 +12,11 @@ const PALETTE = [
 // A download may move a whole state between nodes, so the map follows new slices at most this often.
 const MIN_FOLLOW_INTERVAL_MS = 5000;
 const MAX_IMAGE_EXTENT = 4096;
-// The states at these fractions of the saved slices set the colour scale. The spacing is uneven, so
-// that a run of whole years is sampled in several seasons.
-const SCALE_SAMPLE_FRACTIONS = [0, 0.27, 0.62, 1];
+// The numbers of states that set the colour scale: at first, and once the user moves the slider.
+const INITIAL_SAMPLE_COUNT = 3;
+const SLIDER_SAMPLE_COUNT = 21;
+// Its multiples modulo 1 cover a run evenly, and a run of whole years in different seasons.
+const GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
 function interpolateColor(fraction) {
   const position = Math.min(Math.max(fraction, 0), 1) * (PALETTE.length - 1);
@@ -62,11 +64,12 @@ function mergeRanges(ranges) {
   };
 }
 
-// Omits `excludedIndex`, and any state that is unavailable.
-async function fetchScaleSamples(source, excludedIndex) {
-  const indexes = new Set(
-    SCALE_SAMPLE_FRACTIONS.map((fraction) => Math.round(fraction * source.slices.length)));
-  indexes.delete(excludedIndex);
+// Fetches the samples from `firstSampleIndex` up to `sampleCount`. Omits any unavailable state.
+async function fetchScaleSamples(source, firstSampleIndex, sampleCount) {
+  const getBoundaryIndex = (_, sampleIndex) =>
+    Math.floor(((sampleIndex * GOLDEN_RATIO) % 1) * source.slices.length);
+  const indexes =
+    new Set(Array.from({ length: sampleCount }, getBoundaryIndex).slice(firstSampleIndex));
   const outcomes = await Promise.allSettled([...indexes].map((index) => fetchLayer(source, index)));
   return outcomes.flatMap((outcome) => outcome.value ?? []);
 }
@@ -81,14 +84,15 @@ function drawLayer(run, layer, { minimum, maximum }) {
   const canvas = getElement("map-image");
   drawImage(canvas, Math.ceil(width / stride), Math.ceil(height / stride), getFraction);
   const format = (value) => `${value.toPrecision(3)} ${getStateUnits(run)}`;
-  setText("map-minimum", (layer.minimum < minimum ? "≤ " : "") + format(minimum));
-  setText("map-maximum", (layer.maximum > maximum ? "≥ " : "") + format(maximum));
+  setText("map-minimum", format(minimum));
+  setText("map-maximum", format(maximum));
 }
 
 export class SurfaceMap {
   #slider = getElement("map-slider");
   #source = null; // {run, slices}, where `run` has the job's details.
-  #scale = null; // {minimum, maximum}. Only a newly saved slice widens it.
+  #scale = null; // {minimum, maximum}. Covers each state that was sampled or shown.
+  #sampleCount = 0;
   #followsLastSlice = true;
   #shownIndex = null;
   #shownLayer = null;
@@ -106,6 +110,7 @@ export class SurfaceMap {
 
   clear() {
     this.#source = this.#scale = this.#shownIndex = this.#shownLayer = null;
+    this.#sampleCount = 0;
     this.#followsLastSlice = true;
     this.#lastLoadTimeMs = -Infinity;
     drawImage(getElement("map-image"), 1, 1, () => null);
@@ -140,12 +145,12 @@ export class SurfaceMap {
     this.#isLoading = true;
     this.#lastLoadTimeMs = performance.now();
     try {
-      const scale = this.#scale;
-      const [layer, ranges] = await Promise.all(
-        [fetchLayer(source, index), scale ? [scale] : fetchScaleSamples(source, index)]);
+      const sampleCount = this.#followsLastSlice ? INITIAL_SAMPLE_COUNT : SLIDER_SAMPLE_COUNT;
+      const [layer, samples] = await Promise.all(
+        [fetchLayer(source, index), fetchScaleSamples(source, this.#sampleCount, sampleCount)]);
       if (isCurrent()) {
-        const keepsScale = scale && index < source.slices.length;
-        this.#scale = keepsScale ? scale : mergeRanges([layer, ...ranges]);
+        this.#sampleCount = Math.max(this.#sampleCount, sampleCount);
+        this.#scale = mergeRanges([this.#scale ?? layer, layer, ...samples]);
         this.#shownLayer = layer;
         this.#drawShownLayer();
         setText("map-label", label);

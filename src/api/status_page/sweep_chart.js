@@ -1,6 +1,7 @@
 // One column per slice. A saved slice has one cell per fine solve. An unsaved one has one cell per
-// sweep that has reached it, and its top cell shows what it is doing.
+// sweep that has reached it, or per fine solve in a single sweep. Its top cell shows its phase.
 
+import { isSolved } from "./api.js";
 import { getElement, renderLegend } from "./dom.js";
 import { Plot, computeTicks, formatRectanglePath } from "./plot.js";
 
@@ -13,20 +14,22 @@ const PHASE_CLASSES = {
   queued: "waiting",
   correcting: "correcting",
   solving: "solving",
-  saving: "saved",
+  saving: "solved",
   unreachable: "unreachable",
 };
 
-function getColumns(slices, activity) {
+function getColumns(slices, activity, isSingleSweep) {
   const savedColumns = slices.map((slice) => ({
     index: slice.slice_index, height: slice.fine_solve_count, body: "saved", top: "saved",
   }));
   const activeColumns = activity
     .filter((slice) => slice.slice_index >= slices.length)
     .map((slice) => {
-      const top = PHASE_CLASSES[slice.phase] ?? "visited";
+      const top = isSolved(slice) ? "solved" : PHASE_CLASSES[slice.phase] ?? "visited";
       const minimumHeight = top === "visited" ? 0 : 1;
-      const height = Math.max(minimumHeight, slice.consumed_input_count, slice.fine_solve_count);
+      // The later inputs of a single sweep only extend its window.
+      const sweepCount = Math.min(slice.consumed_input_count, isSingleSweep ? 1 : Infinity);
+      const height = Math.max(minimumHeight, sweepCount, slice.fine_solve_count);
       return { index: slice.slice_index, height, body: "visited", top };
     });
   return [...savedColumns, ...activeColumns].filter((column) => column.height > 0);
@@ -63,21 +66,26 @@ function drawCells(plot, columns) {
 // A strip for the whole run, with the visible range outlined.
 function drawOverview(plot, sliceCount, savedCount, columns) {
   const scale = (plot.right - plot.left) / sliceCount;
-  const drawRange = (className, [first, end], top = 9, height = 6) => plot.drawPath(
-    className, formatRectanglePath(plot.left + first * scale, top, (end - first) * scale, height));
+  const formatRange = ([first, end], top = 9, height = 6) =>
+    formatRectanglePath(plot.left + first * scale, top, (end - first) * scale, height);
+  const drawRange = (className, ...geometry) => plot.drawPath(className, formatRange(...geometry));
   drawRange("cells idle", [0, sliceCount]);
-  drawRange("cells solving", [0, (columns.at(-1)?.index ?? -1) + 1]);
+  const unsavedColumns = columns.filter((column) => column.index >= savedCount);
+  for (const [className, group] of Map.groupBy(unsavedColumns, (column) => column.top)) {
+    const rectangles = group.map(({ index }) => formatRange([index, index + 1]));
+    plot.drawPath(`cells ${className}`, rectangles.join(""));
+  }
   drawRange("cells saved", [0, savedCount]);
   if (plot.xRange[1] - plot.xRange[0] < sliceCount) drawRange("viewport", plot.xRange, 6.5, 11);
   plot.drawText(plot.left - 7, 16, "end", "run");
 }
 
-export function renderSweepChart(sliceCount, slices, activity) {
+export function renderSweepChart(sliceCount, slices, activity, isSingleSweep) {
   renderLegend("sweep-legend", {
-    saved: "saved (fine solves)", visited: "sweeps", solving: "solving",
-    correcting: "correcting", waiting: "queued", unreachable: "unreachable",
+    saved: "saved (fine solves)", solved: "solved", solving: "solving", correcting: "correcting",
+    waiting: "queued", visited: isSingleSweep ? "waiting" : "sweeps", unreachable: "unreachable",
   });
-  const columns = getColumns(slices, activity);
+  const columns = getColumns(slices, activity, isSingleSweep);
   const [first, end] = getVisibleRange(sliceCount, slices.length, columns);
   const visibleColumns = columns.filter((column) => column.index >= first && column.index < end);
   const rowCount = Math.max(MIN_ROW_COUNT, ...visibleColumns.map((column) => column.height));

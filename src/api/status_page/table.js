@@ -8,15 +8,17 @@ function compareValues(left, right) {
   return typeof left === "string" ? compareText(left, right) : (left > right) - (left < right);
 }
 
-// "field:text" and a whole value of a field other than the name select exactly that value, so that
-// the owner "mira" excludes "amira". Any other term may occur anywhere.
+// A term that equals a value selects exactly that value, so that "node-7" excludes "node-70".
+// Otherwise "field:text" matches the start of a word, and any other term may occur anywhere, as may
+// the text of "name:text".
 function createTermPredicate(term, allFields) {
   const [, key, text] = term.match(/^(\w+):(.*)$/) ?? [];
   if (key === "name") return (fields) => fields.name.includes(text);
-  if (Object.hasOwn(allFields[0] ?? {}, key)) return (fields) => fields[key] === text;
+  const hasKey = Object.hasOwn(allFields[0] ?? {}, key);
   const hasExactValue = (fields) =>
-    Object.entries(fields).some(([name, value]) => name !== "name" && value === term);
+    (hasKey ? fields[key] === text : Object.values(fields).includes(term));
   if (allFields.some(hasExactValue)) return hasExactValue;
+  if (hasKey) return (fields) => ` ${fields[key]}`.includes(` ${text}`);
   return (fields) => Object.values(fields).some((value) => value.includes(term));
 }
 

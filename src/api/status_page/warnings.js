@@ -9,6 +9,7 @@ import { acceptsWork, isDiskFull } from "./node_conditions.js";
 // this long, and this many times as long as its mean slice.
 const MIN_OVERDUE_DURATION_MS = 8 * 60_000;
 const OVERDUE_FACTOR = 8;
+const MAX_LABEL_COUNTS = { node: 16, run: 5 };
 
 function isOverdue(run) {
   if (!isActive(run) || run.stall_cause || !run.last_saved_at_ms) return false;
@@ -19,8 +20,11 @@ function isOverdue(run) {
 
 // Returns one warning per distinct result of `getCause`, which is falsy for a healthy item.
 function groupByCause(items, noun, getCause, createLabel) {
-  return [...Map.groupBy(items.filter(getCause), getCause)].map(([cause, group]) =>
-    [`${cause} (${formatQuantity(group.length, noun)}): `, ...joinNodes(group.map(createLabel))]);
+  return [...Map.groupBy(items.filter(getCause), getCause)].map(([cause, group]) => {
+    const labels = group.slice(0, MAX_LABEL_COUNTS[noun]).map(createLabel);
+    const suffix = labels.length < group.length ? ` and ${group.length - labels.length} more` : "";
+    return [`${cause} (${formatQuantity(group.length, noun)}): `, ...joinNodes(labels), suffix];
+  });
 }
 
 function listNodeWarnings(nodes) {
