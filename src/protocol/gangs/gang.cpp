@@ -17,6 +17,8 @@ constexpr double kMinResizeFactor = 1.04;
 // The loss of a restart is certain, whereas the larger gang is less efficient and may not last.
 constexpr double kLostWorkWeight = 1.5;
 constexpr Intervals kMaxUrgentWait{2};
+// A grant that keeps changing must not keep a task from finishing.
+constexpr int kMaxFreeResizeCount = 4;
 constexpr int kSplitCheckCount = 3;
 // A task whose members keep exchanging halos is hedged only at this many times its deadline.
 constexpr int kEndlessTaskExpiryCount = 7;
@@ -62,6 +64,7 @@ void Gang::advance(int slot_count, bool must_shrink_now, const SweepQueue::Limit
   recruiter_.resize(slot_count, members_);
   std::vector<GangMemberAddress> ready_members = recruiter_.choose_ready_members(slot_count);
   if (attempt_id_ && should_restart(ready_members, must_shrink_now)) {
+    ++resize_count_;
     end_attempt();
     recruiter_.resize(slot_count, members_);
   }
@@ -106,7 +109,10 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
   const Runtime& runtime = context_.runtime;
   // Until the end of the task, the gang makes full use of the slots that it must release.
   if (new_size <= size) {
-    return elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8) ||
+    const bool has_just_started =
+        resize_count_ < kMaxFreeResizeCount &&
+        elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8);
+    return has_just_started ||
            (must_shrink_now && remaining_time > runtime.get_duration(kMaxUrgentWait)) ||
            should_hedge();
   }
@@ -138,7 +144,7 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   }
   split_checks_.pop_front();
   monitor_.record_task_start(task_started_at_ = context_.runtime.get_time());
-  retry_count_ = 0;
+  retry_count_ = resize_count_ = 0;
   task_time_ = timing.solve_time;
   Solver& solver = solvers_[task.kind()];
   solver.slot_time = timing.solve_time * get_size() / (1 + task.extra_slice_count());

@@ -93,7 +93,9 @@ class Gang {
   std::deque<bool> split_checks_;  // For each submitted task.
   // By kind and solver: the slice from which the next split task is solved twice.
   std::map<std::pair<pb::TaskKind, int>, int> next_check_indexes_;
-  int retry_count_ = 0;  // Of late attempts, since the last result.
+  // Since the last result.
+  int retry_count_ = 0;  // Of late attempts.
+  int resize_count_ = 0;
   Instant task_started_at_{};
   Duration task_time_{};
 };

@@ -41,11 +41,14 @@ std::vector<std::string> list_hedge_nodes(const Membership& membership, const Sl
   std::vector<std::string> names = rank_eligible_nodes(membership, "hedge", {});
   std::erase_if(names, [&](const std::string& name) {
     return !can_solve(membership, name, task.job->problem()) ||
-           std::ranges::count(copies.node_names, name) > 0 ||
-           find_declined_slice(*membership.find(name), task.run->get_id(), task.task.slice_index());
+           std::ranges::count(copies.node_names, name) > 0;
   });
   std::ranges::stable_partition(names, [&](const std::string& name) {
     return ledger.count_free_slots(*membership.find(name)) >= task.get_slot_count();
+  });
+  std::ranges::stable_partition(names, [&](const std::string& name) {
+    return !find_declined_slice(*membership.find(name), task.run->get_id(),
+                                task.task.slice_index());
   });
   names.resize((names.size() + kNodeCountPerHedgeNode - 1) / kNodeCountPerHedgeNode);
   return names;

@@ -275,7 +275,7 @@ pb::Envelope TaskDelegator::grant_solve(TaskId task_id, const pb::Offer& offer,
   const Instant now = context_.runtime.get_time();
   grant.set_queued_time_ms((now - task.submitted_at) / std::chrono::milliseconds(1));
   grants_[grant.grant_id()] = {task_id, thief_name, thief_solve_time_ratio, now, now};
-  scheduler_.set_delegated(task_id, true);
+  if (!is_arithmetic(task.task)) scheduler_.set_delegated(task_id, true);
   return message;
 }
 
