@@ -16,8 +16,6 @@ using Clock = std::chrono::steady_clock;
 using Milliseconds = std::chrono::duration<double, std::milli>;
 using Options = std::map<std::string, int, std::less<>>;
 
-constexpr GangAttemptId kAttemptId = 1;
-
 pb::Job make_job(const Options& options, std::vector<double>& initial_state) {
   pb::Job job;
   job.set_step_cost_us(options.at("step_cost_us"));
@@ -72,18 +70,32 @@ void measure_gang(const Options& options) {
   GangTestNode& leader = nodes.at(0);
   leader.add_blob({reinterpret_cast<const char*>(state.data()), state.size() * sizeof(double)});
   file_thread.start_thread();
-  leader.attempts->start_attempt(/*gang_id=*/1, kAttemptId, job, members);
-  leader.attempts->submit_task(kAttemptId, make_fine_task(0, describe_blob(state)), false);
-  for (int index = 1; index < job.problem().slice_count(); ++index) {
-    leader.attempts->submit_task(kAttemptId, make_chain_task(pb::TASK_KIND_FINE, index, {}), false);
-  }
+  const int slices_per_attempt = std::max(1, options.at("slices_per_attempt"));
+  GangAttemptId attempt_id = 0;
+  // Every second attempt has one member less.
+  const auto start_attempt = [&](int first_index, const pb::Blob& input) {
+    leader.attempts->end_attempt(attempt_id);
+    const bool is_smaller = ++attempt_id % 2 == 0 && members.size() > 1;
+    leader.attempts->start_attempt(/*gang_id=*/1, attempt_id, job,
+                                   {members.begin(), members.end() - (is_smaller ? 1 : 0)});
+    leader.attempts->submit_task(attempt_id, make_fine_task(first_index, input), false);
+    const int slice_count = std::min(slices_per_attempt, job.problem().slice_count() - first_index);
+    for (int index = first_index + 1; index < first_index + slice_count; ++index) {
+      leader.attempts->submit_task(attempt_id, make_chain_task(pb::TASK_KIND_FINE, index, {}),
+                                   false);
+    }
+  };
   auto previous_time = Clock::now();
   for (size_t index = 0; std::cmp_less(index, job.problem().slice_count()); ++index) {
+    if (index % slices_per_attempt == 0) {
+      start_attempt(static_cast<int>(index),
+                    index == 0 ? describe_blob(state) : leader.results.back().outputs(0));
+    }
     while (leader.results.size() <= index && leader.failures.empty()) loop.run_one();
     CHECK(leader.failures.empty(), "the attempt failed: {}", leader.failures[0].message);
     const auto time = Clock::now();
     print_slice(index, time - std::exchange(previous_time, time), leader.timings[index]);
-    leader.store->remove(leader.results[index].outputs(0).digest());
+    if (index > 0) leader.store->remove(leader.results[index - 1].outputs(0).digest());
     boost::asio::post(file_thread.loop, [&leader] { leader.store->collect_garbage(); });
   }
   fmt::print("output_sha256={}\n", format_hex(leader.results.back().outputs(0).digest()));
@@ -103,8 +115,10 @@ bool parse_option(std::string_view argument, Options& options) {
 }  // namespace parareal
 
 int main(int argument_count, char** arguments) {
-  parareal::Options options = {{"node_count", 4},   {"members_per_node", 1},  {"speed_spread", 1},
-                               {"slice_count", 12}, {"steps_per_slice", 390}, {"step_cost_us", 0}};
+  parareal::Options options = {{"node_count", 4},           {"members_per_node", 1},
+                               {"speed_spread", 1},         {"slice_count", 12},
+                               {"steps_per_slice", 390},    {"step_cost_us", 0},
+                               {"slices_per_attempt", 4096}};
   for (const char* argument : std::span(arguments + 1, argument_count - 1)) {
     if (parareal::parse_option(argument, options)) continue;
     fmt::print(stderr, "{} is invalid; expected integer options such as:\n", argument);

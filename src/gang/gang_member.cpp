@@ -2,8 +2,7 @@
 
 #include <sys/prctl.h>
 
-#include <cmath>
-#include <numeric>
+#include <thread>
 
 #include "gang/core/split_checker.h"
 #include "gang/hint_estimation.h"
@@ -23,18 +22,15 @@ constexpr unsigned long kTimerSlackNs = 1000;
 
 // A shorter slice would gain less from a deep halo than the calibration costs.
 constexpr int64_t kMinCalibratedStepCount = 16;
+// Of one member. In shorter steps, wake-ups and jitter take as long as the exchanges themselves.
+constexpr double kMaxShortStepTimeS = 1e-3;
+// A shorter step of the first timed solve may consist mostly of building the model's tables.
+constexpr double kMinColdStepTimeS = 1e-2;
 
 // What a member has measured in its attempts so far.
 struct MemberHistory {
   StepChunker chunker;
   GangHints hints;
-  double work_per_second = 0;
-
-  void record_speed(const pb::TileMeasurement& measurement) {
-    const double sample = measurement.charged_work() / measurement.busy_time_s();
-    if (!std::isfinite(sample) || sample <= 0) return;
-    work_per_second = work_per_second > 0 ? std::midpoint(work_per_second, sample) : sample;
-  }
 };
 
 // Its slice `slice_index` has the first steps of that slice of `problem`.
@@ -101,7 +97,6 @@ class AttemptSolver final : private GangChannel {
     *event.message.mutable_tile_end()->mutable_measurement() = report.measurement();
     send_packet(session_socket_, event);
     RETURN_IF_ERROR(status);
-    if (!command.description.is_probe()) history_.record_speed(report.measurement());
     RETURN_IF_ERROR(attempt_.send_to_coordinator(tag_, control));
     return send_output();
   }
@@ -122,34 +117,58 @@ class AttemptSolver final : private GangChannel {
     auto tiles = parse_tiles(command, model_.get_info().tiling);
     RETURN_IF_ERROR(tiles);
     gang_.emplace(static_cast<GangChannel&>(*this), *std::move(tiles), member_index_);
+    has_own_core_ = std::cmp_less_equal(std::max(2, attempt_.count_members_on_host()),
+                                        std::thread::hardware_concurrency());
     return {};
+  }
+
+  bool has_short_steps() const {
+    return history_.hints.step_time_s < kMaxShortStepTimeS * member_count_;
   }
 
   // Every member with a tile takes the same branch.
   Result<void> choose_hints(const pb::GangControl::Command& command) {
     const GangHints hints = parse_hints(command.hints());
     if (!are_hints_complete(hints) && !command.has_input()) return {};
-    history_.hints = hints;
-    if (are_hints_complete(hints) || command.is_probe() ||
+    const double previous_latency_s = std::exchange(history_.hints, hints).exchange_latency_s;
+    if (command.is_probe() ||
         problem_.step_count() < kMinCalibratedStepCount * problem_.slice_count()) {
       return {};
     }
+    if (!are_hints_complete(hints)) {
+      RETURN_IF_ERROR(calibrate_step_time(command.task()));
+      if (history_.hints.step_time_s < kMinColdStepTimeS * member_count_) {
+        RETURN_IF_ERROR(calibrate_step_time(command.task()));
+      }
+      return calibrate_latency();
+    }
+    if (!has_short_steps()) return {};
+    // The coordinator's latency includes jitter, which grows with the halo depth that it causes.
+    history_.hints.exchange_latency_s = previous_latency_s;
+    return command.has_input() ? calibrate_latency() : Result<void>();
+  }
+
+  Result<void> calibrate_step_time(const pb::Task& task) {
+    std::vector<double> state = state_;
     meter_.start_task();
-    const Result<GangHints> measured_hints = measure_hints(command.task());
+    const Result<double> work =
+        execute_tile_task(model_, make_probe_problem(problem_, task.slice_index()),
+                          make_fine_task(task.slice_index(), {}), *gang_, state);
+    const Result<double> step_time_s =
+        work ? reduce_step_time(gang_->get_interface(), *this, meter_.get_measurement()) : work;
     meter_.finish_task();
-    RETURN_IF_ERROR(measured_hints);
-    history_.hints = *measured_hints;
+    RETURN_IF_ERROR(step_time_s);
+    history_.hints.step_time_s = *step_time_s;
     return {};
   }
 
-  Result<GangHints> measure_hints(pb::Task task) {
-    task.set_kind(pb::TASK_KIND_FINE);
-    task.clear_extra_slice_count();
-    std::vector<double> state = state_;
-    RETURN_IF_ERROR(execute_tile_task(model_, make_probe_problem(problem_, task.slice_index()),
-                                      task, *gang_, state));
-    return calibrate_hints(*this, member_index_, gang_->get_interface().member_count,
-                           meter_.get_measurement());
+  Result<void> calibrate_latency() {
+    meter_.start_task();
+    const Result<double> latency_s = measure_exchange_latency(gang_->get_interface(), *this);
+    meter_.finish_task();
+    RETURN_IF_ERROR(latency_s);
+    history_.hints.exchange_latency_s = *latency_s;
+    return {};
   }
 
   Result<void> solve_tile(const pb::GangControl::Command& command,
@@ -215,7 +234,8 @@ class AttemptSolver final : private GangChannel {
 
   Result<void> receive(int member_index, std::span<std::byte> data) override {
     meter_.start_communication();
-    const Result<ReceivedFrame> frame = attempt_.receive_message(member_index, tag_);
+    const Result<ReceivedFrame> frame =
+        attempt_.receive_message(member_index, tag_, has_own_core_ && has_short_steps());
     meter_.finish_receive();
     RETURN_IF_ERROR(frame);
     if (frame->payload.size() != data.size()) {
@@ -247,6 +267,7 @@ class AttemptSolver final : private GangChannel {
   const int session_socket_;
   const int member_index_ = attempt_.get_member_index();
   const int member_count_ = attempt_.get_member_count();
+  bool has_own_core_ = false;  // The only core of a host is shared with the daemon.
   FrameTag tag_;
   std::optional<TileGang> gang_;  // Absent if `state_` is the whole state.
   std::vector<double> state_;

@@ -22,6 +22,16 @@ void add_sample(double sample, double& average) {
   average = average == 0 ? sample : std::lerp(average, sample, kSampleWeight);
 }
 
+// Returns the members' sum of `dividend` over their sum of `divisor`, or 0 if that is 0.
+Result<double> reduce_ratio(const PararealGang& gang, GangChannel& channel, double dividend,
+                            double divisor) {
+  std::array<int64_t, 2> sums{std::llround(dividend / kFixedPointUnit),
+                              std::llround(divisor / kFixedPointUnit)};
+  RETURN_IF_ERROR(
+      reduce_integers(channel, gang.member_index, gang.member_count, PARAREAL_REDUCE_SUM, sums));
+  return sums[1] > 0 ? static_cast<double>(sums[0]) / static_cast<double>(sums[1]) : 0;
+}
+
 }  // namespace
 
 pb::GangHintValues describe_hints(const GangHints& hints) {
@@ -36,35 +46,24 @@ GangHints parse_hints(const pb::GangHintValues& values) {
   return {values.step_time_s(), values.exchange_latency_s(), values.byte_time_s()};
 }
 
-Result<GangHints> calibrate_hints(GangChannel& channel, int member_index, int member_count,
-                                  const pb::TileMeasurement& probe) {
+Result<double> reduce_step_time(const PararealGang& gang, GangChannel& channel,
+                                const pb::TileMeasurement& probe) {
+  return reduce_ratio(gang, channel, probe.busy_time_s(), probe.charged_work());
+}
+
+Result<double> measure_exchange_latency(const PararealGang& gang, GangChannel& channel) {
   using Clock = std::chrono::steady_clock;
-  std::array<int64_t, 3> sums{};
-  const auto sum_over_members = [&] {
-    return reduce_integers(channel, member_index, member_count, PARAREAL_REDUCE_SUM, sums);
-  };
   std::array<std::chrono::duration<double>, kTimedReductionCount> durations;
   for (auto& duration : durations) {
     const auto start_time = Clock::now();
-    RETURN_IF_ERROR(sum_over_members());
+    RETURN_IF_ERROR(reduce_ratio(gang, channel, 0, 0));
     duration = Clock::now() - start_time;
   }
   // The median omits the first reduction, which opens links and waits for the slowest member.
   std::ranges::sort(durations);
-  const double reduction_time_s = durations[durations.size() / 2].count();
-  std::ranges::transform(std::array{probe.busy_time_s(), probe.charged_work(), reduction_time_s},
-                         sums.begin(),
-                         [](double value) { return std::llround(value / kFixedPointUnit); });
-  RETURN_IF_ERROR(sum_over_members());
-
-  const auto [busy_time, work, reduction_time] = sums;
   // Each round of a reduction is an exchange among up to 2^3 members.
-  const int round_count = (std::bit_width(member_count - 1U) + 2) / 3;
-  GangHints hints;
-  add_sample(static_cast<double>(busy_time) / static_cast<double>(work), hints.step_time_s);
-  add_sample(kFixedPointUnit * static_cast<double>(reduction_time) / (member_count * round_count),
-             hints.exchange_latency_s);
-  return hints;
+  const int round_count = (std::bit_width(gang.member_count - 1U) + 2) / 3;
+  return reduce_ratio(gang, channel, durations[durations.size() / 2].count(), round_count);
 }
 
 void update_hints(std::span<const pb::TileMeasurement> measurements, bool has_opened_links,

@@ -16,10 +16,11 @@ inline bool are_hints_complete(const GangHints& hints) {
   return hints.step_time_s > 0 && hints.exchange_latency_s > 0;
 }
 
-// Collective. Times a few reductions, and returns the same hints on every member. `probe` is this
-// member's measurement of a short fine solve.
-Result<GangHints> calibrate_hints(GangChannel& channel, int member_index, int member_count,
-                                  const pb::TileMeasurement& probe);
+// Both are collective, and return the same seconds on every member. `probe` is this member's
+// measurement of a short fine solve. The latency is timed with a few reductions.
+Result<double> reduce_step_time(const PararealGang& gang, GangChannel& channel,
+                                const pb::TileMeasurement& probe);
+Result<double> measure_exchange_latency(const PararealGang& gang, GangChannel& channel);
 
 // Moves `hints` toward the measurements of one split solve. With `has_opened_links`, the solve's
 // communication time includes handshakes and is ignored.

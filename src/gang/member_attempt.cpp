@@ -1,7 +1,6 @@
 #include "gang/member_attempt.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "common/limits.h"
 
@@ -10,7 +9,10 @@ namespace {
 
 // A model that sends more than a whole state ahead of its receiver is solved unsplit.
 constexpr size_t kMaxQueuedSizeBytes = kMaxBlobSizeBytes;
-constexpr std::chrono::microseconds kSpinTimeout{100};
+
+std::string_view get_host_name(const pb::GangPeer& member) {
+  return std::string_view(member.node_address()).substr(0, member.node_address().rfind(':'));
+}
 
 bool lacks_input(const MemberCommand& command) {
   return command.description.has_input() && command.input.empty();
@@ -24,7 +26,6 @@ MemberAttempt::MemberAttempt(uint64_t attempt_id, pb::GangControl::Roster roster
       roster_(std::move(roster)),
       member_index_(find_member_index(member_id)),
       coordinator_id_(coordinator_id),
-      spin_timeout_(choose_spin_timeout()),
       links_(links) {}
 
 int MemberAttempt::find_member_index(PeerId member_id) const {
@@ -34,15 +35,9 @@ int MemberAttempt::find_member_index(PeerId member_id) const {
   return -1;
 }
 
-// A spin would delay the awaited member if the two shared a core.
-std::chrono::microseconds MemberAttempt::choose_spin_timeout() const {
-  if (member_index_ < 0) return {};
-  const int64_t local_member_count =
-      std::ranges::count(roster_.members(), roster_.members(member_index_).node_address(),
-                         &pb::GangPeer::node_address);
-  return std::cmp_less_equal(local_member_count, std::thread::hardware_concurrency())
-             ? kSpinTimeout
-             : std::chrono::microseconds(0);
+int MemberAttempt::count_members_on_host() const {
+  return static_cast<int>(std::ranges::count(
+      roster_.members(), get_host_name(roster_.members(member_index_)), get_host_name));
 }
 
 void MemberAttempt::report_failure(pb::GangFailureReport::Cause cause, int member_index,
@@ -133,9 +128,9 @@ Result<void> MemberAttempt::send_message(int member_index, const FrameTag& tag,
   return links_.send_frame(member_id, {FrameKind::kMessage, tag, data});
 }
 
-Result<ReceivedFrame> MemberAttempt::receive_message(int member_index, const FrameTag& tag) {
-  Result<ReceivedFrame> frame =
-      links_.receive_frame(get_member_id(member_index), tag, spin_timeout_);
+Result<ReceivedFrame> MemberAttempt::receive_message(int member_index, const FrameTag& tag,
+                                                     bool should_spin) {
+  Result<ReceivedFrame> frame = links_.receive_frame(get_member_id(member_index), tag, should_spin);
   if (frame && (frame->kind != FrameKind::kMessage || frame->tag != tag)) {
     return make_unexpected_frame_error(*frame);
   }

@@ -29,6 +29,8 @@ class MemberAttempt {
   // -1 if the roster lacks this member.
   int get_member_index() const { return member_index_; }
   int get_member_count() const { return roster_.members_size(); }
+  // Those whose nodes have the host name of this member's node.
+  int count_members_on_host() const;
   // Does not block.
   Result<void> send_to_coordinator(const GangFrame& frame);
   Result<void> send_to_coordinator(const FrameTag& tag, const pb::GangControl& control);
@@ -46,13 +48,12 @@ class MemberAttempt {
   Result<void> sleep_for(double duration_s);
   // Does not block.
   Result<void> send_message(int member_index, const FrameTag& tag, std::span<const std::byte> data);
-  Result<ReceivedFrame> receive_message(int member_index, const FrameTag& tag);
+  Result<ReceivedFrame> receive_message(int member_index, const FrameTag& tag, bool should_spin);
   Result<bool> has_message(int member_index, const FrameTag& tag);
 
  private:
   PeerId get_member_id(int member_index) const { return roster_.members(member_index).member_id(); }
   int find_member_index(PeerId member_id) const;
-  std::chrono::microseconds choose_spin_timeout() const;
   // Tells the coordinator of the first failure.
   void report_failure(pb::GangFailureReport::Cause cause, int member_index, const Error& error);
 
@@ -60,7 +61,6 @@ class MemberAttempt {
   const pb::GangControl::Roster roster_;
   const int member_index_;
   const PeerId coordinator_id_;
-  const std::chrono::microseconds spin_timeout_;
   LinkTable& links_;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> has_failed_ = false;

@@ -17,7 +17,7 @@ void TaskMeter::start_task() {
   measurement_.Clear();
   start_time_s_ = get_steady_time_s();
   start_phase(start_time_s_);
-  paid_cost_s_ = last_busy_time_s_ = 0;
+  paid_cost_s_ = 0;
   last_cpu_time_s_ = get_solver_cpu_time_s();
   if (settings_.solve_timeout_s() > 0) deadline_s_ = start_time_s_ + settings_.solve_timeout_s();
 }
@@ -65,11 +65,13 @@ pb::GangControl::Activity TaskMeter::get_activity() const {
 }
 
 void TaskMeter::start_communication() {
+  paid_cost_s_ += take_cpu_time_s();
   communication_start_time_s_ = get_steady_time_s();
   finish_phase(communication_start_time_s_);
 }
 
 void TaskMeter::finish_communication() {
+  take_cpu_time_s();
   const double duration_s = get_steady_time_s() - communication_start_time_s_;
   measurement_.set_communication_time_s(measurement_.communication_time_s() + duration_s);
   deadline_s_ += duration_s;
@@ -90,18 +92,16 @@ void TaskMeter::finish_receive() {
   }
 }
 
-double TaskMeter::take_computation_time_s() {
-  const double busy_time_s = get_busy_time_s();
+double TaskMeter::take_cpu_time_s() {
+  if (settings_.step_cost_s() == 0) return 0;
   const double cpu_time_s = get_solver_cpu_time_s();
-  // The first excludes communication, and the second the time that other processes took.
-  return std::min(busy_time_s - std::exchange(last_busy_time_s_, busy_time_s),
-                  cpu_time_s - std::exchange(last_cpu_time_s_, cpu_time_s));
+  return cpu_time_s - std::exchange(last_cpu_time_s_, cpu_time_s);
 }
 
 Result<void> TaskMeter::charge_work(double work, const SleepFunction& sleep_for) {
   measurement_.set_charged_work(measurement_.charged_work() + work);
   const double cost_s = measurement_.charged_work() * settings_.step_cost_s();
-  if (cost_s > 0) paid_cost_s_ += take_computation_time_s();
+  paid_cost_s_ += take_cpu_time_s();
   if (cost_s <= paid_cost_s_) return sleep_for(0);
   const double remaining_timeout_s = deadline_s_.exchange(kNoDeadline) - get_steady_time_s();
   const Result<double> paid_s =
@@ -109,7 +109,7 @@ Result<void> TaskMeter::charge_work(double work, const SleepFunction& sleep_for)
                           {get_steady_time_s, sleep_for});
   RETURN_IF_ERROR(paid_s);
   // A spin appears in both values.
-  paid_cost_s_ += std::max(*paid_s, take_computation_time_s());
+  paid_cost_s_ += std::max(*paid_s, take_cpu_time_s());
   deadline_s_ = get_steady_time_s() + remaining_timeout_s;
   return {};
 }

@@ -48,8 +48,8 @@ class TaskMeter {
   double get_busy_time_s() const;
   void start_phase(double time_s);
   void finish_phase(double time_s);
-  // Returns the part of the busy time since the last call in which this thread had the CPU.
-  double take_computation_time_s();
+  // Returns the CPU time since the last call, or 0 for a job without artificial cost.
+  double take_cpu_time_s();
 
   const pb::GangMemberSettings settings_;
   std::atomic<double> deadline_s_ = kNoDeadline;
@@ -58,8 +58,6 @@ class TaskMeter {
   double communication_start_time_s_ = 0;
   bool was_sending_ = false;
   double paid_cost_s_ = 0;
-  // The readings of the last take_computation_time_s.
-  double last_busy_time_s_ = 0;
   double last_cpu_time_s_ = 0;
 
   mutable std::mutex mutex_;            // Guards the members below.

@@ -253,6 +253,42 @@ TEST_F(GangAttemptTest, LaterAttemptReplacesOneInProgress) {
   expect_unsplit_results();
 }
 
+TEST_F(GangAttemptTest, GangOfOneGrowsDuringALongUnsplitSolve) {
+  constexpr int kStepCount = 1'000'000;
+  options_.heartbeat_interval = kShortHeartbeatInterval;
+  create_job("slow-unsplit");
+  job_.mutable_problem()->set_step_count(int64_t{kStepCount} * kSliceCount);
+  GangTestNode& node = add_node(1);
+  const auto start_long_solve = [&] {
+    start_attempt();
+    store_expected_state();
+    node.attempts->submit_task(attempt_id_, make_fine_task(0, describe_blob(expected_state_)),
+                               /*must_check_split=*/false);
+  };
+  start_long_solve();
+  ASSERT_TRUE(run_until(
+      [&] { return !node.activities.empty() && node.activities.back().exchange_count > 0; }));
+  add_node(1);
+  start_long_solve();
+  wait_for_process_id(0);
+  EXPECT_THAT(node.results, testing::IsEmpty());
+}
+
+TEST_F(GangAttemptTest, FirstTaskMayBeACoarseSolveOfSeveralSlices) {
+  create_job("split-coarse");
+  job_.mutable_problem()->set_step_count(20 * kSliceCount);  // Enough for a calibration.
+  GangTestNode& node = add_node(2);
+  start_attempt();
+  store_expected_state();
+  pb::Task task = make_chain_task(pb::TASK_KIND_COARSE, 0, {describe_blob(expected_state_)});
+  task.set_extra_slice_count(1);
+  node.attempts->submit_task(attempt_id_, task, /*must_check_split=*/false);
+  const std::span<const double> input = expected_state_;
+  expected_results_ = {execute_task(*model_, job_.problem(), task, std::span(&input, 1)).result};
+  expect_unsplit_results();
+  EXPECT_GT(node.timings.at(0).members.at(1).cost_share, 0);
+}
+
 TEST_F(GangAttemptTest, ResizeOpensNoConnectionTwice) {
   int connection_count = 0;
   for (const int member_count : {0, 1, 1}) {

@@ -15,6 +15,9 @@ constexpr double kCachedCellCount = 30000;
 constexpr double kMemoryTimePerCellS = 0.7e-9;
 // A ring's east and west sides fill one lane of each vector, which only costly cells can afford.
 constexpr double kMinRingCellTimeS = 50 * kLaneTimeS;
+// A lower latency is mostly CPU time, so cheaper cells lose more by two phases than these hide.
+constexpr double kMinOverlappedLatencyS = 1e-3;
+constexpr double kMinOverlappedCellTimeS = 10 * kLaneTimeS;
 constexpr int kMaxSampledTileCount = 32;
 
 }  // namespace
@@ -86,11 +89,13 @@ ExchangeCycle CyclePlanner::choose_cycle(const PararealGang& gang) const {
     add_step_times(gang, convert_to_region(gang.tiles[index * gang.member_count / sample_count]),
                    times);
   }
-  const bool overlaps = std::ranges::min(times.overlapped) <= std::ranges::min(times.sequential);
+  const double cell_time_s = gang.step_time_s / count_wet_cells(bounds_);
+  const bool overlaps = (gang.exchange_latency_s >= kMinOverlappedLatencyS ||
+                         cell_time_s >= kMinOverlappedCellTimeS) &&
+                        std::ranges::min(times.overlapped) <= std::ranges::min(times.sequential);
   const auto& step_times = overlaps ? times.overlapped : times.sequential;
   const int depth = static_cast<int>(std::ranges::min_element(step_times) - step_times.begin()) + 1;
-  return {depth, overlaps,
-          depth == 1 && gang.step_time_s >= kMinRingCellTimeS * count_wet_cells(bounds_)};
+  return {depth, overlaps, depth == 1 && cell_time_s >= kMinRingCellTimeS};
 }
 
 }  // namespace parareal::ocean_heat

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <cstdint>
 #include <span>
 
@@ -28,9 +27,8 @@ class ByteChannel {
   virtual Result<size_t> read_bytes(std::span<std::byte> buffer) = 0;
   // Grows with all input that `read_bytes` has seen, that of a handshake included.
   virtual uint64_t get_received_size() const = 0;
-  // Returns once there is input, or after `timeout`, or at once if input cannot be seen without a
-  // system call. May run concurrently with the other functions.
-  virtual void spin_for_input(std::chrono::microseconds /*timeout*/) const {}
+  // Whether `read_bytes` would make progress. May run concurrently with the other functions.
+  virtual bool has_input() const = 0;
 
   virtual int get_descriptor() const = 0;
 };

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <poll.h>
 #include <sys/wait.h>
 
@@ -109,6 +110,24 @@ TEST_P(ByteChannelTest, BytesWrittenBeforeTheCloseAreReadBeforeTheError) {
   client_ = nullptr;
   EXPECT_EQ(*server_->read_bytes(bytes), bytes.size());
   EXPECT_THAT(server_->read_bytes(bytes).error().message, HasSubstr("closed"));
+}
+
+TEST_P(ByteChannelTest, InputIsVisibleUntilItsLastByteIsRead) {
+  expect_transfer(1);
+  std::array<std::byte, 1> bytes{};
+  ASSERT_EQ(*client_->write_bytes({make_random_bytes(2)}), 2);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(server_->has_input());
+    EXPECT_EQ(*server_->read_bytes(bytes), 1);
+  }
+  EXPECT_FALSE(server_->has_input());
+}
+
+TEST_P(ByteChannelTest, OpensslErrorOfTheModelIsNoFailure) {
+  expect_transfer(1);
+  ERR_raise(ERR_LIB_USER, 1);
+  std::array<std::byte, 1> bytes{};
+  EXPECT_TRUE(server_->read_bytes(bytes));
 }
 
 TEST_P(ByteChannelTest, LinkRejectsAnExcessiveFrameSize) {

@@ -228,16 +228,16 @@ Result<void> LinkTable::send_frame(PeerId peer_id, const GangFrame& frame) {
 }
 
 Result<ReceivedFrame> LinkTable::receive_frame(PeerId peer_id, const FrameTag& tag,
-                                               std::chrono::microseconds spin_timeout) {
+                                               bool should_spin) {
   while (true) {
     std::unique_lock lock(mutex_);
     const Result<Peer*> entry = get_or_connect_peer(peer_id, tag);
     RETURN_IF_ERROR(entry);
     Peer& peer = **entry;
     const std::shared_ptr<ByteChannel> channel = peer.link.get_channel();
-    if (channel && peer.frames.empty() && spin_timeout.count() > 0) {
+    if (channel && peer.frames.empty() && std::exchange(should_spin, false)) {
       lock.unlock();
-      channel->spin_for_input(std::exchange(spin_timeout, {}));
+      spinner_.spin_for_input(*channel);
       continue;
     }
     const Result<bool> has_frame = read_until_frame(peer_id, peer, tag);

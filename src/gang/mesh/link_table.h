@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "gang/mesh/input_spinner.h"
 #include "gang/mesh/link_acceptor.h"
 
 namespace parareal {
@@ -50,7 +51,7 @@ class LinkTable {
   Result<void> send_frame(PeerId peer_id, const GangFrame& frame);
   // For one thread at a time. Waits for a member's next frame, and drops those before `tag`.
   Result<ReceivedFrame> receive_frame(PeerId peer_id, const FrameTag& tag,
-                                      std::chrono::microseconds spin_timeout = {});
+                                      bool should_spin = false);
   // Whether `receive_frame` would return a frame without waiting.
   Result<bool> has_frame(PeerId peer_id, const FrameTag& tag);
 
@@ -112,6 +113,7 @@ class LinkTable {
   SocketPoller& poller_;
   const Handlers handlers_;
   LinkAcceptor acceptor_;
+  InputSpinner spinner_;
   // These eventfds wake the thread in `receive_frame`, and the poller's.
   const FileDescriptor receiver_wakeup_;
   const FileDescriptor poller_wakeup_;

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
-#include <thread>
 
 #include "gang/mesh/session_socket.h"
 
@@ -102,13 +101,7 @@ class SharedMemoryChannel final : public ByteChannel {
     return rings_ ? get_input().read_position.load() : 0;
   }
 
-  void spin_for_input(std::chrono::microseconds timeout) const override {
-    if (!rings_) return;
-    const auto end_time = std::chrono::steady_clock::now() + timeout;
-    while (get_input().get_content().empty() && std::chrono::steady_clock::now() < end_time) {
-      std::this_thread::yield();
-    }
-  }
+  bool has_input() const override { return rings_ && !get_input().get_content().empty(); }
 
   int get_descriptor() const override { return socket_.get(); }
 

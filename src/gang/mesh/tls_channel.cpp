@@ -1,10 +1,13 @@
 #include "gang/mesh/tls_channel.h"
 
 #include <fcntl.h>
+#include <openssl/err.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <atomic>
 #include <system_error>
 
 namespace parareal {
@@ -68,7 +71,10 @@ class TlsChannel final : public ByteChannel {
   // Also advances the handshake.
   Result<size_t> read_bytes(std::span<std::byte> buffer) override {
     size_t size_bytes = 0;
+    // SSL_get_error would report an error that the model has left on this thread.
+    if (ERR_peek_error() != 0) ERR_clear_error();
     const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size_bytes);
+    has_buffered_input_ = status == 1 && SSL_has_pending(session_.get()) == 1;
     switch (SSL_get_error(session_.get(), status)) {
       case SSL_ERROR_NONE:
         return size_bytes;
@@ -86,6 +92,10 @@ class TlsChannel final : public ByteChannel {
 
   uint64_t get_received_size() const override {
     return BIO_number_read(SSL_get_rbio(session_.get()));
+  }
+  bool has_input() const override {
+    pollfd descriptor{socket_.get(), POLLIN, 0};
+    return has_buffered_input_ || poll(&descriptor, 1, /*timeout=*/0) != 0;
   }
   int get_descriptor() const override { return socket_.get(); }
 
@@ -109,6 +119,7 @@ class TlsChannel final : public ByteChannel {
   const FileDescriptor socket_;
   const OpensslPointer<SSL> session_;
   OpensslPointer<BIO> ciphertext_{nullptr, BIO_free_all};  // What the socket has not accepted yet.
+  std::atomic<bool> has_buffered_input_ = false;
 };
 
 }  // namespace

@@ -5,7 +5,9 @@
 //   fault = "none"       or what member 1 does: "error", "hang", "deadlock" or "mismatch",
 //                        which changes a value in a solve of more than two steps;
 //                        "bias" changes every value, equally on any tiles;
-//                        "needs-hints" fails a solve of more than two steps without hints
+//                        "needs-hints" fails a solve of more than two steps without hints;
+//                        "slow-unsplit" makes advance_fine sleep for 10 ms per step;
+//                        "split-coarse" lets the coarse solver be split
 //   pid_directory = ""   where each member writes its process ID, to a file named after its index
 #include <parareal/model.h>
 #include <unistd.h>
@@ -14,6 +16,7 @@
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -47,6 +50,7 @@ int32_t create_model(const PararealConfig* config, PararealModelInfo* info, void
                     info->tiling.shape);
   info->coarse_solver_count = 1;
   info->coarse_solvers[0].name = "half";
+  info->tiling.can_split_coarse_solver[0] = fault == "split-coarse" ? 1 : 0;
   return 0;
 }
 
@@ -59,6 +63,8 @@ int32_t write_initial_state(void* /*instance*/, double* state) {
 
 int32_t advance_fine(void* /*instance*/, double* state, int64_t first_step_index,
                      int64_t step_count) {
+  if (fault == "slow-unsplit")
+    std::this_thread::sleep_for(std::chrono::milliseconds(10 * step_count));
   for (int64_t step = first_step_index; step < first_step_index + step_count; ++step) {
     const std::vector<double> previous(state, state + level_count * kColumnCount);
     compute_step(state, kGridSize, kGridSize, step, [&](int64_t level, int64_t y, int64_t x) {
@@ -93,14 +99,19 @@ int32_t inject_fault(const PararealGang& gang, double* tile_state, int64_t step_
   return fault == "error" ? 1 : 0;
 }
 
-int32_t advance_tile(void* /*instance*/, const PararealGang* gang, int32_t /*solver_index*/,
+int32_t advance_tile(void* /*instance*/, const PararealGang* gang, int32_t solver_index,
                      double* tile_state, int64_t first_step_index, int64_t step_count,
-                     double* /*work*/) {
+                     double* work) {
   const bool is_faulty = gang->member_index == 1 || fault == "deadlock";
   if (is_faulty && inject_fault(*gang, tile_state, step_count) != 0) return 1;
   const PararealTile& tile = gang->tiles[gang->member_index];
   const int64_t height = tile.end[0] - tile.begin[0];
   const int64_t width = tile.end[1] - tile.begin[1];
+  if (solver_index != PARAREAL_FINE_SOLVER_INDEX) {
+    std::for_each_n(tile_state, level_count * height * width, [](double& value) { value /= 2; });
+    *work = 1;
+    return 0;
+  }
   if (fault == "bias") {
     std::for_each_n(tile_state, level_count * height * width, [](double& value) { value += 1; });
   }

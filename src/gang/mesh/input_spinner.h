@@ -1,0 +1,20 @@
+// Waits briefly for a channel without leaving the core, so that the caller's tile stays cached.
+#pragma once
+
+#include <chrono>
+
+#include "gang/mesh/byte_channel.h"
+
+namespace parareal {
+
+class InputSpinner {
+ public:
+  // Returns once `channel` has input, or after a millisecond. Returns at once while other threads
+  // compete for the core.
+  void spin_for_input(const ByteChannel& channel);
+
+ private:
+  std::chrono::steady_clock::time_point resume_time_;
+};
+
+}  // namespace parareal
