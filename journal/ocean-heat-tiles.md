@@ -50,6 +50,48 @@ to 9%. Now only partial vectors take the masked path. Against 0dc9f34 in one pro
 64x64x16, the fine solver takes 0.99 to 1.01 of the time with AVX-512 and AVX2, and 1.03 to 1.04 with
 SSE2. `imex1` takes 0.85 to 1.01. Both have that commit's bits.
 
+### A tile's kernel against the serial one
+
+Tiles took 2.4 times the serial kernel's CPU time in a gang, and we suspected their partial vectors. One
+member with a channel that only copies shows otherwise. In ns per wet cell of the tile, packing and redundant
+cells included, as the minimum of five runs in which the unsplit solver took 0.89:
+
+| Tile | Overlap | k = 1 | 2 | 4 | 8 |
+|---|---|---|---|---|---|
+| 34 x 34 | no | 1.04 | 1.02 | 1.04 | 1.36 |
+| 34 x 34 | yes | 1.50 | 1.45 | 1.45 | 1.67 |
+| 100 x 100 | no | 1.23 | 1.24 | 1.12 | 1.08 |
+| 100 x 100 | yes | 1.49 | 1.33 | 1.20 | 1.19 |
+| 200 x 7 | no | 0.93 | 1.03 | 1.23 | 1.70 |
+
+So the kernel is unchanged, and the planner no longer overlaps cheap cells on a fast network. On 28 members
+of an idle host, tiles aligned to 8 columns gained 0 to 7%. Full-width strips gained nothing at k = 1 and
+took 1.7 times as long at k = 2. Neither was kept.
+
+### Rings
+
+On one-core machines, each saved state takes 100 to 300 ms of some member's core. Overlap hides one step of
+that, and then the whole gang waits. A halo of depth k would hide k steps, at 2% of redundant cells per
+further step in a gang of 9. `tiling/ring_schedule.h` instead lets a tile's inner rings lead or trail its edge.
+With 24 rings, that is about 10 steps of a 66 x 66 tile in each direction, without redundant work. The
+trailing matters because every call must end with a level tile: only a member that has sent its halos early
+leaves its neighbours slack across the end of a slice. Other ring counts were not tried.
+
+`gang_benchmark` with spinning members on an idle 32-core host, 108 ms per step, two runs each. The pauses are
+about three per slice, of 40 ms, by `SIGSTOP` on a random member.
+
+| Milliseconds per slice | 9 members; ideal 4,680 | 16 members; ideal 2,633 |
+|---|---|---|
+| Overlap | 4,813, 4,842 | 2,761, 2,781 |
+| Rings | 4,799, 4,806 | 2,722, 2,736 |
+| Overlap, with pauses | 4,843, 4,886 | 2,804, 2,837 |
+| Rings, with pauses | 4,798, 4,807 | 2,728, 2,739 |
+
+A ring's east and west sides use one lane per vector. That is hidden within the artificial cost, so rings
+are used only above 50 ns per cell. In `sleep` mode they took 26% more CPU time (one run). They also sleep
+more often, and at a host load of 56 their slices were 1% faster to 16% slower. They were not timed on
+one-core machines.
+
 ## The multirate solver
 
 Each deep level used to wait for the one above, which would need 558 exchanges and 165 reductions per

@@ -8,7 +8,7 @@
 namespace parareal::ocean_heat {
 namespace {
 
-// journal/ocean-heat-tiles.md has the measurements behind it.
+// Further rings of a typical tile are too small to add slack; see journal/ocean-heat-tiles.md.
 constexpr int kMaxRingCount = 24;
 // The part of the tile that a member computes between two polls for its halo.
 constexpr double kPollColumnFraction = 0.25;
