@@ -100,6 +100,33 @@ With the limit m instead of m - 1, 4,657 basins differ and 21 of the model's tes
 The first two rows ran at 352641f, which has the same model and scheme. In the second, 9,599 jobs had
 the latency schedule, 10,011 had a positive bound, and in 2,913 the error exceeded 99% of it.
 
+## Third audit: segments, at 4e7b362 and 82b131d
+
+No wrong or uncertified answer was found. Four faults cost time or liveness, and are fixed.
+
+| Checked | Why it holds |
+|---|---|
+| Start states | Acceptance does not know about segments. Every slice compares its iterate's start with the accepted output, by digest or by a measured jump, so a stale iterate, a failed value or a miss can only cause another solve. After a miss, the single sweep may accept a jump inside a segment. |
+| Two streams | The accepted message counts the segment states before it, and the slice solves exactly those before it measures the jump. Their interleaving changes neither bits nor work. |
+| A coarse task over a segment | On four sleeping nodes, with 32 slices in segments of 8, the counted W was 1.2066, split or not. The unsplit run's traced solves took 1.2079 serial solves. |
+| Stored runs | Those of 156272f list, fetch and verify, also with the deleted `coarsened` solver. Their scheme version differs, so no slice is replayed. |
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A slice pushed nothing before its first input message. The last segment gets none, so from its third slice on it waited for the frontier. The in-process executor and the idle-cluster replay have no such rule, and hid it. | Reading, then the simulator | A segment state counts as an input. |
+| A successor could log an accepted message without a state that it had acknowledged and lost, and then demand nothing. | Reading; the stall was not reproduced | Every push has all states. |
+| A sequential slice passed -1 to `views::drop`, which is undefined. | Reading | The index is a counter. |
+| A hedge took a slot of its late gang, whose restart cancelled the hedge, without end or a reported stall. With member 0 hung, 40 of 64 scenarios accepted nothing in 2,000 s. | Seed 453, once the catalog had more segments | Only a result cancels a hedge. All 64 end within 640 s. |
+
+| Search, before and after 6b4f572 | Seeds | Cases | Violations |
+|---|---|---|---|
+| `RandomJobTest`, about 40% with segments | 810081 to 810084 | 48,000 jobs | 0 |
+| `run --in-process` against `serial` at each slice's end: six models, every method, tolerances of 0 and 1e-9 to 10 | | 698 jobs; 350 with a positive bound, 102 with an error above 99% of it | 0 |
+| Simulator, after the hedge's fix and before 6b4f572 | 500 to 6,499 | 6,000 seeds | 0 |
+| Local histories of 120 to 180 s on 7 to 10 nodes, the last at d22d325, now with counted work | 81 to 84 | 490 runs; 168 with `segment_slices`, of which 59 were seen split and 87 had means | 0 |
+
+One further job of the second search was stopped after 90 s: `aquifer`, a separate program, with a sample at every step.
+
 ## Left as it is
 
 Times are simulated from the charged work, on an idle cluster with no overhead. The first two items
