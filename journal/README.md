@@ -18,6 +18,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [middle-level-skipping](middle-level-skipping.md) | Can less work make the night twice as soon as XBraid's? |
 | [latency-schedule](latency-schedule.md) | How does one run finish soonest? |
 | [serial-fallback](serial-fallback.md) | When does a job run serially instead? |
+| [segments](segments.md) | How do fewer jumps shorten the chain, and what does a model that cannot be split get? |
 | [scheme-choice](scheme-choice.md) | Which method does each job get, and how does the single sweep adapt? |
 | [fine-kernel](fine-kernel.md) | How close is the fine step to its roofline? |
 
