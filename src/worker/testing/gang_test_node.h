@@ -6,6 +6,9 @@
 
 namespace parareal {
 
+// With AddressSanitizer, three workers exceed the default limit, which would end the idle ones.
+inline constexpr int64_t kTestPoolSizeBytes = int64_t{4} << 30;
+
 struct GangTestNodeOptions {
   WorkerCommand command;
   std::chrono::microseconds heartbeat_interval = std::chrono::seconds(1);
@@ -17,7 +20,8 @@ class GangTestNode : public TestStore, private Transport {
  public:
   GangTestNode(boost::asio::io_context& event_loop, boost::asio::io_context& file_loop,
                const TestCredentials& credentials, const GangTestNodeOptions& options)
-      : pool(event_loop.get_executor(), *store, {.command = options.command}),
+      : pool(event_loop.get_executor(), *store,
+             {.command = options.command, .max_resident_size_bytes = kTestPoolSizeBytes}),
         tls_context_(credentials.create_context()),
         context_{*tls_context_, *store, {}, make_transport_handlers()},
         transport_(*Transport::create(event_loop, file_loop, {"127.0.0.1", 0}, context_)) {
