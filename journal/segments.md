@@ -59,8 +59,32 @@ still end their nights.
 | Mean W; largest P | 1.99; 0.21 | 2.17; 0.26 | 2.30; 0.31 | 2.26; 0.27 |
 
 In those runs, the middle solver on single slices also competed where it does not save the second fine solve. It
-reached W = 10.7, against 2.5 on segments, and no longer competes there. On 200x200x50, job 701/2 has W = 2.21 and
+reached W = 10.7, and no longer competes there. On 200x200x50, job 701/2 has W = 2.21 and
 P = 0.14. The rule uses no measured defect, and its solvers' predicted defects are rough fits.
+
+## Nights on other seeds
+
+| Mixed night, counted | 801 | 802 | 803 | 804 | 805 |
+|---|---|---|---|---|---|
+| Mean W; largest P | 2.10; 0.19 | 2.12; 0.21 | 2.09; 0.18 | 1.92; 0.17 | 2.31; 0.45 |
+| Lower bound, h | 5.7 | 6.3 | 5.4 | 5.2 | 13.6 |
+
+Job 805/2, a North Atlantic with convection and `dt_s` 86,600, has W = 8.0 against a predicted 4.8, so its segments
+are too long. With `segment_slices = 8` it has W = 10.8 and P = 0.37. The rule was not refitted to it.
+
+Measured once each with `benchmarks/night --grid 32x32x10 --no-splitting --no-zero-tolerance`: 512 processes on 32
+cores, at 5 ms per step in `sleep` mode. Every run passed the check against the serial solve.
+
+| Night | Host | Hours | W | Task overhead, of the slot time |
+|---|---|---|---|---|
+| Mixed 801, with 6 nodes killed | Otherwise idle | 8.12 | 2.10 | 7.3% |
+| Mixed 801; 802 | Shared, at a load above 120 | 11.03; 11.04 | 2.10; 2.12 | 16.0%; 13.5% |
+| Standard 801 | Otherwise idle | 4.96 | 1.26 | 1.7% |
+| Plug-in 801, whose coarse solver allows 15 h | Shared | 18.35 | 2.19 | 2.3% |
+
+The standard night is slower than the 3.45 h measured earlier, and its second last run ended at 4.1 h. The cause is
+not known: the former scheme was not run on that host, and the simulator gives 3.39 h against the former scheme's
+3.44 h, for 10 runs on 128 nodes. One such night uses about 20 cores; two at once made the clusters unreachable.
 
 ## Deletions
 
