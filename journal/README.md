@@ -9,6 +9,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 |---|---|
 | [baseline](baseline.md) | What are the later versions measured against? |
 | [benchmarks](benchmarks.md) | Which runs are behind the published figures, and how was XBraid configured? |
+| [format-2-figures](format-2-figures.md) | What did release 156272f measure, and which targets did it miss? |
 | [realistic-nights](realistic-nights.md) | Which nights does the benchmark draw, and where did they stand at the release? |
 | [certificate-and-window](certificate-and-window.md) | How does a slice iterate and accept? |
 | [coarse-solvers](coarse-solvers.md) | Which coarse solver gives the lowest work ratio? |

@@ -152,3 +152,16 @@ Of 40,000 further seeds at f097313, two fail liveness: 9014512 and 9022225. In b
 on one node, and no other task has timed the run. Every defence but the 15-minute stall timeout scales with a
 measured solve time, and in 9022225 that timeout moves the slice onto the hung node. Seed 7200190 is the same
 gap in the replay of an ended run. None is fixed.
+
+## With the slot ledger and the deadline
+
+All figures are simulated, with segments.
+
+- `parareal-simulate losses --domains D` lost 10% of 512 machines: 100 of 100 nights finished for each of 3, 4, 16 and
+  512 domains. So did 100 of 100 with `--domains 4 --lost-share 0 --lost-domains 1`.
+- `night --nodes 128 --runs 10 --heartbeat-s 5 --seed S` took 2.80 to 2.81 h. With `--broken-link-share 0.01
+  --faulty-node-share 0.01`, seeds 0 to 3 took 2.1, 1.6, 1.9 and 2.1% longer.
+- Of 30,000 new seeds, six found two livelocks. In five, a grant changed every second and restarted a task that had just
+  begun. In one, a task could not return from a hung node to its owner. 567c61b fixes both, and 30,000 further seeds found
+  no stuck run. Two seeds fail other checks. In one, a node hears a single peer that is not its neighbour, and never learns
+  of a deletion. In seed 30908412 of 567c61b, 5 of 14 seed nodes are left, and they refuse `cluster remove`.

@@ -96,3 +96,24 @@ All five passed `verify --serial`.
 - The sequential run's finished tiles took 1.26 times its serial time, on 7 to 58 members. That is more than the
   1.10 measured earlier for a steady gang of 9, partly because that figure is relative to an unsplit solve with its
   overhead.
+
+## The reference night at b7f26ef
+
+With the [slot ledger](execution.md) and [segments](segments.md), seed 2401 took 2,874 s (3.19 h), and 2,652 s with
+`--sequential`. Both ran at the same time as a third cluster of 64 machines. [Performance](../docs/performance.md) has
+the accounting. The seed differs from that above, so this is no like-for-like comparison with a42b4bd.
+
+- **The tail is gone:** 0.5% of the slot time was idle, and the runs ended within 50 s of each other.
+- **Overhead took most of that gain.** Every fine solve now runs on a gang, whose halos go through the tunnels on the
+  members' cores. Task overhead rose from 7.1% to 12.3%. We did not separate that from the load on the machines' hosts.
+- **The full-night estimate is 3.30 h, worse than 3.05 h, and misses the target of 3.0 h.** It uses the rate of saved
+  slices, which lags while more segments are open. We did not measure how much of the figure that explains.
+- **The default is 8.4% slower than sequential gangs, and misses the target of 5%.** Further solver work costs 5.2
+  points, and resizes 4.5 more than in the sequential night. Smaller gangs win back only 4.0. A limit of W = 1.2
+  therefore does not pay on these machines with segments of four slices.
+- Five nodes reported their links to one node as slow for about 10 s. No fault was injected, and we did not find out
+  whether the tunnel was slow.
+
+One AN run alone took 712 s against a floor of 422 s. Its chain stayed only one or two segments ahead, and ended after
+673 s. Late in the run, a coarse task of four slices took 18 s on 14 slots, which is 0.3 of its fine solves' slot time.
+Waits between tasks took 8.4% of the slot time, and waits in exchanges 8.0%.
