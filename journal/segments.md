@@ -86,6 +86,10 @@ The standard night is slower than the 3.45 h measured earlier, and its second la
 not known: the former scheme was not run on that host, and the simulator gives 3.39 h against the former scheme's
 3.44 h, for 10 runs on 128 nodes. One such night uses about 20 cores; two at once made the clusters unreachable.
 
+The earlier 3.45 h came from another command: `benchmarks/night --runs 10 --step-cost-us 25000 --heartbeat-interval-ms 2000
+--no-splitting`. With segments, at 9cbc3ef, it gives 3.43 and 3.44 h for seeds 1 and 801, with W = 1.23 and 15 to 16% of
+the slot time idle. The loss on 512 processes at 5 ms per step remains unexplained.
+
 ## Deletions
 
 | Candidate | Outcome |
