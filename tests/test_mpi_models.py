@@ -29,7 +29,7 @@ int main(int argument_count, char** arguments) {
 }
 """
 MODEL = """
-import pathlib, subprocess, time
+import os, pathlib, subprocess, time
 import numpy as np
 
 class Model:
@@ -53,8 +53,11 @@ class Model:
 STATEMENTS = {
     "ranks": "subprocess.run(command, check=True)",
     "capturing": "subprocess.run(command, check=True, capture_output=True)",
-    "aborting": "subprocess.run(command); import os; os.abort()",
+    "aborting": "subprocess.run(command); os.abort()",
     "reading": "print('progress\\n' * 100000); open(self.directory)",
+    "binding": "subprocess.run(['taskset', '-c', str(min(os.sched_getaffinity(0))), *command])",
+    # Fails if two solves with one TMPDIR overlap.
+    "exclusive": "os.mkdir(path := os.environ['TMPDIR'] + '/x'); time.sleep(0.2); os.rmdir(path)",
     "starting": "time.sleep(0.2)",
 }
 
@@ -104,6 +107,37 @@ def test_ranks_are_unbound_and_leave_nothing_when_cancelled(start_cluster, envir
     cluster.run("cancel", run_id)
     wait_until(lambda: not any(map(is_process_running, pids)))
     wait_until(lambda: not any(path.exists() for path in segment_paths))
+
+
+def test_node_removes_the_models_own_core_binding(start_cluster, environment, tmp_path):
+    cluster = start_cluster(2, "--solve-slots", 2, environment=environment)
+    _, pids = start_ranks(cluster, tmp_path / "ranks", name="binding")
+    thread_ids = [int(path.name) for pid in pids for path in Path(f"/proc/{pid}/task").iterdir()]
+    expected_affinities = [os.sched_getaffinity(0)] * len(thread_ids)
+    wait_until(lambda: list(map(os.sched_getaffinity, thread_ids)) == expected_affinities)
+
+
+def test_ranks_end_when_their_node_is_killed(start_cluster, environment, tmp_path):
+    cluster = start_cluster(1, "--solve-slots", 2, environment=environment)
+    cluster.start_nodes("--nodes", 2)
+    _, pids = start_ranks(cluster, tmp_path / "ranks")
+    cluster.kill_node(0)
+    wait_until(lambda: not any(map(is_process_running, pids)))
+
+
+def test_temporary_cluster_has_the_slots_of_one_solve(environment, tmp_path):
+    (tmp_path / "ranks/end").mkdir(parents=True)
+    job = write_rank_job(tmp_path / "ranks")
+    Client(environment=environment).run("run", job, "--nodes", 2, "--output", tmp_path)
+    assert (tmp_path / "ranks.nc").exists()
+
+
+def test_client_starts_no_more_ranks_than_it_has_cores(start_cluster, environment, tmp_path):
+    cluster = start_cluster(2, "--solve-slots", 2, environment=environment)
+    run_id = cluster.complete_run(write_rank_job(tmp_path / "job", "exclusive", steps=2, slices=2))
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    client = Client(cluster.config_path, environment | {"TMPDIR": tmp_path})
+    client.run("verify", run_id, "--recompute", preexec_fn=lambda: os.sched_setaffinity(0, cores))
 
 
 def test_preemption_stops_and_resumes_every_rank(start_cluster, environment, tmp_path):

@@ -1,6 +1,7 @@
 #include "worker/process_tree.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -15,13 +16,21 @@
 namespace parareal {
 namespace {
 
-// Visits each process before it lists that process's children.
-void visit_descendants(pid_t process_id, const std::function<void(pid_t)>& visit) {
+std::vector<pid_t> list_thread_ids(pid_t process_id) {
+  std::vector<pid_t> thread_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error),
        end;
        !error && thread != end; thread.increment(error)) {
-    std::ifstream children(thread->path() / "children");
+    thread_ids.push_back(std::stoi(thread->path().filename()));
+  }
+  return thread_ids;
+}
+
+// Visits each process before it lists that process's children.
+void visit_descendants(pid_t process_id, const std::function<void(pid_t)>& visit) {
+  for (const pid_t thread_id : list_thread_ids(process_id)) {
+    std::ifstream children(fmt::format("/proc/{}/task/{}/children", process_id, thread_id));
     for (pid_t child_id = 0; children >> child_id;) {
       visit(child_id);
       visit_descendants(child_id, visit);
@@ -57,6 +66,25 @@ void signal_process_tree(pid_t leader_id, int signal_number) {
   visit_descendants(leader_id, add_target);
   if (signal_number != SIGKILL) return;
   for (const pid_t target : targets) kill(target, SIGKILL);
+}
+
+void unbind_descendants(pid_t process_id) {
+  cpu_set_t allowed_cores{};
+  if (sched_getaffinity(process_id, sizeof(allowed_cores), &allowed_cores) != 0) return;
+  std::vector<pid_t> bound_thread_ids;
+  cpu_set_t bound_cores{};
+  visit_descendants(process_id, [&](pid_t descendant_id) {
+    for (const pid_t thread_id : list_thread_ids(descendant_id)) {
+      cpu_set_t cores{};
+      if (sched_getaffinity(thread_id, sizeof(cores), &cores) != 0) continue;
+      if (CPU_EQUAL(&cores, &allowed_cores)) continue;
+      bound_thread_ids.push_back(thread_id);
+      CPU_OR(&bound_cores, &bound_cores, &cores);
+    }
+  });
+  if (CPU_EQUAL(&bound_cores, &allowed_cores)) return;
+  for (const pid_t thread_id : bound_thread_ids)
+    sched_setaffinity(thread_id, sizeof(allowed_cores), &allowed_cores);
 }
 
 ProcessTreeUsage measure_process_tree() {

@@ -11,6 +11,10 @@ namespace parareal {
 // Signals the process group that `leader_id` leads, and all descendants of that process.
 void signal_process_tree(pid_t leader_id, int signal_number);
 
+// Gives every thread of the descendants the CPU affinity of `process_id`, because each launcher
+// binds from the host's first core on. A binding that uses all cores of that affinity is kept.
+void unbind_descendants(pid_t process_id);
+
 // Sums over this process and its descendants.
 struct ProcessTreeUsage {
   double cpu_time_s = 0;        // Includes the programs that have ended and were waited for.

@@ -49,7 +49,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
   worker->wait_for_exit([directories = command.directories, temporary_directory] {
     if (directories != nullptr) directories->request_removal(temporary_directory);
   });
-  worker->watch_for_stop(command.heartbeat_interval, 0);
+  worker->monitor_process(command.heartbeat_interval, 0);
   return worker;
 }
 
@@ -185,7 +185,8 @@ bool WorkerProcess::is_stopped() const {
          status.si_pid != 0;
 }
 
-void WorkerProcess::watch_for_stop(std::chrono::microseconds interval, int stopped_interval_count) {
+void WorkerProcess::monitor_process(std::chrono::microseconds interval,
+                                    int stopped_interval_count) {
   if (stopped_interval_count >= kFailureTimeout.count) {
     exit_error_code_ = ErrorCode::kUnavailable;
     return terminate(
@@ -195,8 +196,9 @@ void WorkerProcess::watch_for_stop(std::chrono::microseconds interval, int stopp
   stop_timer_.async_wait([=, weak_self = weak_from_this()](boost::system::error_code) {
     const auto self = weak_self.lock();
     if (!self || !self->is_running()) return;
+    if (!self->response_handlers_.empty()) unbind_descendants(self->process_id_);
     const bool is_silent = !self->is_suspended_ && self->is_stopped();
-    self->watch_for_stop(interval, is_silent ? stopped_interval_count + 1 : 0);
+    self->monitor_process(interval, is_silent ? stopped_interval_count + 1 : 0);
   });
 }
 

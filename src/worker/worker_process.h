@@ -51,7 +51,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void handle_exit();
   // Returns the wait status.
   int reap_process();
-  void watch_for_stop(std::chrono::microseconds interval, int stopped_interval_count);
+  void monitor_process(std::chrono::microseconds interval, int stopped_interval_count);
   bool is_stopped() const;
   void continue_until_idle();
   void send_signal(int signal_number) const;

@@ -110,12 +110,14 @@ TemporaryCluster::~TemporaryCluster() {
   fs::remove_all(directory_, ignored_error);
 }
 
-Result<fs::path> TemporaryCluster::start(int node_count) {
+Result<fs::path> TemporaryCluster::start(int node_count, int solve_slot_count) {
   std::string path = fs::temp_directory_path() / "parareal-XXXXXX";
   if (mkdtemp(path.data()) == nullptr) return make_errno_error("create", path);
   directory_ = path;
+  NodeSettings settings;
+  settings.solve_slot_count = solve_slot_count;
   const Result<LocalCluster> cluster =
-      start_local_cluster({directory_, node_count, {}, ProcessLifetime::kUntilParentExits});
+      start_local_cluster({directory_, node_count, settings, ProcessLifetime::kUntilParentExits});
   RETURN_IF_ERROR(cluster);
   return cluster->client_config_path;
 }

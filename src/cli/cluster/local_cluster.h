@@ -38,7 +38,7 @@ class TemporaryCluster {
   ~TemporaryCluster();
 
   // Returns the path of the client configuration.
-  Result<std::filesystem::path> start(int node_count);
+  Result<std::filesystem::path> start(int node_count, int solve_slot_count);
 
  private:
   std::filesystem::path directory_;

@@ -54,7 +54,7 @@ struct RunCommand {
   void add_options(Command& command) {
     command.add_required("JOB", job_paths, "Job files")
         .add_number("--nodes", node_count, kMinNodeCount, kMaxNodeCount,
-                    "Nodes of the temporary cluster (default: one per core, up to 32)")
+                    "Nodes of the temporary cluster (default: cores / slots_per_solve, 2 to 32)")
         .add_option("--output", output_directory, "Write NAME.nc for each job into this directory")
         .add_option("--raw", raw_directory, "Write NAME/slice_*.f64 into this directory")
         .add_flag("--in-process", is_in_process,
@@ -79,7 +79,7 @@ struct RunCommand {
     if (is_in_process) return run_in_process(*jobs, *outputs);
 
     TemporaryCluster cluster;
-    if (needs_cluster) RETURN_IF_ERROR(start_cluster(cluster));
+    if (needs_cluster) RETURN_IF_ERROR(start_cluster(cluster, *jobs));
     return run_on_cluster(*jobs, *outputs);
   }
 
@@ -101,12 +101,14 @@ struct RunCommand {
     return outputs;
   }
 
-  Result<void> start_cluster(TemporaryCluster& cluster) {
-    const int count =
-        node_count.value_or(std::clamp(get_core_count(), kMinNodeCount, kMaxDefaultNodeCount));
+  Result<void> start_cluster(TemporaryCluster& cluster, const std::vector<LoadedJob>& jobs) {
+    const int slot_count =
+        std::ranges::max_element(jobs, {}, &LoadedJob::slots_per_solve)->slots_per_solve;
+    const int count = node_count.value_or(
+        std::clamp(get_core_count() / slot_count, kMinNodeCount, kMaxDefaultNodeCount));
     print_note(fmt::format(
         "starting a temporary cluster of {} local nodes, each its own failure domain", count));
-    const Result<fs::path> config_path = cluster.start(count);
+    const Result<fs::path> config_path = cluster.start(count, slot_count);
     RETURN_IF_ERROR(config_path);
     connection.set_config_path(*config_path);
     return {};

@@ -166,11 +166,12 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
   return std::vector{std::move(job)};
 }
 
-Result<void> validate_with_installed_models(const std::vector<LoadedJob>& jobs) {
+Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
     if (is_model_installed(copy)) RETURN_IF_ERROR(create_model(copy));
+    jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};
   };
   return run_in_parallel(static_cast<int>(jobs.size()), choose_thread_count(jobs), validate_job);

@@ -25,6 +25,8 @@ struct LoadedJob {
   // If set, `arrays` may lack the input initial_state, so that an ensemble needs no memory per
   // member.
   std::function<std::vector<double>()> compute_initial_state{};
+  // The job's number or else the model's, once read_job_files has created the model.
+  int slots_per_solve = 1;
 
   const pb::Problem& get_problem() const { return job.problem(); }
   std::shared_ptr<const std::vector<double>> load_input(const pb::ModelInput& input) const;

@@ -107,7 +107,8 @@ int SavedResult::get_thread_count(bool is_solving) const {
     size_bytes = std::max(size_bytes, slice.certificate.diagnostics().size_bytes());
   }
   const int64_t memory_limit = kMaxConcurrentStateBytes / size_bytes;
-  const int64_t useful_count = is_solving ? get_core_count() : kDownloadThreadCount;
+  const int solver_count = get_core_count() / std::max(job_.get_problem().slots_per_solve(), 1);
+  const int64_t useful_count = is_solving ? solver_count : kDownloadThreadCount;
   return options_.parallelism.value_or(
       std::max<int64_t>(1, std::min({useful_count, memory_limit, std::ssize(slices_)})));
 }
