@@ -54,6 +54,8 @@ STATEMENTS = {
     "ranks": "subprocess.run(command, check=True)",
     "capturing": "subprocess.run(command, check=True, capture_output=True)",
     "aborting": "subprocess.run(command); os.abort()",
+    # The backtraces of 200 ranks follow the cause.
+    "tracing": "subprocess.run(command); print('at solver.f90:4\\nat main.f90:9\\n' * 200); 1 / 0",
     "reading": "print('progress\\n' * 100000); open(self.directory)",
     "binding": "subprocess.run(['taskset', '-c', str(min(os.sched_getaffinity(0))), *command])",
     # Fails if two solves with one TMPDIR overlap.
@@ -167,6 +169,7 @@ def test_mpirun_works_in_a_slurm_task(environment, tmp_path):
         ("ranks", "cannot open the namelist"),
         ("capturing", "cannot open the namelist"),
         ("aborting", "cannot open the namelist"),
+        ("tracing", "cannot open the namelist"),
         ("reading", "FileNotFoundError"),
     ],
 )

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <set>
 #include <sstream>
+#include <vector>
 
 namespace parareal {
 namespace {
@@ -48,10 +50,16 @@ bool WorkerOutput::forward_pending_output() {
 
 std::string WorkerOutput::take_message_suffix() {
   forward_pending_output();
-  std::istringstream lines(std::exchange(tail_, {}));
+  std::istringstream tail(std::exchange(tail_, {}));
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(tail, line);) lines.push_back(line);
+  // Every rank prints the same error and backtrace, so only a line's last occurrence is kept.
+  std::set<std::string_view> kept_lines;
   std::string excerpt;
-  for (std::string line; std::getline(lines, line);) {
-    if (is_informative_line(line)) excerpt += (excerpt.empty() ? "" : " | ") + line;
+  for (auto line = lines.rbegin(); line != lines.rend() && excerpt.size() < kMaxExcerptSizeBytes;
+       ++line) {
+    if (is_informative_line(*line) && kept_lines.insert(*line).second)
+      excerpt.insert(0, excerpt.empty() ? *line : *line + " | ");
   }
   keep_last_bytes(excerpt, kMaxExcerptSizeBytes);
   // The format escapes control characters and invalid UTF-8.
