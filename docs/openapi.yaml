@@ -706,7 +706,11 @@ components:
                   kind: { type: string }
                   solver_index: { type: integer }
                   is_chain: { type: boolean }
-                  role: { enum: [task, member, collector] }
+                  role:
+                    enum: [task, member, collector]
+                    description: >
+                      A member is one tile of a gang's solve. A collector is that whole solve, with
+                      its work and digests. It holds no solve slot, so its track number is negative.
                   outcome: { enum: [finished, suspended, cancelled, failed] }
                   work: { type: number }
                   inputs: { $ref: "#/components/schemas/Strings", description: Digest prefixes. }

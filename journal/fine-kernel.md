@@ -75,6 +75,30 @@ search over all coast points and gave 51 to 63 ms. Huge pages gave 47 ms, and ve
 pass and the stream function 40 ms. The initial state stays a formula, and the two state buffers are
 allocated by the first solve.
 
+## The resulting times
+
+`build/bin/ocean_heat_benchmark` measures the CPU time of the default job, 200 x 200 x 50 with
+convection, on one core. The tables give the range of the median over three invocations, on a fully
+loaded AMD EPYC (Zen 5) virtual machine. Solves cover 391 steps, layout conversion included.
+
+| Operation | Time |
+|---|---|
+| Fine step, AVX-512 | 1.5 to 1.8 ns per wet cell |
+| Fine step, AVX2 | 2.1 to 3.1 ns |
+| Fine step, SSE2 | 4.4 to 4.9 ns |
+| Building the basin | 56 to 57 ms |
+| Layout conversion, once per call | 7 ms |
+
+A coarse solver's *charge* is its counted work, which sets its artificial cost. Both columns are
+relative to a fine solve.
+
+| Solver | Charge | CPU time | CPU time / charge |
+|---|---|---|---|
+| `multirate` | 0.073 | 0.19 to 0.23 | 2.6 to 3.1 |
+| `multirate-middle` | 0.157 | 0.37 to 0.42 | 2.4 to 2.7 |
+| `imex1` | 0.089 | 0.15 to 0.16 | 1.6 to 1.8 |
+| `red-black`, with restriction and interpolation | 0.001 | 0.05 | 54 to 60 |
+
 ## Cross-check
 
 Against the prototype on 64x64x16 (ANW for 40,000 steps, DL for 4,000) and on 200x200x50 (AN, 391

@@ -14,6 +14,34 @@ Unmodified MITgcm gave its own bits through an adapter, with these faults.
 Measured once each on a busy 32-core host: one and two concurrent solves of a two-rank test program took 3.5 and 6.8 s
 before, and 3.3 and 3.6 s after. `plan` now gives 4.7 s for that run of 5.3 s, and 17.2 s for a sampled one of 17.8 s.
 
+## A program that binds itself
+
+The environment does not override `mpirun --bind-to core`, or `OMP_PROC_BIND` in a model's own run script. Giving each worker
+its own cores would not help: under `taskset -c 8-15`, Open MPI 4.1 still binds its ranks to cores 0 and 1. A seccomp filter for
+`sched_setaffinity` would forbid setuid container launchers, and was not built. The node instead resets the affinity of a
+busy worker's descendants in every heartbeat interval. It keeps a binding that uses all its cores, which leaves none idle.
+
+Seconds from submission to the end, for runs of two ranks or threads on two local nodes with 16 cores in all, and with
+`OMP_PROC_BIND=true` in the nodes' environment. Each range covers three alternating runs.
+
+| Program | One run | Four runs | One run, with the reset | Four runs, with the reset |
+|---|---|---|---|---|
+| `mpirun` | 3.6 to 3.8 | 3.9 to 4.0 | 3.7 to 4.4 | 3.8 to 4.0 |
+| `mpirun --bind-to core` | 6.2 to 7.7 | over 20 | 3.7 to 4.5 | 3.8 to 4.1 |
+| OpenMP | 0.9 to 1.2 | 1.0 to 1.2 | 0.9 to 1.1 | 1.1 to 1.2 |
+| OpenMP that sets `OMP_PROC_BIND` itself | 0.9 to 1.2 | 6.7 to 17.8 | 0.9 to 1.0 | 1.7 to 1.9 |
+
+Bound ranks left the nodes' cores for two that other programs were using, which slowed even a single run. The last cell shows the
+remaining cost: up to one heartbeat interval for each start of the program.
+
+The client had two faults of this kind. The temporary cluster of `run` had one slot per node, and so refused every MPI job.
+`verify --recompute` and `fetch --every` started one solve per core, whatever its number of ranks.
+
+## Under a real Slurm
+
+With Slurm 22.05, `MpiDefault=pmi2` and two `slurmd` on one host, `night.sbatch` completed a job that calls `mpirun -n 2` and one
+that starts an MPI program directly. The ranks of each solve stayed on their node. 156272f saved no slice of either in 90 s.
+
 ## Why ranks across nodes are not planned
 
 Prototypes ran MITgcm on four one-core nodes of one host, with the serial bits. A small step takes 8.9 ms serially.

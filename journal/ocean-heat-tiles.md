@@ -8,6 +8,19 @@ All timings are CPU time on a 32-core Zen 5 virtual machine with a load of 10 to
 alternately or side by side. *Modeled* times are from `ocean_heat_gang_benchmark`: real solves on threads,
 with a clock that advances by the reported work and by each message's latency and size.
 
+## Modeled speed-ups
+
+`build/bin/ocean_heat_gang_benchmark --solver NAME --members N...` solves 391 steps of the default job
+on threads. The speed-ups below are modeled from its reported work and messages, at 540 ms per step,
+2.8 ms per exchange and 500 MB/s. They omit the CPU time of messages, so they are upper limits.
+
+| Members | 4 | 16 | 64 | 256 | 512 |
+|---|---|---|---|---|---|
+| `fine` | 4.0 | 15.8 | 63 | 166 | 221 |
+| `imex1` | 3.9 | 15.5 | 61 | | |
+| `multirate` | 3.9 | 14.9 | 41 | | |
+| `multirate-middle` | 3.9 | 14.9 | 40 | | |
+
 ## The fine solver
 
 A member builds a basin of its own from a window of the grid's axes, which gives the same coefficients

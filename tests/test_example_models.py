@@ -123,19 +123,16 @@ def test_missing_executable_is_reported_when_the_job_is_read(tmp_path):
     assert "aquifer-solver is missing" in result.stderr
 
 
-@pytest.mark.parametrize(("page", "name"), [("own-model", "decay"), ("splitting-a-model", "plate")])
+@pytest.mark.parametrize(
+    ("page", "name"), [("own-model", "cooling"), ("splitting-a-model", "plate")]
+)
 def test_tutorial_works_as_written(prefix, tmp_path, page, name):
     text = (REPOSITORY / f"docs/{page}.md").read_text()
     blocks = re.findall(r"```(\w+)\n(.*?)```", text, re.DOTALL)
-    file_names = {
-        "c": f"{name}.c",
-        "fortran": f"{name}.f90",
-        "cmake": "CMakeLists.txt",
-        "toml": f"{name}.toml",
-    }
+    shutil.copytree(prefix / "share/parareal/models" / name, tmp_path, dirs_exist_ok=True)
     for language, content in blocks:
-        if language != "sh":
-            (tmp_path / file_names[language]).write_text(content)
+        if language == "toml":
+            (tmp_path / f"{name}.toml").write_text(content)
     script = "".join(content for language, content in blocks if language == "sh")
     environment = {"PREFIX": str(prefix), "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}"}
     subprocess.run(

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -25,10 +26,9 @@ def read_code_blocks(language):
 
 def test_documented_study_plots_monthly_heat_content_of_ten_members(cluster, tmp_path):
     (job,), (commands,) = read_code_blocks("toml"), read_code_blocks("sh")
-    currents_script, plot_script = read_code_blocks("python")
+    shutil.copytree(REPOSITORY / "examples/study", tmp_path, dirs_exist_ok=True)
     (tmp_path / "study.toml").write_text(job.replace("degrees = 1", "degrees = 4"))
-    (tmp_path / "currents.py").write_text(currents_script)
-    (tmp_path / "plot.py").write_text(plot_script + EXPORT_LINES)
+    (tmp_path / "plot.py").write_text((tmp_path / "plot.py").read_text() + EXPORT_LINES)
     environment = os.environ | {
         "PATH": f"{BINARY_DIRECTORY}:{Path(sys.executable).parent}:{os.environ['PATH']}",
         "PARAREAL_CONFIG": str(cluster.config_path),
