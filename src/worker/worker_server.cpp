@@ -160,8 +160,8 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
-    // The built-in model writes no files.
-    if (problem_.model().name() != ocean_heat::get_model().name)
+    // The built-in model writes no files, and a gang's coordinator has no model.
+    if (problem_.has_model() && problem_.model().name() != ocean_heat::get_model().name)
       use_temporary_directories(temporary_directory_);
     const auto model = load_unedited_model(problem_.model(), model_directory_);
     RETURN_IF_ERROR(model);
