@@ -14,6 +14,10 @@ Unmodified MITgcm gave its own bits through an adapter, with these faults.
 Measured once each on a busy 32-core host: one and two concurrent solves of a two-rank test program took 3.5 and 6.8 s
 before, and 3.3 and 3.6 s after. `plan` now gives 4.7 s for that run of 5.3 s, and 17.2 s for a sampled one of 17.8 s.
 
+That fit still stopped after 20 s, however little the steps had added to a call. With a simulated start of 12 s that varies by
+10%, it gave 0 to 16 times a step of 10 ms. It now continues until the steps take 35% of the start-up time. If the node's 30 s
+end first, `plan` predicts nothing. A longer timeout was rejected, because a sample runs beside the node's solves.
+
 ## A program that binds itself
 
 The environment does not override `mpirun --bind-to core`, or `OMP_PROC_BIND` in a model's own run script. Giving each worker

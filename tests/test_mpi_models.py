@@ -98,13 +98,18 @@ def is_stopped(pid):
     return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
+def list_shared_memory_paths(pid):
+    mappings = Path(f"/proc/{pid}/maps").read_text().split()
+    paths = [Path(word) for word in mappings if word.startswith("/dev/shm/")]
+    assert paths
+    return paths
+
+
 def test_ranks_are_unbound_and_leave_nothing_when_cancelled(start_cluster, environment, tmp_path):
     cluster = start_cluster(2, "--solve-slots", 2, environment=environment)
     run_id, pids = start_ranks(cluster, tmp_path / "ranks")
     assert [os.sched_getaffinity(pid) for pid in pids] == [os.sched_getaffinity(0)] * 2
-    mappings = Path(f"/proc/{pids[0]}/maps").read_text().split()
-    segment_paths = [Path(word) for word in mappings if word.startswith("/dev/shm/")]
-    assert segment_paths
+    segment_paths = list_shared_memory_paths(pids[0])
 
     cluster.run("cancel", run_id)
     wait_until(lambda: not any(map(is_process_running, pids)))
@@ -123,8 +128,11 @@ def test_ranks_end_when_their_node_is_killed(start_cluster, environment, tmp_pat
     cluster = start_cluster(1, "--solve-slots", 2, environment=environment)
     cluster.start_nodes("--nodes", 2)
     _, pids = start_ranks(cluster, tmp_path / "ranks")
+    segment_paths = list_shared_memory_paths(pids[0])
     cluster.kill_node(0)
     wait_until(lambda: not any(map(is_process_running, pids)))
+    cluster.start_nodes()
+    assert not any(path.exists() for path in segment_paths)
 
 
 def test_temporary_cluster_has_the_slots_of_one_solve(environment, tmp_path):

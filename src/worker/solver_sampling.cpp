@@ -19,6 +19,8 @@ constexpr double kMaxCoarseSampleTimeS = 0.1;
 // Two thirds of the time that the node allows for a sample.
 constexpr double kMaxTotalSampleTimeS = 20;
 constexpr double kMaxStepTimeDeviation = 0.15;
+// Below this ratio of the steps' time to the start-up time, the latter's noise dominates the fit.
+constexpr double kMinStepWeight = 0.35;
 constexpr double kMaxGrowthFactor = 8;
 constexpr double kMinStepTimeS = 1e-12;
 
@@ -96,8 +98,10 @@ Result<CallCost> fit_call_cost(const std::function<Result<double>(int64_t)>& tim
         (last.time_s - shortest.time_s) / std::max(kMinSampleTimeS, shortest.time_s);
     const double growth_factor = 2 / std::clamp(weight, 2 / kMaxGrowthFactor, 1.0);
     const double next_time_s = shortest.time_s + growth_factor * (last.time_s - shortest.time_s);
+    // Otherwise the calls continue until the node's timeout, which is better than a wrong estimate.
+    const bool is_usable = weight >= kMinStepWeight || step_count == max_step_count;
     if (is_repeated || weight >= (is_confirmed ? 1 : kMaxGrowthFactor) ||
-        (timings.size() > 1 && total_time_s + next_time_s > kMaxTotalSampleTimeS)) {
+        (is_usable && total_time_s + next_time_s > kMaxTotalSampleTimeS)) {
       step_s = std::min(step_s, last.time_s / last.step_count);
       return CallCost{std::max(shortest.time_s - shortest.step_count * step_s, 0.0),
                       std::max(step_s, kMinStepTimeS)};

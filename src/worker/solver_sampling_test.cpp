@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 #include <thread>
 
@@ -58,6 +59,22 @@ TEST(SolverSamplingTest, NoisyStartsGiveTheStepTimeWithinTheTimeout) {
         ASSERT_NEAR(fit_call_cost(time_call, 100000)->step_s / step_s, 1, 0.35) << startup_s;
         ASSERT_LT(total_time_s, 30);
       }
+    }
+  }
+}
+
+TEST(SolverSamplingTest, StepTimeIsNotFittedToTheNoiseOfLongStarts) {
+  std::mt19937 generator(1);
+  std::uniform_real_distribution<double> noise(1, 1.1);
+  for (const double startup_s : {5.0, 12.0}) {
+    for (const double step_s : {1e-3, 0.01, 0.3}) {
+      const auto time_call = [&](int64_t step_count) {
+        return noise(generator) * startup_s + step_s * step_count;
+      };
+      std::vector<double> ratios(100);
+      for (double& ratio : ratios) ratio = fit_call_cost(time_call, 100000)->step_s / step_s;
+      EXPECT_GT(std::ranges::min(ratios), 0.6) << startup_s << " s + " << step_s << " s per step";
+      EXPECT_LT(std::ranges::max(ratios), 1.4) << startup_s << " s + " << step_s << " s per step";
     }
   }
 }
