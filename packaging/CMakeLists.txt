@@ -1,7 +1,8 @@
 # The installation layout, and the Debian package and tarball that scripts/package makes of it. The
 # programs find each other and lib/parareal/models relative to their own location.
 add_custom_target(installed_targets)
-add_dependencies(installed_targets parareal parareald aquifer cooling lorenz96 plume soil-heat)
+add_dependencies(installed_targets parareal parareald aquifer cooling lorenz96 plate plume
+                 soil-heat)
 install(TARGETS parareal parareald DESTINATION bin)
 install(FILES systemd/parareald.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME parareal.conf)
