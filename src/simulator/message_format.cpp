@@ -56,6 +56,12 @@ class MessageFormatter {
     return text;
   }
 
+  std::string get_body_name(int field_number) const {
+    const protobuf::FieldDescriptor* field =
+        pool_.FindMessageTypeByName("parareal.pb.Envelope")->FindFieldByNumber(field_number);
+    return field ? std::string(field->name()) : "empty";
+  }
+
  private:
   protobuf::DescriptorPool pool_;
   protobuf::DynamicMessageFactory factory_;
@@ -76,5 +82,7 @@ std::string format_message(const google::protobuf::MessageLite& message) {
 std::string format_peer_message(const std::string& bytes) {
   return get_formatter().format("parareal.pb.Envelope", bytes);
 }
+
+std::string get_body_name(int field_number) { return get_formatter().get_body_name(field_number); }
 
 }  // namespace parareal::simulator

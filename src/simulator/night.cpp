@@ -53,6 +53,11 @@ class Night {
     cluster_.wait_until_formed();
     inject_lasting_faults();
     start_time_ = loop_.get_time();
+    if (options_.should_measure_traffic) {
+      cluster_.get_network().set_observer([this](const NetworkMessage& message) {
+        traffic_meter_.record_message(message, loop_.get_time());
+      });
+    }
     for (size_t index = 0; index < jobs_.size(); ++index) schedule_submission(index);
     loop_.schedule(from_seconds(options_.event_time_s), [this] { inject_faults(); });
     wait_for_runs();
@@ -72,6 +77,7 @@ class Night {
     ClusterOptions options{.seed = options_.seed, .log_file = options_.log_file};
     options.heartbeat_interval = from_seconds(options_.heartbeat_interval_s);
     options.network.latency = from_seconds(options_.latency_ms * 1e-3);
+    options.network.max_link_setup_delay = from_seconds(options_.link_setup_s);
     options.network.jitter = options.network.latency / 2;
     options.network.blob_byte_duration_s = size_scale_ * 8 / (options_.link_mbit_s * 1e6);
     return options;
@@ -236,6 +242,7 @@ class Night {
       }
     }
     result_.network = cluster_.get_network().get_statistics();
+    result_.traffic = traffic_meter_.summarize_traffic(get_elapsed_s());
     result_.event_count = loop_.get_event_count();
   }
 
@@ -251,6 +258,7 @@ class Night {
   std::vector<pb::RunStatus> statuses_{jobs_.size()};
   std::vector<double> work_samples_s_;
   std::vector<double> forecast_samples_s_;
+  TrafficMeter traffic_meter_{options_.node_count};
   NightResult result_;
 };
 

@@ -9,6 +9,7 @@
 #include "common/result.h"
 #include "protocol/node.h"
 #include "simulator/simulated_network.h"
+#include "simulator/traffic_meter.h"
 
 namespace parareal::simulator {
 
@@ -45,6 +46,7 @@ struct NightOptions {
   double state_size_mb = 16;
   double link_mbit_s = 1000;
   double latency_ms = 0.2;
+  double link_setup_s = 0;  // As NetworkConditions::max_link_setup_delay.
   double sync_duration_ms = 40;
   // For each state that is sent, received or written by a task.
   double state_cpu_cost_ms = 15;
@@ -61,6 +63,7 @@ struct NightOptions {
   std::string cache_directory = "build/night-recordings";
   int thread_count = 1;
   std::FILE* log_file = nullptr;
+  bool should_measure_traffic = false;
 };
 
 struct NightRun {
@@ -85,6 +88,7 @@ struct NightResult {
   double peak_stored_state_count = 0;
   NodeStatistics statistics;  // The totals of the surviving nodes.
   NetworkStatistics network;
+  TrafficSummary traffic;  // Empty without should_measure_traffic.
   int64_t event_count = 0;
 };
 

@@ -33,6 +33,18 @@ int run_replay_command(uint64_t seed) {
   return result.violation ? 1 : 0;
 }
 
+void print_traffic(const TrafficSummary& traffic) {
+  fmt::print("{:<24}{:>10}{:>10}{:>16}\n", "per node and second", "messages", "bytes",
+             "to idle peers");
+  for (const auto& [name, rate] : traffic.rates_by_body_name) {
+    fmt::print("{:<24}{:>10.3f}{:>10.0f}{:>16.3f}\n", name, rate.message_count, rate.size_bytes,
+               rate.idle_link_message_count);
+  }
+  fmt::print("busiest sender: {:.1f} messages per second\n", traffic.max_message_rate);
+  fmt::print("peers per node in {:.0f} s: mean {:.1f}, largest {}\n", to_seconds(kLinkIdleTimeout),
+             traffic.mean_peer_count, traffic.max_peer_count);
+}
+
 int run_night_command(const NightOptions& options) {
   const Result<NightResult> night = run_night(options);
   if (!night) {
@@ -58,6 +70,7 @@ int run_night_command(const NightOptions& options) {
   fmt::print("{} messages of {} MB, {} blob transfers, {} events\n", night->network.message_count,
              night->network.message_bytes / 1'000'000, night->network.blob_count,
              night->event_count);
+  if (options.should_measure_traffic) print_traffic(night->traffic);
   fmt::print("peak storage {:.1f} states per slice\n", night->peak_stored_state_count);
   fmt::print("makespan {:.3f} h, W {:.3f}, utilization {:.3f}, busy {:.3f}\n",
              night->makespan_s / kHourS, night->work_ratio, night->utilization, night->busy_share);
@@ -124,6 +137,7 @@ void add_night_cluster_options(CLI::App& command, NightOptions& options) {
   add_quantity("--state-mb", options.state_size_mb, "The size that transfers assume");
   add_quantity("--link-mbit-s", options.link_mbit_s, "")->check(CLI::PositiveNumber);
   add_quantity("--latency-ms", options.latency_ms, "One way");
+  add_quantity("--link-setup-s", options.link_setup_s, "The longest delay after 30 s of silence");
   add_quantity("--sync-ms", options.sync_duration_ms, "The longest fsync");
   add_quantity("--state-cpu-ms", options.state_cpu_cost_ms, "Per state sent, received or written");
   add_quantity("--exchange-ms", options.exchange_ms, "Per step of a gang, beyond the latency");
@@ -132,6 +146,7 @@ void add_night_cluster_options(CLI::App& command, NightOptions& options) {
   add_quantity("--space-cost-ratio", options.space_cost_ratio, "Costliest / cheapest column");
   add_quantity("--time-cost-ratio", options.time_cost_ratio, "Costliest / cheapest slice");
   add_quantity("--create-s", options.create_s, "Time to create a model");
+  command.add_flag("--traffic", options.should_measure_traffic, "Count the messages by kind");
   command.add_flag_callback(
       "--log", [&options] { options.log_file = stdout; }, "Print every event");
 }

@@ -1,5 +1,6 @@
 #include "simulator/simulated_network.h"
 
+#include "protocol/core/hashing.h"
 #include "protocol/wire.pb.h"
 #include "simulator/message_format.h"
 
@@ -26,13 +27,14 @@ void SimulatedNetwork::send_message(int source_index, const std::string& address
   const int destination_index = find_endpoint_index(source_index, address);
   loop_.require(bytes.size() <= kMaxMessageSizeBytes, "environment: message of {} bytes exceeds {}",
                 bytes.size(), kMaxMessageSizeBytes);
-  loop_.extend_fingerprint(std::hash<std::string>()(bytes));
+  loop_.extend_fingerprint(compute_hash(bytes));
   ++statistics_.message_count;
   statistics_.message_bytes += std::ssize(bytes);
   Random& random = is_bulk_probe ? bulk_probe_random_ : loop_.get_random();
   const LinkFault fault = get_link_fault(source_index, destination_index);
   const bool is_dropped = is_bulk_probe ? fault.drops_blobs : fault.drops_messages;
-  const Duration fault_delay = is_bulk_probe ? fault.blob_delay : fault.message_delay;
+  const Duration fault_delay = (is_bulk_probe ? fault.blob_delay : fault.message_delay) +
+                               use_tunnel(source_index, destination_index);
   if (random.draw_boolean(conditions_.loss_probability) || is_dropped) {
     if (loop_.is_logging()) {
       loop_.log("{} -> {} LOST {}", links_[source_index].address, address,
@@ -79,8 +81,8 @@ Duration SimulatedNetwork::send_blob(int source_index, const std::string& addres
     end_time = std::max(end_time, *free_time);
   }
   const LinkFault fault = get_link_fault(source_index, destination_index);
-  const Duration duration =
-      end_time - loop_.get_time() + draw_delay(loop_.get_random()) + fault.blob_delay;
+  const Duration duration = end_time - loop_.get_time() + draw_delay(loop_.get_random()) +
+                            fault.blob_delay + use_tunnel(source_index, destination_index);
   loop_.schedule(duration, [=, this, is_sender_alive = std::move(is_sender_alive)] {
     const bool is_lost = !is_sender_alive() || fault.drops_blobs ||
                          blocked_directions_.contains({source_index, destination_index}) ||
@@ -135,6 +137,18 @@ Duration SimulatedNetwork::draw_delay(Random& random) const {
     delay += random.draw_skewed_duration(conditions_.max_stall, 6);
   }
   return delay;
+}
+
+Duration SimulatedNetwork::use_tunnel(int source_index, int destination_index) {
+  if (conditions_.max_link_setup_delay == Duration(0)) return Duration(0);
+  const Instant now = loop_.get_time();
+  Tunnel& tunnel = links_[source_index].tunnels[destination_index];
+  if (now >= tunnel.expiry_time) {
+    tunnel.ready_time =
+        now + loop_.get_random().draw_duration(Duration(0), conditions_.max_link_setup_delay);
+  }
+  tunnel.expiry_time = now + kLinkIdleTimeout;
+  return std::max(tunnel.ready_time - now, Duration(0));
 }
 
 }  // namespace parareal::simulator

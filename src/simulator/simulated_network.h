@@ -17,6 +17,8 @@ class NetworkEndpoint {
   virtual void receive_blob(const pb::Blob& blob) = 0;
 };
 
+inline constexpr Duration kLinkIdleTimeout = std::chrono::seconds(30);
+
 struct NetworkConditions {
   Duration latency = std::chrono::microseconds(200);
   // Each message is delayed further by up to this much, which reorders messages.
@@ -28,6 +30,9 @@ struct NetworkConditions {
   Duration max_stall{0};
   // The time for which one byte of a blob occupies the sender's and the receiver's link.
   double blob_byte_duration_s = 1 / 125e6;
+  // An overlay network sets up its tunnels on demand: a direction that has carried nothing for
+  // kLinkIdleTimeout holds its traffic for up to this long.
+  Duration max_link_setup_delay{0};
 };
 
 // Of one direction between two nodes. The default is a healthy link.
@@ -92,16 +97,23 @@ class SimulatedNetwork {
   const NetworkStatistics& get_statistics() const { return statistics_; }
 
  private:
+  struct Tunnel {
+    Instant ready_time;
+    Instant expiry_time;
+  };
   struct Link {
     std::string address;
     NetworkEndpoint* endpoint;
     Instant egress_free_time{0};
     Instant ingress_free_time{0};
+    std::unordered_map<int, Tunnel> tunnels{};  // By destination index.
   };
 
   int find_endpoint_index(int source_index, const std::string& address);
   LinkFault get_link_fault(int source_index, int destination_index) const;
   Duration draw_delay(Random& random) const;
+  // Returns the time until the direction is set up.
+  Duration use_tunnel(int source_index, int destination_index);
 
   EventLoop& loop_;
   NetworkConditions conditions_;

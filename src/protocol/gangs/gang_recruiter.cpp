@@ -183,10 +183,10 @@ std::vector<std::string> GangRecruiter::list_candidates(int size, bool must_avoi
   // Gangs that recruit at the same time prefer different nodes.
   const uint64_t seed = compute_hash(key_.run_id) + key_.end_index;
   std::vector<std::tuple<double, bool, int, bool, uint64_t, std::string>> slots;
-  for (const pb::Member* node : context_.membership.get_roster()) {
+  for (const pb::Member* node : ledger_.list_free_nodes(own_demand)) {
     const std::string& name = node->name();
     const int free_count = ledger_.count_free_slots(*node, own_demand);
-    if (free_count <= 0 || is_avoided(name, must_avoid_failures) || !is_usable(name, size) ||
+    if (is_avoided(name, must_avoid_failures) || !is_usable(name, size) ||
         context_.late_nodes.contains(name) || has_broken_link(*node)) {
       continue;
     }

@@ -104,7 +104,7 @@ bool SlotLeaseTable::can_run_elsewhere(const ScheduledTask& task) const {
   // The ledger may name a slot that never takes the task.
   if (!task.can_move() || waiting_time > get_stall_timeout(context_.runtime, *task.run))
     return false;
-  return std::ranges::any_of(membership.get_roster(), [&](const pb::Member* node) {
+  return std::ranges::any_of(ledger_.list_free_nodes(), [&](const pb::Member* node) {
     return node != &membership.get_self() &&
            ledger_.count_free_slots(*node) >= task.get_slot_count() &&
            can_solve(membership, node->name(), task.job->problem());

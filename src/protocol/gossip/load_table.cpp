@@ -8,7 +8,7 @@
 namespace parareal {
 namespace {
 
-constexpr size_t kRandomSampleCount = 6;
+constexpr size_t kRandomSampleCount = 2;
 // For one heartbeat interval, a rumor is in one of this many heartbeats: about 5 of 16.
 constexpr size_t kRumorStride = 3;
 constexpr size_t kMaxRumorCount = 192;

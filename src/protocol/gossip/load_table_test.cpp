@@ -68,7 +68,7 @@ TEST_P(LoadTableTest, ChangedLoadsReachTheClusterWithinSixHeartbeats) {
   EXPECT_LE(stale_count, kBusyNodeCount * tables_.size() / 100);
 }
 
-// With 96 nodes, one round of 16 heartbeats carries exactly as many random samples as nodes.
+// With 32 nodes, one round of 16 heartbeats carries exactly as many random samples as nodes.
 INSTANTIATE_TEST_SUITE_P(NodeCounts, LoadTableTest, testing::Values(32, 96, 512));
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace {
 constexpr Intervals kSettlingTime{1};
 constexpr Intervals kMaxChoiceAge{10};
 constexpr size_t kSmallNeighbourCount = 8;
+// A broadcast follows every third offset of the ring, in one direction: 25 hops among 512 nodes.
+constexpr size_t kBroadcastOffsetStride = 3;
 // A neighbour is late once its heartbeat is overdue by all of the following. The delays of the
 // operating system and of TCP do not scale with the heartbeat interval.
 constexpr Intervals kMinLateIntervals{0.5};
@@ -33,6 +35,10 @@ std::vector<std::string> Neighbours::get_live_names() const {
   std::vector<std::string> names = get_names();
   std::erase_if(names, [&](const auto& name) { return !context_.membership.is_alive(name); });
   return names;
+}
+
+std::vector<std::string> Neighbours::get_broadcast_names() const {
+  return broadcast_names_.empty() ? get_live_names() : broadcast_names_;
 }
 
 void Neighbours::record_contact(const std::string& name) {
@@ -87,7 +93,10 @@ void Neighbours::choose_neighbours() {
   const Members ring = order_ring(context_.membership.get_roster());
   const size_t own_index = std::ranges::find(ring, &context_.membership.get_self()) - ring.begin();
   std::map<std::string, Instant> chosen;
-  for (const size_t offset : get_neighbour_offsets(ring.size())) {
+  broadcast_names_.clear();
+  for (size_t offset_index = 0; const size_t offset : get_neighbour_offsets(ring.size())) {
+    const bool is_broadcast_offset =
+        offset_index++ % kBroadcastOffsetStride == 0 && ring.size() > kMaxFullMeshSize;
     for (const size_t direction : {size_t{1}, ring.size() - 1}) {
       // The neighbour itself, and behind a dead one the next live node.
       for (size_t distance = offset; distance < ring.size(); ++distance) {
@@ -96,7 +105,9 @@ void Neighbours::choose_neighbours() {
         if (is_alive || distance == offset) {
           chosen[name] = contains(name) ? last_contact_times_[name] : context_.runtime.get_time();
         }
-        if (is_alive) break;
+        if (!is_alive) continue;
+        if (is_broadcast_offset && direction == 1) broadcast_names_.push_back(name);
+        break;
       }
     }
   }

@@ -16,6 +16,9 @@ class Neighbours {
   // Includes dead neighbours, so that a healed partition is noticed.
   std::vector<std::string> get_names() const;
   std::vector<std::string> get_live_names() const;
+  // A message reaches the cluster if every node forwards it to these. In a large cluster they are
+  // three, so a node that misses all three copies needs another source.
+  std::vector<std::string> get_broadcast_names() const;
   bool contains(const std::string& name) const { return last_contact_times_.contains(name); }
 
   // Whether the neighbours were chosen from the present roster.
@@ -32,6 +35,7 @@ class Neighbours {
 
   NodeContext& context_;
   std::map<std::string, Instant> last_contact_times_;
+  std::vector<std::string> broadcast_names_;  // Empty in a full mesh.
   // A decaying maximum of the time by which any neighbour's heartbeat was overdue.
   Duration heartbeat_delay_{};
   uint64_t chosen_view_version_ = 0;

@@ -12,6 +12,9 @@ constexpr char kAnsweredCaughtUp = 2;
 
 // While too many members are down for the handover to end.
 constexpr Intervals kStalledRetryPeriod{5};
+// From this size on, settlement is checked at each tick. A check per reply would dominate the
+// start.
+constexpr size_t kLargeRosterSize = 64;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ void RosterHandover::handle_tick() {
   follow_roster();
   if (!context_.runtime.has_elapsed(progress_time_, kCallTimeout) ||
       context_.runtime.restart_if_elapsed(last_retry_time_, kStalledRetryPeriod)) {
+    if (roster_.size() >= kLargeRosterSize) check_settlement();
     query_members(/*should_repeat=*/!context_.settled_roster.is_current());
     check_catch_up();
   }
@@ -132,7 +136,7 @@ void RosterHandover::handle_reply(const pb::Envelope& reply) {
   }
   if (!has_new_answer) return;
   progress_time_ = context_.runtime.get_time();
-  check_settlement();
+  if (roster_.size() < kLargeRosterSize) check_settlement();
 }
 
 void RosterHandover::check_settlement() {

@@ -8,9 +8,11 @@
 
 namespace parareal {
 
+inline bool is_chain(const pb::SlotDemand& demand) { return demand.role().end_index() == 0; }
+
 // Whether the entry belongs to a segment's gang that has a task.
 inline bool is_active_segment(const pb::SlotDemand& demand) {
-  return demand.role().end_index() > 0 && demand.max_gang_size() > 0;
+  return !is_chain(demand) && demand.max_gang_size() > 0;
 }
 
 // `demands` is not empty, and is in the order of GangKey.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 #include "common/limits.h"
@@ -41,8 +42,13 @@ auto get_order(const pb::SlotDemand& demand) {
 
 }  // namespace
 
-uint32_t compute_short_hash(const std::string& name) {
-  return static_cast<uint32_t>(compute_hash(name));
+template <typename Function>
+void SlotLedger::RunEntries::visit_grants(Function visit) const {
+  auto segment_count = grants.segment_slot_counts.begin();
+  for (const auto& [range, entry] : entries) {
+    const int chain_count = is_chain(entry.demand) ? grants.chain_slot_count : 0;
+    visit(entry.demand, is_active_segment(entry.demand) ? *segment_count++ : chain_count);
+  }
 }
 
 SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
@@ -59,15 +65,17 @@ SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
 }
 
 const pb::SlotDemand* SlotLedger::find(const GangKey& key) const {
-  const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : &entry->second.demand;
+  const auto run = runs_.find(key.run_id);
+  if (run == runs_.end()) return nullptr;
+  const auto entry = run->second.entries.find({key.begin_index, key.end_index});
+  return entry == run->second.entries.end() ? nullptr : &entry->second.demand;
 }
 
 std::vector<const pb::SlotDemand*> SlotLedger::list_demands(const std::string& run_id) const {
   std::vector<const pb::SlotDemand*> demands;
-  for (auto entry = entries_.lower_bound(GangKey(run_id));
-       entry != entries_.end() && entry->first.run_id == run_id; ++entry) {
-    demands.push_back(&entry->second.demand);
+  if (const auto run = runs_.find(run_id); run != runs_.end()) {
+    demands.reserve(run->second.entries.size());
+    for (const auto& [range, entry] : run->second.entries) demands.push_back(&entry.demand);
   }
   return demands;
 }
@@ -82,111 +90,119 @@ void SlotLedger::merge(const pb::SlotDemand& demand, bool is_urgent) {
   const GangKey key(demand.run_id(), demand.role());
   const pb::SlotDemand* known = find(key);
   if ((known && get_order(demand) <= get_order(*known)) || is_obsolete(key)) return;
-  if (known) count_members(*known, -1);
-  count_members(demand, 1);
-  Entry& entry = entries_[key];
+  if (known) count_entry(*known, -1);
+  count_entry(demand, 1);
+  RunEntries& run = runs_[key.run_id];
+  Entry& entry = run.entries[{key.begin_index, key.end_index}];
+  occupancy_.replace_members(entry.demand, demand);
   entry.demand = demand;
   entry.changed_at = context_.runtime.get_time();
-  if (is_urgent || !known || demand.leader_name() == context_.runtime.get_name()) view_.reset();
-  (is_urgent ? urgent_keys_ : changed_keys_).insert(key);
-  if (is_urgent) send_call_.request();
+  mark_changed(run);
+  if (std::exchange(entry.is_announced, false)) unannounced_entries_.push_back(&entry);
+  if (!is_urgent) return;
+  // Within one priority, a segment takes its slots from the other gangs of its run.
+  if (key.is_chain() || entry_counts_by_priority_rank_.size() > 1) view_.reset();
+  *urgent_demands_.add_demands() = demand;
+  send_call_.request();
 }
 
-void SlotLedger::send_demand(const GangKey& key, const std::string& node_name) const {
+void SlotLedger::send_demand(const GangKey& key, const std::string& node_name,
+                             bool is_release_notice) const {
   const pb::SlotDemand* demand = find(key);
   if (!demand) return;
   pb::Envelope message;
   *message.mutable_slot_demands()->add_demands() = *demand;
+  message.mutable_slot_demands()->set_is_release_notice(is_release_notice);
   context_.messenger.send(node_name, std::move(message));
 }
 
 void SlotLedger::announce_release(const GangKey& key) {
-  const pb::SlotDemand* demand = find(key);
-  if (!demand) return;
-  get_view();
+  refresh_view();
   std::set<std::string> leader_names;
-  for (const auto& [other_key, entry] : entries_) {
-    if (entry.grant > entry.demand.member_node_hashes_size())
-      leader_names.insert(entry.demand.leader_name());
+  for (const auto& [run_id, run] : runs_) {
+    run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
+      if (grant > demand.member_node_hashes_size()) leader_names.insert(demand.leader_name());
+    });
   }
-  pb::Envelope message;
-  *message.mutable_slot_demands()->add_demands() = *demand;
-  message.mutable_slot_demands()->set_is_release_notice(true);
-  for (const std::string& name : leader_names) context_.messenger.send(name, message);
+  for (const std::string& name : leader_names) send_demand(key, name, /*is_release_notice=*/true);
 }
 
 Intervals SlotLedger::get_publication_period() const {
-  return {std::max(2.0, entries_.size() / kDemandCountPerHeartbeat)};
+  return {std::max(2.0, entry_count_ / kDemandCountPerHeartbeat)};
 }
 
 int SlotLedger::get_grant(const GangKey& key) {
-  const Entry& entry = entries_.at(key);
-  if (entry.demand.max_gang_size() == 0) return 0;
-  get_view();
-  return entry.grant;
+  const pb::SlotDemand* own_demand = find(key);
+  int own_grant = 0;
+  if (!own_demand || own_demand->max_gang_size() == 0) return own_grant;
+  find_allocated_run(key.run_id)->visit_grants([&](const pb::SlotDemand& demand, int grant) {
+    if (&demand == own_demand) own_grant = grant;
+  });
+  return own_grant;
 }
 
 double SlotLedger::get_task_share(const std::string& run_id) {
-  return get_view().runs[run_id].share.task_slot_count;
+  const RunEntries* run = find_allocated_run(run_id);
+  return run ? run->grants.share.task_slot_count : 0;
 }
 
 bool SlotLedger::has_slots_to_split_tasks(const std::string& run_id) {
-  View& view = get_view();
-  const RunView& run = view.runs[run_id];
-  return run.share.segment_slot_count + run.share.task_slot_count + view.idle_slot_count >=
-         std::max(std::min<double>(run.open_task_count, run.task_work / kTailSolveCount), 1.0);
+  const RunEntries* run = find_allocated_run(run_id);
+  const double idle_slot_count = get_view().idle_slot_count;
+  if (!run || !run->requests) return idle_slot_count >= 1;
+  const RunRequests& requests = *run->requests;
+  const double open_task_count = requests.tasks.max_count + requests.segments.size();
+  const double task_work = std::max(requests.tasks.work, get_segment_work(requests));
+  return run->grants.share.segment_slot_count + run->grants.share.task_slot_count +
+             idle_slot_count >=
+         std::max(std::min(open_task_count, task_work / kTailSolveCount), 1.0);
 }
 
 bool SlotLedger::has_priority_above(pb::Priority priority) const {
-  return std::ranges::any_of(entries_, [&](const auto& entry) {
-    return get_priority_rank(entry.second.demand.priority()) < get_priority_rank(priority);
-  });
+  return entry_count_ > 0 &&
+         entry_counts_by_priority_rank_.begin()->first < get_priority_rank(priority);
 }
 
 bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
   if (!has_priority_above(priority)) return false;
-  View& view = get_view();
+  refresh_view();
   double used_count = 0;
-  for (const auto& [key, entry] : entries_) {
-    const pb::SlotDemand& demand = entry.demand;
-    const bool is_above = get_priority_rank(demand.priority()) < get_priority_rank(priority);
-    used_count += is_above ? entry.grant : demand.member_node_hashes_size();
-    if (!is_above || !key.is_chain()) continue;
-    const SlotShare& share = view.runs[key.run_id].share;
-    used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
+  for (const auto& [run_id, run] : runs_) {
+    const SlotShare& share = run.grants.share;
+    run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
+      const bool is_above = get_priority_rank(demand.priority()) < get_priority_rank(priority);
+      used_count += is_above ? grant : demand.member_node_hashes_size();
+      if (is_above && is_chain(demand))
+        used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
+    });
   }
-  return used_count > view.slot_count;
+  return used_count > get_slot_count();
 }
 
 std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {
   std::string best_id;
   std::pair best_rank(get_priority_rank(priority), 1);
-  for (const auto& [key, entry] : entries_) {
-    const std::pair rank(get_priority_rank(entry.demand.priority()),
-                         -entry.demand.member_node_hashes_size());
-    if (key.run_id == run_id || rank >= best_rank) continue;
-    best_rank = rank;
-    best_id = key.run_id;
+  for (const auto& [other_id, run] : runs_) {
+    for (const auto& [range, entry] : run.entries) {
+      const std::pair rank(get_priority_rank(entry.demand.priority()),
+                           -entry.demand.member_node_hashes_size());
+      if (rank >= best_rank || other_id == run_id) continue;
+      best_rank = rank;
+      best_id = other_id;
+    }
   }
   return best_id;
 }
 
-int SlotLedger::count_free_slots(const pb::Member& member, const pb::SlotDemand* ignored) const {
-  const uint32_t hash = compute_short_hash(member.name());
-  const auto count = member_counts_.find(hash);
-  const int slot_count = member.process().solve_slot_count();
-  if (count == member_counts_.end()) return slot_count;
-  return slot_count - count->second +
-         (ignored ? std::ranges::count(ignored->member_node_hashes(), hash) : 0);
-}
-
 CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
   CostSnapshot snapshot;
-  for (const auto& [key, entry] : entries_) {
-    if (key.is_chain()) {
-      snapshot.demands.emplace(key.run_id, entry.demand);
-    } else {
-      snapshot.segment_demands[key.run_id].push_back(entry.demand);
+  for (const auto& [run_id, run] : runs_) {
+    for (const auto& [range, entry] : run.entries) {
+      if (is_chain(entry.demand)) {
+        snapshot.demands.emplace(run_id, entry.demand);
+      } else {
+        snapshot.segment_demands[run_id].push_back(entry.demand);
+      }
     }
   }
   snapshot.transfer_bytes_per_s = context_.transfer_rate.get_bytes_per_s();
@@ -205,90 +221,121 @@ CostSnapshot SlotLedger::make_cost_snapshot(const LoadTable& loads) const {
 
 void SlotLedger::write_heartbeat(pb::Heartbeat& heartbeat) {
   if (context_.runtime.restart_if_elapsed(heartbeat_time_, kRetryPeriod)) {
-    heartbeat_demands_ = take_demands(changed_keys_);
+    heartbeat_demands_.Clear();
+    std::string& bytes = *heartbeat_demands_.mutable_concatenation();
+    for (Entry* entry : std::exchange(unannounced_entries_, {})) {
+      entry->is_announced = true;
+      const size_t offset = bytes.size();
+      entry->demand.AppendToString(&bytes);
+      heartbeat_demands_.add_sizes_bytes(bytes.size() - offset);
+      heartbeat_demands_.add_hashes(compute_short_hash(std::string_view(bytes).substr(offset)));
+    }
   }
-  if (!heartbeat_demands_.demands().empty()) *heartbeat.mutable_demands() = heartbeat_demands_;
+  if (!heartbeat_demands_.hashes().empty()) *heartbeat.mutable_demands() = heartbeat_demands_;
 }
 
 void SlotLedger::read_heartbeat(const pb::Heartbeat& heartbeat) {
-  for (const pb::SlotDemand& demand : heartbeat.demands().demands())
-    merge(demand, /*is_urgent=*/false);
+  const pb::SerializedDemands& demands = heartbeat.demands();
+  std::string_view bytes = demands.concatenation();
+  pb::SlotDemand demand;
+  for (int index = 0; index < std::min(demands.hashes_size(), demands.sizes_bytes_size());
+       ++index) {
+    const size_t size_bytes = demands.sizes_bytes(index);
+    if (size_bytes > bytes.size()) return;
+    const uint32_t hash = demands.hashes(index);
+    if (std::exchange(received_hashes_[hash % received_hashes_.size()], hash) != hash &&
+        demand.ParseFromArray(bytes.data(), size_bytes)) {
+      merge(demand, /*is_urgent=*/false);
+    }
+    bytes.remove_prefix(size_bytes);
+  }
 }
 
 void SlotLedger::handle_tick() {
-  view_.reset();
   const Intervals lifetime{kExpiryPeriodCount * get_publication_period().count};
-  if (!context_.runtime.restart_if_elapsed(swept_at_, {lifetime.count / 100})) return;
-  std::erase_if(entries_, [&](const auto& entry) {
-    const bool has_expired =
-        is_obsolete(entry.first) || context_.runtime.has_elapsed(entry.second.changed_at, lifetime);
-    if (has_expired) count_members(entry.second.demand, -1);
-    return has_expired;
-  });
+  if (context_.runtime.restart_if_elapsed(swept_at_, {lifetime.count / 100}))
+    remove_expired_entries(lifetime);
+  const uint64_t version = context_.membership.get_view_version();
+  if (std::exchange(membership_version_, version) != version ||
+      (view_ && view_->is_stale &&
+       context_.runtime.has_elapsed(view_->computed_at, kRetryPeriod))) {
+    view_.reset();
+  }
 }
 
-SlotLedger::View& SlotLedger::get_view() {
+void SlotLedger::remove_expired_entries(Intervals lifetime) {
+  for (auto& [run_id, run] : runs_) {
+    const bool has_ended = context_.catalog.has_ended(run_id);
+    const pb::SlotDemand* chain = find(GangKey(run_id));
+    const int saved_count = chain ? chain->saved_count() : 0;
+    const size_t removed_count = std::erase_if(run.entries, [&](const auto& range_and_entry) {
+      const Entry& entry = range_and_entry.second;
+      const bool is_saved =
+          !is_chain(entry.demand) && entry.demand.role().end_index() <= saved_count;
+      if (!has_ended && !is_saved && !context_.runtime.has_elapsed(entry.changed_at, lifetime))
+        return false;
+      count_entry(entry.demand, -1);
+      occupancy_.replace_members(entry.demand, pb::SlotDemand::default_instance());
+      std::erase(unannounced_entries_, &entry);
+      return true;
+    });
+    if (removed_count > 0) mark_changed(run);
+  }
+  if (std::erase_if(runs_, [](const auto& run) { return run.second.entries.empty(); }) > 0)
+    view_.reset();
+}
+
+const SlotLedger::View& SlotLedger::get_view() {
   if (view_) return *view_;
-  std::vector<RunRequests> runs;
-  for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const std::vector<const pb::SlotDemand*> demands = list_demands(entry->first.run_id);
-    runs.push_back(make_run_requests(demands));
-    std::advance(entry, demands.size());
+  std::vector<RunRequests> requests;
+  requests.reserve(runs_.size());
+  for (auto& [run_id, run] : runs_) {
+    requests.push_back(run.requests ? *std::move(run.requests)
+                                    : make_run_requests(list_demands(run_id)));
   }
-  View& view = view_.emplace(View());
-  view.idle_slot_count = view.slot_count = count_usable_slots();
-  const std::vector<RunGrants> grants = allocate_slots(runs, view.slot_count);
-  auto entry = entries_.begin();
-  for (size_t index = 0; index < runs.size(); ++index) {
-    const std::string& run_id = entry->first.run_id;
-    view.runs[run_id] = {
-        grants[index].share,
-        runs[index].tasks.max_count + static_cast<int>(runs[index].segments.size()),
-        std::max(runs[index].tasks.work, get_segment_work(runs[index]))};
+  const int slot_count = get_slot_count();
+  std::vector<RunGrants> grants = allocate_slots(requests, slot_count);
+  const std::vector<double> times_us = compute_work_times_us(requests);
+  View& view = view_.emplace(View{context_.runtime.get_time()});
+  view.idle_slot_count = slot_count;
+  view.horizon_us = std::reduce(times_us.begin(), times_us.end()) / std::max(slot_count, 1);
+  for (size_t index = 0; auto& [run_id, run] : runs_) {
     view.idle_slot_count -= grants[index].share.get_total();
-    auto segment_count = grants[index].segment_slot_counts.begin();
-    for (; entry != entries_.end() && entry->first.run_id == run_id; ++entry) {
-      entry->second.grant = entry->first.is_chain() ? grants[index].chain_slot_count : 0;
-      if (is_active_segment(entry->second.demand)) entry->second.grant = *segment_count++;
-    }
+    run.grants = std::move(grants[index]);
+    run.requests = std::move(requests[index++]);
   }
-  const std::vector<double> times_us = compute_work_times_us(runs);
-  view.horizon_us = std::reduce(times_us.begin(), times_us.end()) / std::max(view.slot_count, 1);
   return view;
 }
 
-// A slot that is granted but cannot be recruited would keep an urgent gang waiting.
-int SlotLedger::count_usable_slots() const {
-  int slot_count = 0;
-  for (const pb::Member* member : context_.membership.get_roster()) {
-    const auto& faults = member->process().model_faults();
-    const bool is_usable =
-        faults.empty() ? context_.membership.is_eligible(member->name())
-                       : context_.membership.can_compute(member->name(), faults[0].model_id());
-    if (is_usable) slot_count += member->process().solve_slot_count();
-  }
-  return slot_count;
+void SlotLedger::refresh_view() {
+  if (view_ && view_->is_stale) view_.reset();
+  get_view();
 }
 
-void SlotLedger::count_members(const pb::SlotDemand& demand, int increment) {
-  for (const uint32_t hash : demand.member_node_hashes()) {
-    member_counts_[hash] += increment;
-    if (member_counts_[hash] == 0) member_counts_.erase(hash);
-  }
+const SlotLedger::RunEntries* SlotLedger::find_allocated_run(const std::string& run_id) {
+  const auto run = runs_.find(run_id);
+  if (run == runs_.end()) return nullptr;
+  if (!run->second.requests) view_.reset();
+  get_view();
+  return &run->second;
 }
 
-pb::SlotDemands SlotLedger::take_demands(std::set<GangKey>& keys) const {
-  pb::SlotDemands demands;
-  for (const GangKey& key : std::exchange(keys, {})) {
-    if (const pb::SlotDemand* demand = find(key)) *demands.add_demands() = *demand;
-  }
-  return demands;
+void SlotLedger::mark_changed(RunEntries& run) {
+  run.requests.reset();
+  if (view_) view_->is_stale = true;
+}
+
+void SlotLedger::count_entry(const pb::SlotDemand& demand, int increment) {
+  const int rank = get_priority_rank(demand.priority());
+  entry_count_ += increment;
+  entry_counts_by_priority_rank_[rank] += increment;
+  if (entry_counts_by_priority_rank_[rank] == 0) entry_counts_by_priority_rank_.erase(rank);
 }
 
 void SlotLedger::send_urgent_changes() {
   pb::Envelope message;
-  *message.mutable_slot_demands() = take_demands(urgent_keys_);
-  for (const std::string& name : neighbours_.get_live_names())
+  *message.mutable_slot_demands() = std::exchange(urgent_demands_, {});
+  for (const std::string& name : neighbours_.get_broadcast_names())
     context_.messenger.send(name, message);
   listener_();
 }

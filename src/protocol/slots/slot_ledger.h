@@ -2,11 +2,10 @@
 // hint that is kept in memory only: a wrong entry costs time and changes no result.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "protocol/gossip/load_table.h"
@@ -14,10 +13,9 @@
 #include "protocol/slots/cost_snapshot.h"
 #include "protocol/slots/gang_key.h"
 #include "protocol/slots/slot_allocation.h"
+#include "protocol/slots/slot_occupancy.h"
 
 namespace parareal {
-
-uint32_t compute_short_hash(const std::string& name);
 
 class SlotLedger {
  public:
@@ -32,7 +30,8 @@ class SlotLedger {
   // once if it `is_urgent`.
   void merge(const pb::SlotDemand& demand, bool is_urgent);
   // Does nothing for an unknown key.
-  void send_demand(const GangKey& key, const std::string& node_name) const;
+  void send_demand(const GangKey& key, const std::string& node_name,
+                   bool is_release_notice = false) const;
   // Sends the gang's demand to the leaders that have been granted more slots than they hold.
   void announce_release(const GangKey& key);
   // `listener` is called after each urgent change.
@@ -40,12 +39,11 @@ class SlotLedger {
   // The longest time between two publications of a demand. It bounds the traffic of many gangs.
   Intervals get_publication_period() const;
 
-  // The gang has an entry.
   int get_grant(const GangKey& key);
   double get_task_share(const std::string& run_id);
   // Whether each of the run's open tasks could have a slot, or a plain task would end last.
   bool has_slots_to_split_tasks(const std::string& run_id);
-  int get_slot_count() { return get_view().slot_count; }
+  int get_slot_count() const { return occupancy_.count_usable_slots(); }
   // The time in which the cluster could do all remaining work.
   double get_horizon_us() { return get_view().horizon_us; }
   bool has_priority_above(pb::Priority priority) const;
@@ -55,7 +53,13 @@ class SlotLedger {
   // least as urgent as `priority`.
   std::string find_blocking_run(const std::string& run_id, pb::Priority priority) const;
   // The node's slots that no gang is known to hold, apart from the `ignored` one.
-  int count_free_slots(const pb::Member& member, const pb::SlotDemand* ignored = nullptr) const;
+  int count_free_slots(const pb::Member& member, const pb::SlotDemand* ignored = nullptr) const {
+    return occupancy_.count_free_slots(member, ignored);
+  }
+  // The members of the roster for which count_free_slots is positive.
+  std::vector<const pb::Member*> list_free_nodes(const pb::SlotDemand* ignored = nullptr) const {
+    return occupancy_.list_free_nodes(ignored);
+  }
   CostSnapshot make_cost_snapshot(const LoadTable& loads) const;
 
   // Adds the demands that changed since the previous round of heartbeats.
@@ -67,35 +71,50 @@ class SlotLedger {
   struct Entry {
     pb::SlotDemand demand;
     Instant changed_at;
-    int grant = 0;  // Valid while there is a view.
+    bool is_announced = true;  // False while it is in unannounced_entries_.
   };
-  struct RunView {
-    SlotShare share;
-    // With and without gangs.
-    int open_task_count = 0;
-    double task_work = 0;
+  struct RunEntries {
+    // By the begin and end index of the role, so the chain's entry is the first.
+    std::map<std::pair<int, int>, Entry> entries;
+    // Both as of the latest view. `requests` is empty if an entry has changed since.
+    std::optional<RunRequests> requests;
+    RunGrants grants;
+
+    // Calls `visit(demand, grant)` for each entry. `requests` is not empty.
+    template <typename Function>
+    void visit_grants(Function visit) const;
   };
   struct View {
-    std::unordered_map<std::string, RunView> runs;
-    int slot_count = 0;
+    Instant computed_at;
     double idle_slot_count = 0;
     double horizon_us = 0;
+    bool is_stale = false;
   };
 
-  View& get_view();
-  int count_usable_slots() const;
-  void count_members(const pb::SlotDemand& demand, int increment);
-  pb::SlotDemands take_demands(std::set<GangKey>& keys) const;
+  // The latest allocation, which may lack the changes of one heartbeat interval.
+  const View& get_view();
+  // Updates the allocation if any run has changed.
+  void refresh_view();
+  // Updates the allocation if this run has changed. Returns nullptr if it has no entry.
+  const RunEntries* find_allocated_run(const std::string& run_id);
+  void mark_changed(RunEntries& run);
+  void count_entry(const pb::SlotDemand& demand, int increment);
+  void remove_expired_entries(Intervals lifetime);
   void send_urgent_changes();
 
   NodeContext& context_;
   const Neighbours& neighbours_;
-  std::map<GangKey, Entry> entries_;
-  std::unordered_map<uint32_t, int> member_counts_;  // By node hash.
+  std::map<std::string, RunEntries> runs_;  // None is empty.
+  int entry_count_ = 0;
+  std::map<int, int> entry_counts_by_priority_rank_;
+  SlotOccupancy occupancy_{context_.membership};
   std::optional<View> view_;
-  std::set<GangKey> changed_keys_;
-  std::set<GangKey> urgent_keys_;
-  pb::SlotDemands heartbeat_demands_;
+  uint64_t membership_version_ = 0;
+  std::vector<Entry*> unannounced_entries_;
+  pb::SlotDemands urgent_demands_;
+  pb::SerializedDemands heartbeat_demands_;
+  // A direct-mapped cache of the hashes of the demands that heartbeats have brought.
+  std::array<uint32_t, 2048> received_hashes_{};
   Instant heartbeat_time_ = kDistantPast;
   Instant swept_at_ = kDistantPast;
   Callback listener_;
