@@ -338,7 +338,10 @@ void RecordReplica::request_start() {
 void RecordReplica::prompt_frontier() {
   if (state_.get_job().awaits_predecessor()) return request_start();
   const int saved_count = state_.get_saved_count();
-  if (std::exchange(prompted_saved_count_, saved_count) != saved_count) {
+  // A holder that has just been added lacks the saved slices, and would have them replayed.
+  const bool is_new_holder =
+      prompted_at_ == kDistantPast && !sync_.is_caught_up() && state_.get_summary().version() > 1;
+  if (std::exchange(prompted_saved_count_, saved_count) != saved_count || is_new_holder) {
     prompted_at_ = context_.runtime.get_time();
   }
   if (saved_count == std::ssize(state_.get_slices()) ||
