@@ -494,6 +494,19 @@ def test_missing_level_of_the_initial_temperature_is_not_the_floor(tmp_path):
     assert "the level below has one" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
 
 
+def test_column_midway_between_water_and_land_is_wet_at_every_level(tmp_path):
+    dataset = make_dataset([[12], [np.nan]], depth=[0.0, 100.0])
+    region = {
+        "longitude": [10, 10.98],
+        "latitude": [40.29, 40.57],
+        "resolution_degrees": 0.14,
+        "levels_m": [1.7 * level for level in range(1, 51)],
+    }
+    result, _ = read_initial_state(tmp_path, dataset, region=region)
+    assert result.temperature.shape == (1, 50, 2, 7)
+    np.testing.assert_allclose(result.temperature, 12)
+
+
 @with_both_clients
 @pytest.mark.parametrize("keys", [{"edges": ["west", "east"]}, {}])
 def test_open_edge_without_values_is_refused(solver, keys):

@@ -13,6 +13,10 @@ constexpr double kMatchFraction = 1e-3;
 // A file whose first layer starts below this depth does not cover the surface.
 constexpr double kMaxSurfaceDepthM = 30;
 
+// A point has a value if at least half of its weight is valid. A point midway between water and land
+// has exactly half, and without the margin, rounding would decide it differently at each level.
+constexpr double kMinValidFraction = 0.5 - 1e-12;
+
 // Cell i spans edges i and i + 1. Edges lie midway between the points.
 std::vector<double> compute_edges(std::span<const double> points) {
   const size_t count = points.size();
@@ -93,7 +97,7 @@ void accumulate_stencil(const Field& source, const Stencil& stencil, size_t offs
 void append_point(const Field& source, const Stencil& stencil, RegriddedField& target) {
   WeightedSum sum;
   accumulate_stencil<0>(source, stencil, 0, 1, sum);
-  target.values.push_back(2 * sum.valid_weight < sum.total_weight
+  target.values.push_back(sum.valid_weight < kMinValidFraction * sum.total_weight
                               ? std::numeric_limits<double>::quiet_NaN()
                               : sum.value / sum.valid_weight);
   target.valid_fractions.push_back(static_cast<float>(sum.valid_weight / sum.total_weight));
