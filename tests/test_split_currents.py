@@ -1,13 +1,17 @@
 """Inputs of more than 2^24 values, which are split into parts that workers load on demand."""
 
 import contextlib
+import re
+from pathlib import Path
 
 import numpy as np
-from harness import compute_digests, format_toml
+import pytest
+from harness import compute_digests, format_toml, wait_until
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, solve_job
 
 # A part holds 64 daily records of 2^15 cells, so part 2 starts on 9 May and part 3 on 12 July.
 RECORD_COUNT = 520
+FULL_PART_COUNT = 2 * 8  # Of the currents and of their potential.
 REGION = {"longitude": [0, 64], "latitude": [-32, 32], "resolution_degrees": 2}
 
 
@@ -20,19 +24,35 @@ def write_currents(path):
     dataset.assign_coords(time=days.astype("datetime64[ns]")).to_netcdf(path)
 
 
-def corrupt_parts(data_directory):
-    """Overwrites the first 8 records of each full part with zeros, which are valid values."""
-    corrupted_count = 0
-    for path in data_directory.rglob("[0-9a-f]" * 64):
+def start_cluster_with_three_holders(start_cluster):
+    """Of the three nodes that share a failure domain, only one holds a run's record and inputs."""
+    cluster = start_cluster(5)
+    cluster.stop_nodes()
+    for node in cluster.nodes[2:]:
+        path = Path(node["config"])
+        path.write_text(re.sub("failure_domain = .*", 'failure_domain = "rack"', path.read_text()))
+    cluster.start_nodes()
+    return cluster
+
+
+def list_full_parts(node):
+    paths = []
+    for path in Path(node["data_directory"]).rglob("[0-9a-f]" * 64):
         with contextlib.suppress(FileNotFoundError):
-            if path.stat().st_size == 8 << 21:
-                with path.open("r+b") as file:
-                    file.write(bytes(8 << 18))
-                corrupted_count += 1
-    assert corrupted_count > 0
+            paths += [path] if path.stat().st_size == 8 << 21 else []
+    return paths
 
 
-def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_path):
+def corrupt_parts(node):
+    """Overwrites the first 8 records of each full part with zeros, which are valid values."""
+    wait_until(lambda: len(list_full_parts(node)) == FULL_PART_COUNT)
+    for path in list_full_parts(node):
+        with path.open("r+b") as file:
+            file.write(bytes(8 << 18))
+
+
+@pytest.mark.parametrize("splitting", [True, False])
+def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_path, splitting):
     def write_job(**keys):
         job = {"steps": 280, "slices": 4, "tolerance": 0} | keys
         (tmp_path / "job.toml").write_text(format_toml(job))
@@ -45,14 +65,18 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
     write_currents(tmp_path / "input.nc")
     split_currents = {"eastward_velocity": make_input("uo")}
     unsplit_currents = {"eastward_velocity": make_input("uo", time_index=[120, 270])}
-    cluster = start_cluster(3)
+    cluster = start_cluster_with_three_holders(start_cluster)
     cost = {"step_cost_us": 20000, "mode": "sleep"}
-    first_id = cluster.submit(
-        write_job(model=make_model(split_currents), splitting=True, cost=cost)
+    first_id = cluster.make_client(0).submit(
+        write_job(model=make_model(split_currents), splitting=splitting, cost=cost)
     )
     cluster.wait_for_slices(first_id, 1)
-    corrupt_parts(min(cluster.directory.glob("*/data")))
+    corrupt_parts(cluster.nodes[0])
     cluster.run("wait", first_id)
+    # The other nodes have part 0, and at most the parts 1 to 3 that the run's steps reach.
+    part_counts = sorted(len(list_full_parts(node)) for node in cluster.nodes[2:])
+    assert part_counts[2] == FULL_PART_COUNT
+    assert 2 < part_counts[1] <= 2 * 4
     # The inherited velocity_rates would be too low for this diffusivity, and be refused.
     diffusive_model = {"horizontal_diffusivity_m2_s": 20000}
     cluster.run("plan", write_job(continue_from=first_id, model=diffusive_model))

@@ -15,6 +15,9 @@ NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& 
       gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
       tick_timer_(services_.event_loop) {
   node_.emplace(std::move(config), stored_state, static_cast<Environment&>(*this));
+  services_.worker_pool.set_input_fetcher([this](const Digest& digest) {
+    if (!is_stopped_) node_->handle_input_needed(digest);
+  });
   schedule_tick(Duration::zero());
 }
 
@@ -45,7 +48,9 @@ void NodeHost::handle_metadata_written(const std::vector<uint64_t>& batch_ids) {
 }
 
 void NodeHost::handle_blob_received(const BlobHandle& blob) {
-  if (!is_stopped_ && services_.store.publish({blob})) node_->handle_blob_added(blob->digest);
+  if (is_stopped_ || !services_.store.publish({blob})) return;
+  services_.worker_pool.provide_input(blob);
+  node_->handle_blob_added(blob->digest);
 }
 
 Result<void> NodeHost::handle_blob_uploaded(const BlobHandle& blob) {

@@ -13,8 +13,9 @@ constexpr double kMatchFraction = 1e-3;
 // A file whose first layer starts below this depth does not cover the surface.
 constexpr double kMaxSurfaceDepthM = 30;
 
-// A point has a value if at least half of its weight is valid. A point midway between water and land
-// has exactly half, and without the margin, rounding would decide it differently at each level.
+// A point has a value if at least half of its weight is valid. A point midway between water and
+// land has exactly half, and without the margin, rounding would decide it differently at each
+// level.
 constexpr double kMinValidFraction = 0.5 - 1e-12;
 
 // Cell i spans edges i and i + 1. Edges lie midway between the points.

@@ -36,6 +36,9 @@ class Node {
   // Any read, sync or scrub found the blob missing or corrupt, and it is no longer in the store.
   void handle_blob_lost(const Digest& digest);
 
+  // A worker waits for a later part of a split input, which is not in the store. Repeat it once per
+  // heartbeat interval, and fail the task or member after kInputWaitTimeout.
+  void handle_input_needed(const Digest& digest);
   // The outputs are in the store, not yet fsynced.
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   // Call handle_blob_lost first for each input that caused the failure.

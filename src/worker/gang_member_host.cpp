@@ -39,6 +39,7 @@ Result<void> GangMemberHost::start_session(GangMemberId member_id, const pb::Job
   settings.set_solve_timeout_s(job.solve_timeout_s());
   const auto worker = services_.pool.acquire_worker(job.problem(), &request);
   RETURN_IF_ERROR(worker);
+  member.worker = *worker;
 
   request.mutable_serve_member();
   const auto session =
@@ -66,11 +67,13 @@ void GangMemberHost::stop_member(GangMemberId member_id) {
 void GangMemberHost::fail_member(GangMemberId member_id, const Error& error) {
   const auto entry = members_.find(member_id);
   if (entry == members_.end()) return;
+  Member& member = entry->second;
+  if (member.worker && member.worker->get_provided_input())
+    member.inputs.push_back(member.worker->get_provided_input());
   // The store discards a damaged input, which would fail every later member too.
-  boost::asio::post(services_.file_executor,
-                    [&store = services_.store, inputs = entry->second.inputs] {
-                      for (const BlobHandle& input : inputs) std::ignore = store.verify(input);
-                    });
+  boost::asio::post(services_.file_executor, [&store = services_.store, inputs = member.inputs] {
+    for (const BlobHandle& input : inputs) std::ignore = store.verify(input);
+  });
   stop_member(member_id);
   handlers_.handle_failed(member_id, error.message);
 }

@@ -60,6 +60,7 @@ class GangMemberHost {
  private:
   struct Member {
     std::shared_ptr<GangSession> session;  // Null if it could not be started.
+    std::shared_ptr<WorkerProcess> worker;
     std::vector<BlobHandle> inputs;
     double start_time_s = 0;
 

@@ -6,7 +6,6 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "worker/suspendable_timer.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -122,10 +121,19 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
   const double timeout_s = task->job->solve_timeout_s();
-  task->timer.start(timeout_s > 0 ? Seconds(timeout_s) : Seconds::max(), [worker, timeout_s] {
-    (*worker)->terminate(fmt::format("computed for longer than solve_timeout_s={}", timeout_s));
-  });
+  task->worker->take_input_wait_time();  // That of earlier tasks.
+  start_timeout(*task, timeout_s > 0 ? Seconds(timeout_s) : Seconds::max());
   return {};
+}
+
+// Waiting for an input is not the model's fault, and extends the timeout.
+void TaskRunner::start_timeout(ActiveTask& task, Seconds duration) {
+  task.timer.start(duration, [&task] {
+    const Seconds wait_time = task.worker->take_input_wait_time();
+    if (wait_time > Seconds::zero()) return start_timeout(task, wait_time);
+    task.worker->terminate(
+        fmt::format("computed for longer than solve_timeout_s={}", task.job->solve_timeout_s()));
+  });
 }
 
 // Only the chain waits for every write, so the spare files are kept for it.
@@ -207,7 +215,10 @@ void TaskRunner::complete_stage(const TaskPointer& task) {
 
 // A damaged input can also kill a worker, with SIGBUS, so every failure checks the inputs.
 void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
-  if (task->worker) task->worker->terminate();
+  if (task->worker) {
+    task->worker->terminate();
+    if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);
+  }
   asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, inputs = task->inputs,
                               output_path_prefix = task->output_path_prefix] {
     remove_output_files(output_path_prefix);

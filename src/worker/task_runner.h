@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/node.h"
+#include "worker/suspendable_timer.h"
 #include "worker/worker_pool.h"
 
 namespace parareal {
@@ -39,6 +40,7 @@ class TaskRunner {
   using TaskPointer = std::shared_ptr<ActiveTask>;
 
   Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description);
+  static void start_timeout(ActiveTask& task, Seconds duration);
   void choose_output_path(ActiveTask& task, const pb::Task& description);
   void handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response);
   void commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response);

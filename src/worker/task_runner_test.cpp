@@ -6,8 +6,10 @@
 
 #include <boost/asio/io_context.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "common/cpu_time.h"
+#include "protocol/core/timing.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/problem/task.h"
@@ -46,9 +48,10 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
   }
   ~TaskRunnerTest() override { file_thread_.stop_thread(); }
 
-  void configure_runner(WorkerPoolOptions options, double cost_scale = 1) {
+  void configure_runner(WorkerPoolOptions options, double cost_scale = 1,
+                        std::chrono::milliseconds heartbeat_interval = kHeartbeatInterval) {
     options.command = {TEST_MODEL_DIRECTORY, WORKER_EXECUTABLE, &worker_directories_,
-                       kHeartbeatInterval};
+                       heartbeat_interval};
     pool_.emplace(loop_.get_executor(), *store, options);
     runner_.emplace(
         loop_.get_executor(), file_thread_.loop.get_executor(), *store, *pool_, cost_scale,
@@ -205,6 +208,60 @@ TEST_F(TaskRunnerTest, ChainTaskConsumesASpareFileWithOrWithoutAnOutput) {
   wait_for_end(2);
   EXPECT_THAT(results_[2].failure(), HasSubstr("0 coarse solvers"));
   EXPECT_EQ(count_files(), file_count);
+}
+
+class InputPartTest : public TaskRunnerTest {
+ protected:
+  // Returns once the task waits for its part.
+  TaskId start_waiting_task(std::chrono::milliseconds heartbeat_interval) {
+    configure_runner({}, /*cost_scale=*/1, heartbeat_interval);
+    pool_->set_input_fetcher([this](const Digest& digest) { fetched_digests_.push_back(digest); });
+    pb::ModelInput& input = *job_->mutable_problem()->mutable_model()->add_inputs();
+    input.set_name("forcing.part1");
+    input.add_shape(1);
+    *input.mutable_blob() = describe_blob(part_);
+    const TaskId task_id = start_task(job_);
+    EXPECT_TRUE(run_until([&] { return !fetched_digests_.empty(); }));
+    return task_id;
+  }
+
+  BlobHandle add_part() {
+    return add_blob({reinterpret_cast<const char*>(part_.data()), sizeof(double)});
+  }
+
+  const std::vector<double> part_ = {1};
+  const std::shared_ptr<pb::Job> job_ = make_job("read");
+  std::vector<Digest> fetched_digests_;
+};
+
+TEST_F(InputPartTest, PartIsFetchedOnceWhenASolveReadsIt) {
+  const TaskId task_id = start_waiting_task(/*heartbeat_interval=*/1h);
+  pool_->provide_input(add_part());
+  expect_result(task_id);
+  expect_result(start_task(job_));
+  EXPECT_THAT(fetched_digests_, ElementsAre(compute_digest(part_)));
+}
+
+TEST_F(InputPartTest, WaitDoesNotCountTowardTheSolveTimeout) {
+  job_->set_solve_timeout_s(2);
+  const TaskId task_id = start_waiting_task(/*heartbeat_interval=*/1h);
+  run_for(2200ms);
+  pool_->provide_input(add_part());
+  expect_result(task_id);
+}
+
+TEST_F(InputPartTest, UnavailablePartIsRequestedRepeatedlyAndThenFreesTheSlot) {
+  expect_failure(start_waiting_task(kHeartbeatInterval), TaskFailure::kLocal, "for its input");
+  EXPECT_GE(fetched_digests_.size(), kInputWaitTimeout.count);
+}
+
+TEST_F(InputPartTest, CorruptPartIsDiscardedWithoutBlamingTheModel) {
+  const TaskId task_id = start_waiting_task(/*heartbeat_interval=*/1h);
+  const BlobHandle blob = add_part();
+  std::ofstream(store->get_file(blob).path) << "8 bytes.";
+  pool_->provide_input(blob);
+  expect_failure(task_id, TaskFailure::kLocal, format_hex(blob->digest));
+  EXPECT_FALSE(store->find(blob->digest));
 }
 
 TEST_F(TaskRunnerTest, StandardOutputDoesNotCorruptTheChannel) {

@@ -26,11 +26,12 @@ inline constexpr const char* kOutOfMemoryDescription = "ran out of memory";
 // Output 0 goes to `output_path_prefix` itself, which may be a spare file.
 std::filesystem::path get_output_path(const std::string& output_path_prefix, int output_index);
 
+pb::WorkerInput make_worker_input(const BlobStore& store, const BlobHandle& blob);
 // Describes `blobs` in `inputs`. They must stay pinned until the worker has answered.
 void add_worker_inputs(const BlobStore& store, std::span<const BlobHandle> blobs,
                        google::protobuf::RepeatedPtrField<pb::WorkerInput>& inputs);
 
-// `inputs[i]` is the blob of problem.model().inputs(i).
+// `inputs` are the problem's input blobs. The worker asks for a later part that is not among them.
 pb::WorkerRequest make_creation_request(const BlobStore& store, const pb::Problem& problem,
                                         std::span<const BlobHandle> inputs);
 

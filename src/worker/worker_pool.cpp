@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/input_parts.h"
 #include "scheme/problem/problem.h"
 #include "worker/worker_channel.h"
 
@@ -11,6 +12,7 @@ Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
                                                     const pb::Problem& problem) {
   std::vector<BlobHandle> blobs;
   for (const pb::ModelInput& input : problem.model().inputs()) {
+    if (is_later_part(input.name())) continue;
     const auto blob = store.find_expected(input.blob().digest());
     RETURN_IF_ERROR(blob);
     blobs.push_back(*blob);
@@ -48,6 +50,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker, is_member});
+  (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
   (*worker)->send_request(make_creation_request(store_, problem, *inputs),
                           [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
@@ -62,6 +65,15 @@ void WorkerPool::release_worker(const std::shared_ptr<WorkerProcess>& worker) {
   entry->idle_since_time = Clock::now();
   entries_.splice(entries_.end(), entries_, entry);
   evict_workers();
+}
+
+void WorkerPool::request_input(const Digest& digest) {
+  if (const BlobHandle blob = store_.find(digest)) return provide_input(blob);
+  fetch_input_(digest);
+}
+
+void WorkerPool::provide_input(const BlobHandle& blob) {
+  for (const Entry& entry : entries_) entry.worker->provide_input(store_, blob);
 }
 
 void WorkerPool::evict_workers() {

@@ -3,6 +3,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
+#include <functional>
 #include <list>
 #include <memory>
 #include <vector>
@@ -27,7 +28,8 @@ struct WorkerPoolStatistics {
   int64_t peak_resident_size_bytes = 0;  // Of all workers together.
 };
 
-// Pins the problem's input blobs. A missing one is reported to the store as lost.
+// Pins the problem's input blobs, except the later parts of split inputs, for which a worker asks
+// when it needs them. A missing one is reported to the store as lost.
 Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
                                                     const pb::Problem& problem);
 
@@ -48,6 +50,14 @@ class WorkerPool {
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
 
+  // `fetch_input` gets each input that a worker waits for and that the store lacks, at least once
+  // per heartbeat interval.
+  void set_input_fetcher(std::function<void(const Digest&)> fetch_input) {
+    fetch_input_ = std::move(fetch_input);
+  }
+  // Resumes the workers that wait for `blob`.
+  void provide_input(const BlobHandle& blob);
+
   WorkerPoolStatistics get_statistics() const;
 
  private:
@@ -59,12 +69,14 @@ class WorkerPool {
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
   };
 
+  void request_input(const Digest& digest);
   void evict_workers();
 
   const BlobStore& store_;
   const WorkerPoolOptions options_;
   boost::asio::steady_timer idle_timer_;
   std::list<Entry> entries_;  // The idle ones are ordered from least to most recently used.
+  std::function<void(const Digest&)> fetch_input_ = [](const Digest&) {};
   WorkerPoolStatistics statistics_;
 };
 

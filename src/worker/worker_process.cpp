@@ -71,7 +71,11 @@ void WorkerProcess::send_request(const pb::WorkerRequest& request,
                                  ResponseHandler handle_response) {
   CHECK(!is_reaped_, "worker process_id={} got a request after it ended", process_id_);
   response_handlers_.push_back(std::move(handle_response));
-  append_frame(request.SerializeAsString(), queued_frames_);
+  write_message(request);
+}
+
+void WorkerProcess::write_message(const pb::WorkerRequest& message) {
+  append_frame(message.SerializeAsString(), queued_frames_);
   if (!std::exchange(is_writing_, true)) {
     asio::co_spawn(channel_.get_executor(), write_requests(shared_from_this()),
                    propagate_exception);
@@ -109,7 +113,13 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (error || !is_running()) co_return;
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
-    dispatch_response(std::move(response));
+    if (response.needed_input_digest().empty()) {
+      dispatch_response(std::move(response));
+    } else if (request_input_) {
+      start_input_wait(response.needed_input_digest());
+    } else {
+      break;
+    }
   }
   terminate("wrote to the worker's channel");
 }
@@ -117,6 +127,7 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
 void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   const ResponseHandler handle_response = std::move(response_handlers_.front());
   response_handlers_.pop_front();
+  provided_input_.reset();
   resident_size_bytes_ = response.resident_size_bytes();
   const std::string output_suffix = output_->take_message_suffix();
   if (!response.result().failure().empty())
@@ -128,6 +139,36 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   } else {
     handle_response(std::move(response));
   }
+}
+
+void WorkerProcess::start_input_wait(const Digest& digest) {
+  input_wait_ = InputWait{digest, std::chrono::steady_clock::now()};
+  request_input_(digest);
+}
+
+void WorkerProcess::renew_input_request() {
+  if (!input_wait_) return;
+  const Digest digest = input_wait_->digest;
+  if (++input_wait_->interval_count <= kInputWaitTimeout.count) return request_input_(digest);
+  exit_error_code_ = ErrorCode::kUnavailable;
+  terminate(fmt::format("waited {} heartbeat intervals for its input with sha256={}",
+                        kInputWaitTimeout.count, format_hex(digest)));
+}
+
+void WorkerProcess::provide_input(const BlobStore& store, const BlobHandle& blob) {
+  if (!is_running() || !input_wait_ || input_wait_->digest != blob->digest) return;
+  input_wait_time_ += std::chrono::steady_clock::now() - input_wait_->counted_until;
+  input_wait_.reset();
+  provided_input_ = blob;
+  pb::WorkerRequest message;
+  *message.mutable_provided_input() = make_worker_input(store, blob);
+  write_message(message);
+}
+
+std::chrono::steady_clock::duration WorkerProcess::take_input_wait_time() {
+  const auto now = std::chrono::steady_clock::now();
+  if (input_wait_) input_wait_time_ += now - std::exchange(input_wait_->counted_until, now);
+  return std::exchange(input_wait_time_, {});
 }
 
 // Asio reuses the state of a closed descriptor, whose pending event then completes this wait early.
@@ -197,6 +238,7 @@ void WorkerProcess::monitor_process(std::chrono::microseconds interval,
     const auto self = weak_self.lock();
     if (!self || !self->is_running()) return;
     if (!self->response_handlers_.empty()) unbind_descendants(self->process_id_);
+    self->renew_input_request();
     const bool is_silent = !self->is_suspended_ && self->is_stopped();
     self->monitor_process(interval, is_silent ? stopped_interval_count + 1 : 0);
   });

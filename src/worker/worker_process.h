@@ -7,8 +7,10 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "storage/blob_store.h"
 #include "worker/process_spawner.h"
 #include "worker/worker.pb.h"
 #include "worker/worker_output.h"
@@ -19,8 +21,8 @@ namespace parareal {
 class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
  public:
   // Gets the worker's error, kUnavailable if another program kept the process stopped for the
-  // failure timeout, or kModelFailure if it has ended otherwise. Never called from within a member
-  // function.
+  // failure timeout or an input did not arrive, or kModelFailure if it has ended otherwise. Never
+  // called from within a member function.
   using ResponseHandler = std::function<void(Result<pb::WorkerResponse>)>;
 
   static Result<std::shared_ptr<WorkerProcess>> start(const boost::asio::any_io_executor& executor,
@@ -38,11 +40,30 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void resume();
   void terminate(std::string reason = "was stopped");
 
+  // `request_input` is called when the worker starts to wait for an input, and once per heartbeat
+  // interval until `provide_input`.
+  void set_input_requester(std::function<void(const Digest&)> request_input) {
+    request_input_ = std::move(request_input);
+  }
+  // Ignored unless the worker waits for `blob`.
+  void provide_input(const BlobStore& store, const BlobHandle& blob);
+  // The last input provided for the current request, or null. A worker exits if that is corrupt.
+  const BlobHandle& get_provided_input() const { return provided_input_; }
+  // The time for which the worker has waited for inputs since the last call.
+  std::chrono::steady_clock::duration take_input_wait_time();
+
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
   // As of the last response, when no input was mapped; 0 before the first.
   int64_t get_resident_size_bytes() const { return resident_size_bytes_; }
 
  private:
+  struct InputWait {
+    Digest digest;
+    std::chrono::steady_clock::time_point counted_until;  // In `input_wait_time_`.
+    int interval_count = 0;
+  };
+
+  void write_message(const pb::WorkerRequest& message);
   // Each holds `self` to keep the object alive.
   boost::asio::awaitable<void> write_requests(std::shared_ptr<WorkerProcess> self);
   boost::asio::awaitable<void> read_responses(std::shared_ptr<WorkerProcess> self);
@@ -52,6 +73,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   // Returns the wait status.
   int reap_process();
   void monitor_process(std::chrono::microseconds interval, int stopped_interval_count);
+  void start_input_wait(const Digest& digest);
+  void renew_input_request();
   bool is_stopped() const;
   void continue_until_idle();
   void send_signal(int signal_number) const;
@@ -66,6 +89,10 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   boost::asio::steady_timer stop_timer_;
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
+  std::function<void(const Digest&)> request_input_;
+  std::optional<InputWait> input_wait_;
+  std::chrono::steady_clock::duration input_wait_time_{};
+  BlobHandle provided_input_;
   std::string termination_reason_;
   ErrorCode exit_error_code_ = ErrorCode::kModelFailure;
   int64_t resident_size_bytes_ = 0;

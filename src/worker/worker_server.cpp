@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include <array>
 #include <chrono>
 #include <cstdlib>
 #include <cstring>
@@ -16,12 +15,11 @@
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
-#include "protocol/core/environment.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
-#include "transport/frame.h"
+#include "worker/daemon_channel.h"
 #include "worker/gang_roles.h"
 #include "worker/model_environment.h"
 #include "worker/model_loader.h"
@@ -97,14 +95,19 @@ std::set<size_t> find_later_parts(const pb::Problem& problem) {
   return indexes;
 }
 
-// The reader verifies its copy, which a later change of the file cannot affect. The node pins a
-// job's inputs during each of its tasks and gang attempts.
-InputReader make_file_reader(const WorkerInputs& inputs) {
+// The reader verifies its copy, which a later change of the file cannot affect. The node pins an
+// input with a path during each task and gang attempt, and any other until the next is requested.
+InputReader make_file_reader(const WorkerInputs& inputs, DaemonChannel& channel) {
   std::vector<BlobFile> files;
   std::ranges::transform(inputs, std::back_inserter(files), get_blob_file);
-  return [files = std::move(files)](int input_index,
-                                    std::span<double> values) mutable -> Result<void> {
-    BlobFile& file = files[input_index];
+  return [files = std::move(files), &channel](int input_index,
+                                              std::span<double> values) -> Result<void> {
+    BlobFile file = files[input_index];
+    if (file.path.empty()) {
+      const Result<pb::WorkerInput> input = channel.request_input(file.digest);
+      RETURN_IF_ERROR(input);
+      file = get_blob_file(*input);
+    }
     const auto mapping = map_blob_file(file);
     RETURN_IF_ERROR(mapping);
     if (mapping->bytes.size() != values.size_bytes()) {
@@ -119,9 +122,11 @@ InputReader make_file_reader(const WorkerInputs& inputs) {
 
 class WorkerServer {
  public:
-  WorkerServer(std::filesystem::path model_directory, std::filesystem::path temporary_directory)
+  WorkerServer(std::filesystem::path model_directory, std::filesystem::path temporary_directory,
+               DaemonChannel& channel)
       : model_directory_(std::move(model_directory)),
-        temporary_directory_(std::move(temporary_directory)) {}
+        temporary_directory_(std::move(temporary_directory)),
+        channel_(channel) {}
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     switch (request.request_case()) {
@@ -150,6 +155,7 @@ class WorkerServer {
         return gang_roles_.serve_member(model_, problem_);
       case pb::WorkerRequest::kCoordinateGang:
         return gang_roles_.serve_coordinator(request.coordinate_gang());
+      case pb::WorkerRequest::kProvidedInput:
       case pb::WorkerRequest::REQUEST_NOT_SET:
         break;
     }
@@ -168,7 +174,7 @@ class WorkerServer {
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
     auto instance = ModelInstance::create(**model, problem_, inputs->arrays,
-                                          make_file_reader(request.inputs()));
+                                          make_file_reader(request.inputs(), channel_));
     RETURN_IF_ERROR(verify_inputs(*inputs));
     return instance;
   }
@@ -219,23 +225,12 @@ class WorkerServer {
 
   const std::filesystem::path model_directory_;
   const std::filesystem::path temporary_directory_;
+  DaemonChannel& channel_;
   pb::Problem problem_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
   GangRoles gang_roles_;
 };
-
-bool read_request(pb::WorkerRequest& request) {
-  std::array<char, kFrameHeaderSizeBytes> header;
-  if (!read_exactly(kWorkerChannelDescriptor, std::as_writable_bytes(std::span(header)))) {
-    return false;
-  }
-  const auto size_bytes = parse_frame_header(header, kMaxMessageSizeBytes);
-  if (!size_bytes) return false;
-  std::string payload(*size_bytes, '\0');
-  return read_exactly(kWorkerChannelDescriptor, std::as_writable_bytes(std::span(payload))) &&
-         request.ParseFromString(payload);
-}
 
 void install_terminate_handler() {
   static const std::terminate_handler kDefaultHandler = std::get_terminate();
@@ -274,9 +269,10 @@ int serve_worker_requests(const std::filesystem::path& model_directory,
                           const std::filesystem::path& temporary_directory) {
   configure_process();
   install_terminate_handler();
-  WorkerServer server(model_directory, temporary_directory);
+  DaemonChannel channel;
+  WorkerServer server(model_directory, temporary_directory, channel);
   bool is_first_request = true;
-  for (pb::WorkerRequest request; read_request(request);) {
+  for (pb::WorkerRequest request; channel.read_request(request);) {
     if (std::exchange(is_first_request, false)) std::ignore = nice(get_nice_increment(request));
     pb::WorkerResponse response;
     if (const auto outcome = server.handle_request(request, response); !outcome) {
@@ -284,9 +280,7 @@ int serve_worker_requests(const std::filesystem::path& model_directory,
       response.set_error_message(outcome.error().message);
     }
     response.set_resident_size_bytes(measure_process_tree().resident_size_bytes);
-    std::string frame;
-    append_frame(response.SerializeAsString(), frame);
-    if (!write_exactly(kWorkerChannelDescriptor, std::as_bytes(std::span(frame)))) break;
+    if (!channel.write_response(response)) break;
   }
   return 0;
 }

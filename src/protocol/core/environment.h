@@ -69,6 +69,8 @@ class Environment {
   // Takes effect before any later operation on the same digest.
   virtual void remove_blob(const Digest& digest) = 0;
 
+  // Here and in GangEnvironment, a job's inputs exclude the later parts of split inputs.
+  //
   // A hint that tasks of `job` will follow. Its input blobs are in the store.
   virtual void prepare_model(const std::shared_ptr<const pb::Job>& job) = 0;
   // Starts at once, in a worker of its own. The inputs of the task and of the job are in the store

@@ -23,6 +23,8 @@ inline constexpr Intervals kFailureTimeout{kSuspicionTimeout.count + kRefutation
 inline constexpr Intervals kRepairDelay{10};
 // A request for a blob or a slice is abandoned this long after its last repetition.
 inline constexpr Intervals kRequestLifetime{10};
+// How long a worker may hold its slot while it waits for a part of an input.
+inline constexpr Intervals kInputWaitTimeout{30};
 // How long a record holder tries to reach a majority for one request.
 inline constexpr Intervals kQuorumTimeout{5};
 

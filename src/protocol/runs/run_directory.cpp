@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/input_parts.h"
 #include "common/limits.h"
+#include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/placement/placement.h"
 
@@ -50,8 +52,8 @@ std::vector<std::string> get_live_holder_names(
   return names;
 }
 
-Run::Run(NodeContext& context, BlobExchange& exchange, std::string run_id)
-    : context_(context), exchange_(exchange), run_id_(std::move(run_id)) {}
+Run::Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange, std::string run_id)
+    : context_(context), blobs_(blobs), exchange_(exchange), run_id_(std::move(run_id)) {}
 
 const std::string& Run::get_owner_name(int slice_index) {
   const uint64_t version = context_.get_routing_version();
@@ -119,12 +121,26 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
     }
     return false;
   }
-  bool has_inputs = true;
+  bool has_inputs = fetch_parts(kInputWaitTimeout, call);
   for (const pb::ModelInput& input : get_problem().model().inputs()) {
+    if (is_later_part(input.name())) continue;
     has_inputs &=
         exchange_.fetch(input.blob().digest(), get_source_names(), call) == FetchState::kPresent;
   }
   return has_inputs;
+}
+
+bool Run::fetch_parts(Intervals min_age, DeferredCall& call) {
+  bool has_parts = true;
+  for (const auto& [digest, requested_at] : part_request_times_) {
+    if (!context_.runtime.has_elapsed(requested_at, min_age) || blobs_.contains(digest)) continue;
+    // A gang's members need a part at the same time, and ask different holders.
+    std::vector<std::string> names = get_holder_names();
+    sort_by_rendezvous_hash(names, context_.runtime.get_name() + digest, std::identity());
+    exchange_.fetch(digest, names, call);
+    has_parts = false;
+  }
+  return has_parts;
 }
 
 void Run::merge_progress(const pb::RunProgress& progress) {
@@ -234,14 +250,17 @@ void Run::adopt_placement(const pb::RunDefinition& definition) {
 }
 
 RunDirectory::RunDirectory(NodeContext& context, BlobTable& blobs, BlobExchange& exchange)
-    : context_(context), blobs_(blobs), exchange_(exchange) {
+    : context_(context),
+      blobs_(blobs),
+      exchange_(exchange),
+      part_fetch_call_(context.runtime, [this] { fetch_requested_parts(); }) {
   context.messenger.set_run_handler(pb::Envelope::kRunQuery,
                                     std::bind_front(&RunDirectory::handle_query, this));
 }
 
 std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
   std::shared_ptr<Run>& run = runs_[run_id];
-  if (!run) run = std::make_shared<Run>(context_, exchange_, run_id);
+  if (!run) run = std::make_shared<Run>(context_, blobs_, exchange_, run_id);
   run->used_at_ = context_.runtime.get_time();
   return run;
 }
@@ -252,6 +271,19 @@ int64_t RunDirectory::get_largest_state_size_bytes() const {
     if (run->definition_) size_bytes = std::max(size_bytes, run->get_problem().state_size_bytes());
   }
   return size_bytes;
+}
+
+void RunDirectory::request_part(const Digest& digest) {
+  const auto is_part = [&](const pb::ModelInput& input) { return input.blob().digest() == digest; };
+  for (const auto& [run_id, run] : runs_) {
+    if (run->definition_ && std::ranges::any_of(run->get_problem().model().inputs(), is_part))
+      run->part_request_times_.try_emplace(digest, context_.runtime.get_time());
+  }
+  part_fetch_call_.request();
+}
+
+void RunDirectory::fetch_requested_parts() {
+  for (const auto& [run_id, run] : runs_) run->fetch_parts(Intervals{0}, part_fetch_call_);
 }
 
 void RunDirectory::maintain() {

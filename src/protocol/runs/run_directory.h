@@ -28,7 +28,7 @@ std::vector<std::string> get_live_holder_names(
 
 class Run {
  public:
-  Run(NodeContext& context, BlobExchange& exchange, std::string run_id);
+  Run(NodeContext& context, const BlobTable& blobs, BlobExchange& exchange, std::string run_id);
 
   const std::string& get_id() const { return run_id_; }
   // The next functions, up to should_bypass, need has_definition.
@@ -50,7 +50,8 @@ class Run {
   bool should_bypass(const std::string& name) const;
 
   // Level-triggered, like BlobExchange::fetch. Returns whether the definition and the job's inputs
-  // are here. `source_name`, if not empty, is a node that probably has them.
+  // are here. `source_name`, if not empty, is a node that probably has them. A later part of a
+  // split input counts only once a worker has waited for it in vain.
   bool fetch_job(const std::string& source_name, DeferredCall& call);
 
   const pb::RunProgress& get_progress() const { return progress_; }
@@ -73,6 +74,8 @@ class Run {
   friend class RunDirectory;
 
   std::vector<std::string> get_holder_names() const;
+  // Returns whether every part that was requested at least `min_age` ago is here.
+  bool fetch_parts(Intervals min_age, DeferredCall& call);
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
@@ -80,6 +83,7 @@ class Run {
   void adopt_placement(const pb::RunDefinition& definition);
 
   NodeContext& context_;
+  const BlobTable& blobs_;
   BlobExchange& exchange_;
   std::string run_id_;
   std::shared_ptr<pb::RunDefinition> definition_;
@@ -88,6 +92,7 @@ class Run {
   google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;
   std::vector<Callback> definition_waiters_;
   std::string source_name_;
+  std::map<Digest, Instant> part_request_times_;  // Of the first request by a worker.
   std::map<int, std::string> owner_names_;
   uint64_t owner_routing_version_ = 0;
   size_t failed_call_count_ = 0;
@@ -111,10 +116,13 @@ class RunDirectory {
   // The largest state of any cached run.
   int64_t get_largest_state_size_bytes() const;
 
+  // Fetches a later part of a split input from its run's holders, and keeps it with the run.
+  void request_part(const Digest& digest);
   // Keeps the inputs of the cached runs, and forgets unused runs.
   void maintain();
 
  private:
+  void fetch_requested_parts();
   void handle_query(const pb::Envelope& message);
 
   NodeContext& context_;
@@ -122,6 +130,7 @@ class RunDirectory {
   BlobExchange& exchange_;
   std::map<std::string, std::shared_ptr<Run>> runs_;
   RecordReader record_reader_;
+  DeferredCall part_fetch_call_;
 };
 
 }  // namespace parareal

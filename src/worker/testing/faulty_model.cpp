@@ -3,7 +3,8 @@
 //   fault = "none"    or what every fine solve does first: "crash", "exit", "hang", "print", or
 //                     "fork", which hangs together with a child process; "crash-on-create";
 //                     "wait", which creates pid_file and waits until it is removed;
-//                     "leak", which creates the file "leaked" in TMPDIR and hangs
+//                     "leak", which creates the file "leaked" in TMPDIR and hangs;
+//                     "read", which fails unless the input "forcing.part1" is the value 1
 //   pid_file = ""     where "fork" writes the child's process ID
 #include <parareal/model.h>
 #include <unistd.h>
@@ -19,6 +20,7 @@ namespace {
 
 std::string fault;
 std::string pid_file;
+PararealConfig job_config;
 
 void start_child() {
   const pid_t child_process_id = fork();
@@ -37,6 +39,8 @@ int32_t create_model(const PararealConfig* config, PararealModelInfo* info, void
   fault = config->get_text(config, "fault", "none");
   pid_file = config->get_text(config, "pid_file", "");
   if (fault == "crash-on-create") std::raise(SIGKILL);
+  job_config = *config;
+  config->read_input(config->input_store, "forcing.part1", nullptr);
   info->value_count = 2;
   return 0;
 }
@@ -54,6 +58,11 @@ int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_ind
   if (fault == "fork") start_child();
   if (fault == "wait") wait_for_pid_file_removal();
   if (fault == "leak") std::ofstream(std::filesystem::temp_directory_path() / "leaked") << "state";
+  if (fault == "read") {
+    double value = 0;
+    job_config.read_input(job_config.input_store, "forcing.part1", &value);
+    if (value != 1) return 1;
+  }
   while (fault == "hang" || fault == "fork" || fault == "leak") pause();
   state[0] += static_cast<double>(step_count);
   state[1] += static_cast<double>(step_count);
