@@ -12,6 +12,9 @@ constexpr Intervals kInputCopyTimeout{10};
 // How many holders copy from the submitting node at once, and from each holder that is complete.
 constexpr int kFirstFanout = 4;
 constexpr int kFanout = 3;
+// A holder is asked for further inputs while less than this is outstanding, so that the timeout
+// bounds the transfer of a few blobs and not of all.
+constexpr int64_t kCopyWindowBytes = 24 << 20;
 
 class InputDistribution : public std::enable_shared_from_this<InputDistribution> {
  public:
@@ -19,7 +22,7 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
                     std::function<void(bool)> handler)
       : context_(context), summary_(value.summary()), handler_(std::move(handler)) {
     for (const pb::ModelInput& input : value.definition().job().problem().model().inputs()) {
-      digests_.push_back(input.blob().digest());
+      blobs_.push_back(input.blob());
     }
     for (const pb::NodeReference& holder : summary_.holders()) {
       if (context.membership.is_alive(holder)) waiting_holders_.push_back(holder);
@@ -27,33 +30,26 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
   }
 
   void start() {
-    if (digests_.empty()) complete_count_ = std::exchange(waiting_holders_, {}).size();
+    if (blobs_.empty()) complete_count_ = std::exchange(waiting_holders_, {}).size();
     start_copies(context_.runtime.get_name(), kFirstFanout);
   }
 
  private:
   struct Copy {
     pb::NodeReference holder;
+    std::string source_name;
+    int64_t outstanding_bytes = 0;
+    size_t request_count = 0;
     size_t reply_count = 0;
     size_t stored_count = 0;
   };
 
   void start_copies(const std::string& source_name, int count) {
     for (; count > 0 && !waiting_holders_.empty(); --count) {
-      const auto copy = std::make_shared<Copy>(std::move(waiting_holders_.front()));
+      const auto copy = std::make_shared<Copy>(std::move(waiting_holders_.front()), source_name);
       waiting_holders_.pop_front();
       ++pending_count_;
-      for (const Digest& digest : digests_) {
-        pb::Envelope message = make_envelope(summary_.run_id());
-        pb::CopyRequest& request = *message.mutable_copy_request();
-        request.set_digest(digest);
-        if (source_name != context_.runtime.get_name()) request.add_source_names(source_name);
-        request.add_source_names(context_.runtime.get_name());
-        context_.messenger.call(
-            copy->holder.name(), std::move(message),
-            std::bind_front(&InputDistribution::handle_reply, shared_from_this(), copy),
-            kInputCopyTimeout);
-      }
+      request_blobs(copy);
     }
     const bool is_on_majority = complete_count_ >= get_quorum_size(context_.membership, summary_);
     if (handler_ && (is_on_majority || pending_count_ == 0)) {
@@ -61,12 +57,32 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
     }
   }
 
-  void handle_reply(const std::shared_ptr<Copy>& copy, const pb::Envelope* reply) {
+  void request_blobs(const std::shared_ptr<Copy>& copy) {
+    while (copy->request_count < blobs_.size() && copy->outstanding_bytes < kCopyWindowBytes) {
+      const pb::Blob& blob = blobs_[copy->request_count++];
+      copy->outstanding_bytes += blob.size_bytes();
+      pb::Envelope message = make_envelope(summary_.run_id());
+      pb::CopyRequest& request = *message.mutable_copy_request();
+      request.set_digest(blob.digest());
+      if (copy->source_name != context_.runtime.get_name())
+        request.add_source_names(copy->source_name);
+      request.add_source_names(context_.runtime.get_name());
+      context_.messenger.call(copy->holder.name(), std::move(message),
+                              std::bind_front(&InputDistribution::handle_reply, shared_from_this(),
+                                              copy, blob.size_bytes()),
+                              kInputCopyTimeout);
+    }
+  }
+
+  void handle_reply(const std::shared_ptr<Copy>& copy, int64_t size_bytes,
+                    const pb::Envelope* reply) {
+    copy->outstanding_bytes -= size_bytes;
     copy->stored_count +=
         reply && reply->copy_result().is_stored() && is_same_disk(reply->sender(), copy->holder);
-    if (++copy->reply_count < digests_.size()) return;
+    if (++copy->reply_count == copy->stored_count) request_blobs(copy);
+    if (copy->reply_count < copy->request_count) return;
     --pending_count_;
-    if (copy->stored_count < digests_.size()) {
+    if (copy->stored_count < blobs_.size()) {
       // Asking all the others at once bounds the time until the client gets its answer.
       return start_copies(context_.runtime.get_name(), kMaxRecordHolderCount);
     }
@@ -77,7 +93,7 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
   NodeContext& context_;
   const pb::RunSummary summary_;
   std::function<void(bool)> handler_;
-  std::vector<Digest> digests_;
+  std::vector<pb::Blob> blobs_;
   std::deque<pb::NodeReference> waiting_holders_;
   int pending_count_ = 0;
   int complete_count_ = 0;
