@@ -15,6 +15,8 @@ inline constexpr int64_t kMaxSplitValueCount = int64_t{1} << 27;
 // Of one job: six split inputs, whose parts are more than half full.
 inline constexpr int64_t kMaxLaterPartCount = 6 * (2 * kMaxSplitValueCount / kPartValueCount);
 inline constexpr std::string_view kPartSeparator = ".part";
+// The end of the refusal of a job by a node that lacks one of its inputs.
+inline constexpr std::string_view kMissingInputDescription = "was not uploaded to this node";
 
 inline std::string format_part_name(std::string name, size_t part_index) {
   if (part_index > 0) name.append(kPartSeparator).append(std::to_string(part_index));

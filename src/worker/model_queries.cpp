@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/input_parts.h"
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
 #include "worker/model_loader.h"
@@ -67,9 +68,8 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
   for (const pb::ModelInput& input : problem.model().inputs()) {
     inputs.push_back(store.find(input.blob().digest()));
     if (!inputs.back()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "model.inputs.{} has sha256={}, which was not uploaded to this node",
-                        input.name(), format_hex(input.blob().digest()));
+      return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} has sha256={}, which {}",
+                        input.name(), format_hex(input.blob().digest()), kMissingInputDescription);
     }
   }
   return inputs;

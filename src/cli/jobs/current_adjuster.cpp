@@ -58,7 +58,11 @@ ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::Adjustmen
   return total;
 }
 
-// The rates also depend on the model's parameters, so a continuation does not inherit them.
+bool inherits_currents(const json& given_document) {
+  return given_document.value("continue_from", json()).is_string() &&
+         select_current_keys(given_document.at("model")).empty();
+}
+
 Result<void> set_velocity_rates(json& document, LoadedJob& job) {
   json& inputs = document["model"]["inputs"];
   inputs.erase(ocean_heat::kVelocityRatesName);
@@ -70,6 +74,7 @@ Result<void> set_velocity_rates(json& document, LoadedJob& job) {
   };
   if (inputs.contains(format_part_name("eastward_velocity", 1)) ||
       inputs.contains(format_part_name("northward_velocity", 1))) {
+    RETURN_IF_ERROR(job.load_all_inputs());
     RETURN_IF_ERROR(visit_model_config(job.get_problem(), job.get_inputs(), add_rates));
   }
   return update_job(document, job);
@@ -129,6 +134,12 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
     return {};
   }
   RETURN_IF_ERROR(set_potential(given_document, document, job, warnings));
+  // The rates also depend on the model's parameters.
+  const json& given_model = given_document.at("model");
+  if (inherits_currents(given_document) && given_model.size() == given_model.count("inputs") &&
+      document["model"]["inputs"].contains(ocean_heat::kVelocityRatesName)) {
+    return {};
+  }
   return set_velocity_rates(document, job);
 }
 
@@ -136,8 +147,7 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
                                             LoadedJob& job, std::vector<std::string>& warnings) {
   json& inputs = document["model"]["inputs"];
   // Such a continuation equals one longer run, bit for bit.
-  const bool keeps_currents = given_document.value("continue_from", json()).is_string() &&
-                              select_current_keys(given_document.at("model")).empty();
+  const bool keeps_currents = inherits_currents(given_document);
   if (inputs.contains(kPotentialName)) {
     if (keeps_currents) return {};
     // The inherited potential belongs to other currents, whose records may differ.
@@ -147,6 +157,7 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
 
   const json key = select_current_keys(document["model"]);
   if (!adjustments_.contains(key)) {
+    RETURN_IF_ERROR(job.load_all_inputs());
     RETURN_IF_ERROR(visit_model_config(job.get_problem(), job.get_inputs(),
                                        [&](const PararealConfig& config) -> Result<void> {
                                          Result<Adjustment> adjustment = compute_adjustment(config);

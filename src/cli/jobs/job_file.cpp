@@ -191,7 +191,7 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
   Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
   RETURN_IF_ERROR(jobs);
   RETURN_IF_ERROR(require_initial_state(jobs->front(), "a local solve"));
-  jobs->front().load_all_inputs();
+  RETURN_IF_ERROR(jobs->front().load_all_inputs());
   return std::move(jobs->front());
 }
 

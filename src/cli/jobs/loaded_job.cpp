@@ -12,17 +12,33 @@
 
 namespace parareal::cli {
 
-std::shared_ptr<const std::vector<double>> LoadedJob::load_input(
+namespace {
+
+Result<void> store_input(const pb::ModelInput& input, LoadedJob& job) {
+  const auto values = job.load_input(input);
+  RETURN_IF_ERROR(values);
+  job.arrays.emplace(input.blob().digest(), *values);
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const std::vector<double>>> LoadedJob::load_input(
     const pb::ModelInput& input) const {
   const auto entry = arrays.find(input.blob().digest());
   if (entry != arrays.end()) return entry->second;
-  return std::make_shared<const std::vector<double>>(compute_initial_state());
+  Result<std::vector<double>> values = compute_initial_state && !is_later_part(input.name())
+                                           ? compute_initial_state()
+                                           : part_source->download_blob(input.blob());
+  RETURN_IF_ERROR(values);
+  return std::make_shared<const std::vector<double>>(*std::move(values));
 }
 
-void LoadedJob::load_all_inputs() {
+Result<void> LoadedJob::load_all_inputs() {
   for (const pb::ModelInput& input : get_problem().model().inputs()) {
-    arrays.emplace(input.blob().digest(), load_input(input));
+    RETURN_IF_ERROR(store_input(input, *this));
   }
+  return {};
 }
 
 std::vector<std::span<const double>> LoadedJob::get_inputs() const {
@@ -66,11 +82,9 @@ Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& statu
   Result<pb::Job> job = parse_stored_job(status);
   RETURN_IF_ERROR(job);
   LoadedJob loaded{"run " + run.get_id(), *std::move(job), {}, {}};
+  loaded.part_source = run;
   for (const pb::ModelInput& input : loaded.get_problem().model().inputs()) {
-    Result<std::vector<double>> values = run.download_blob(input.blob());
-    RETURN_IF_ERROR(values);
-    loaded.arrays[input.blob().digest()] =
-        std::make_shared<const std::vector<double>>(*std::move(values));
+    if (!is_later_part(input.name())) RETURN_IF_ERROR(store_input(input, loaded));
   }
   return loaded;
 }
@@ -88,9 +102,25 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   const Result<const PararealModel*> model =
       load_model(job.get_problem().model().name(), get_default_model_directory());
   if (!model) return job.attribute_error(model.error());
-  job.load_all_inputs();
+  std::vector<std::span<const double>> inputs;
+  for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+    std::span<const double>& values = inputs.emplace_back();
+    if (is_later_part(input.name())) continue;
+    RETURN_IF_ERROR(store_input(input, job));
+    values = *job.arrays.at(input.blob().digest());
+  }
+  const auto read_input = [job](int input_index, std::span<double> values) -> Result<void> {
+    const auto array = job.load_input(job.get_problem().model().inputs(input_index));
+    RETURN_IF_ERROR(array);
+    if ((*array)->size() != values.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "it has {} values; expected {} from its shape",
+                        (*array)->size(), values.size());
+    }
+    std::ranges::copy(**array, values.begin());
+    return {};
+  };
   Result<std::unique_ptr<ModelInstance>> instance =
-      ModelInstance::create(**model, job.get_problem(), job.get_inputs());
+      ModelInstance::create(**model, job.get_problem(), inputs, read_input);
   if (!instance) return job.attribute_error(instance.error());
   if (job.get_problem().has_scheme()) return instance;
   const Result<void> completed = complete_problem(**instance, *job.job.mutable_problem());

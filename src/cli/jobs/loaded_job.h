@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,11 +28,13 @@ struct LoadedJob {
   std::function<std::vector<double>()> compute_initial_state{};
   // The job's number or else the model's, once read_job_files has created the model.
   int slots_per_solve = 1;
+  // If set, `arrays` may lack later parts of split inputs, which this run has.
+  std::optional<RemoteRun> part_source{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
-  std::shared_ptr<const std::vector<double>> load_input(const pb::ModelInput& input) const;
+  Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;
   // Adds any missing input to `arrays`.
-  void load_all_inputs();
+  Result<void> load_all_inputs();
   // In the order of the problem's inputs. Requires all of them in `arrays`.
   std::vector<std::span<const double>> get_inputs() const;
   // Stores an array, and returns the entry of model.inputs that refers to it.
@@ -44,7 +47,7 @@ struct LoadedJob {
   Error attribute_error(const Error& error) const;
 };
 
-// The job of a run whose `status` includes it.
+// The job of a run whose `status` includes it. Later parts are downloaded when they are needed.
 Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& status);
 
 // Whether this host has the job's model.

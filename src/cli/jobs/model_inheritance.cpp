@@ -118,6 +118,7 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, LoadedJob& earlier_jo
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   LoadedJob later_job{"with the changed " + key_list, *std::move(parsed_job), job.arrays, {}};
+  later_job.part_source = job.part_source;
   const Result<json> later_axes = describe_axes(later_job);
   RETURN_IF_ERROR(later_axes);
   earlier_job.job.mutable_problem()->mutable_model()->clear_version();
@@ -184,6 +185,7 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   if (document["model"]["name"] != earlier_table.at("name"))
     return refuse_keys({"name"}, earlier_job, "model");
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
+  job.part_source = earlier_job.part_source;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
   return check_plugin_keys(changed_keys, earlier_job, document, job);

@@ -1,10 +1,12 @@
 #include "cli/jobs/submission.h"
 
+#include <map>
 #include <random>
 #include <set>
 
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
+#include "common/input_parts.h"
 #include "common/run_id.h"
 #include "job/job_json.h"
 
@@ -78,17 +80,20 @@ void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch
   }
 }
 
+// Uploads either the later parts of split inputs, or all other inputs.
 Result<void> upload_inputs(const ClusterClient& client, const std::string& node_url,
-                           std::span<const LoadedJob> jobs) {
+                           std::span<const LoadedJob> jobs, bool are_later_parts) {
   std::set<Digest> uploaded_digests;
   for (const LoadedJob& job : jobs) {
     for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
       const Digest& digest = input.blob().digest();
-      if (!uploaded_digests.insert(digest).second) continue;
+      if (is_later_part(input.name()) != are_later_parts || !uploaded_digests.insert(digest).second)
+        continue;
       const auto values = job.load_input(input);
+      RETURN_IF_ERROR(values);
       const HttpRequest request{.method = "PUT",
                                 .target = "/v1/blobs/" + format_hex(digest),
-                                .body = std::as_bytes(std::span(*values)),
+                                .body = std::as_bytes(std::span(**values)),
                                 .content_type = "application/octet-stream"};
       RETURN_IF_ERROR(client.send_to_node(node_url, request));
     }
@@ -96,19 +101,29 @@ Result<void> upload_inputs(const ClusterClient& client, const std::string& node_
   return {};
 }
 
-// The node that receives `body` must have the inputs of `jobs`.
+// The node that receives `body` must have the inputs of `jobs`. It often has their later parts
+// already, from an earlier member, predecessor or plan.
+Result<json> post_to_node(const ClusterClient& client, const std::string& node_url,
+                          const std::string& target, const json& body,
+                          std::span<const LoadedJob> jobs) {
+  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, /*are_later_parts=*/false));
+  Result<json> response = client.call_node(node_url, "POST", target, body);
+  if (response || !response.error().message.ends_with(kMissingInputDescription)) return response;
+  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, /*are_later_parts=*/true));
+  return client.call_node(node_url, "POST", target, body);
+}
+
 Result<json> post_with_inputs(ClusterClient& client, const std::string& target, const json& body,
                               std::span<const LoadedJob> jobs,
                               const std::vector<std::string>& preferred_urls = {}) {
   json document;
-  const auto post_to_node = [&](const std::string& node_url) -> Result<void> {
-    RETURN_IF_ERROR(upload_inputs(client, node_url, jobs));
-    Result<json> response = client.call_node(node_url, "POST", target, body);
+  const auto try_node = [&](const std::string& node_url) -> Result<void> {
+    Result<json> response = post_to_node(client, node_url, target, body, jobs);
     RETURN_IF_ERROR(response);
     document = *std::move(response);
     return {};
   };
-  RETURN_IF_ERROR(client.retry_on_nodes(post_to_node, preferred_urls));
+  RETURN_IF_ERROR(client.retry_on_nodes(try_node, preferred_urls));
   return document;
 }
 
@@ -142,8 +157,7 @@ std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job)
   const json body{{"jobs", json::array({format_job(job.job)})}};
   std::vector<double> durations_s(urls.size());
   const auto sample_on_node = [&](int index) -> Result<void> {
-    if (!upload_inputs(client, urls[index], {&job, 1})) return {};
-    const Result<json> plan = client.call_node(urls[index], "POST", "/v1/plan", body);
+    const Result<json> plan = post_to_node(client, urls[index], "/v1/plan", body, {&job, 1});
     if (plan)
       durations_s[index] = plan->value(json::json_pointer("/jobs/0/serial_duration_s"), 0.0);
     return {};
@@ -152,6 +166,21 @@ std::vector<double> sample_on_peers(ClusterClient& client, const LoadedJob& job)
       run_in_parallel(static_cast<int>(urls.size()), kSubmissionThreadCount, sample_on_node);
   std::erase(durations_s, 0.0);
   return durations_s;
+}
+
+// For each job, the index of the first job with the same later parts, or its own if it has none.
+std::vector<int> find_uploading_jobs(std::span<const LoadedJob> jobs) {
+  std::map<std::set<Digest>, int> first_indexes;
+  std::vector<int> indexes;
+  for (int index = 0; index < std::ssize(jobs); ++index) {
+    std::set<Digest> digests;
+    for (const pb::ModelInput& input : jobs[index].get_problem().model().inputs()) {
+      if (is_later_part(input.name())) digests.insert(input.blob().digest());
+    }
+    indexes.push_back(digests.empty() ? index
+                                      : first_indexes.try_emplace(digests, index).first->second);
+  }
+  return indexes;
 }
 
 }  // namespace
@@ -176,21 +205,29 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     ids[index] = format_request_id(request_id, index);
   }
   std::vector<json> statuses(jobs.size());
+  const std::vector<int> uploading_indexes = find_uploading_jobs(jobs);
   const auto submit_job = [&](int index) -> Result<void> {
     std::string& id = ids[index];
     if (*may_replace_ids) id = choose_available_request_id(client, id);
     const json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
     const std::vector<std::string>& urls = client.get_node_urls();
-    Result<json> status = post_with_inputs(client, "/v1/runs", body, jobs.subspan(index, 1),
-                                           {urls[index % kSubmissionThreadCount % urls.size()]});
+    Result<json> status =
+        post_with_inputs(client, "/v1/runs", body, jobs.subspan(index, 1),
+                         {urls[uploading_indexes[index] % kSubmissionThreadCount % urls.size()]});
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;
     return {};
   };
-  Result<void> result =
-      run_in_parallel(static_cast<int>(jobs.size()), kSubmissionThreadCount, submit_job);
+  const auto submit_phase = [&](bool is_uploading) {
+    return run_in_parallel(static_cast<int>(jobs.size()), kSubmissionThreadCount, [&](int index) {
+      return (uploading_indexes[index] == index) == is_uploading ? submit_job(index)
+                                                                 : Result<void>();
+    });
+  };
+  Result<void> result = submit_phase(/*is_uploading=*/true);
+  if (result) result = submit_phase(/*is_uploading=*/false);
 
   for (size_t index = 0; index < jobs.size(); ++index) {
     if (statuses[index].is_null()) continue;

@@ -61,11 +61,17 @@ Result<void> SavedResult::download_inputs() {
   RETURN_IF_ERROR(job);
   job_.source = job->source;
   job_.arrays = std::move(job->arrays);
+  job_.part_source = run_;
   return {};
 }
 
-Result<void> SavedResult::start_solvers(int solver_count) {
+Result<void> SavedResult::download_all_inputs() {
   RETURN_IF_ERROR(download_inputs());
+  return job_.load_all_inputs();
+}
+
+Result<void> SavedResult::start_solvers(int solver_count) {
+  RETURN_IF_ERROR(download_all_inputs());  // A child process cannot use this one's connections.
   if (solver_count > 0) {
     const auto model =
         load_unedited_model(job_.get_problem().model(), get_default_model_directory());

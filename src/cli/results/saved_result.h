@@ -27,6 +27,8 @@ class SavedResult {
   // with kModelFailure if it failed or was cancelled. Applies the checks of run_checks.h.
   static Result<SavedResult> open(const RemoteRun& run, const ReadOptions& options);
 
+  // Without it, a model downloads each later part of a split input when it reads it.
+  Result<void> download_all_inputs();
   // Starts the processes of get_solvers, under the conditions of SolverPool::start.
   Result<void> start_solvers(int solver_count);
   // Set by start_solvers if this host's files of the model are not those of the run.

@@ -158,6 +158,7 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
 Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOptions& options) {
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
+  RETURN_IF_ERROR(result.download_all_inputs());
   RETURN_IF_ERROR(result.load_model());
   const pb::Problem& problem = result.get_job().get_problem();
   std::vector<double> serial_state(result.get_model()->get_info().value_count);
