@@ -10,6 +10,20 @@ namespace {
 
 using Vector = std::vector<double>;
 
+// A value for each cell, and a row of zeros before and after them.
+class PaddedVector {
+ public:
+  explicit PaddedVector(const PoissonProblem& problem)
+      : offset_(problem.column_count), values_(problem.sources.size() + 2 * offset_) {}
+
+  double operator[](int64_t cell) const { return values_[offset_ + cell]; }
+  double& operator[](int64_t cell) { return values_[offset_ + cell]; }
+
+ private:
+  int64_t offset_;
+  Vector values_;
+};
+
 // The matrix A of a problem, and its modified incomplete Cholesky factorization
 // M = (P + L) P^-1 (P + L^T), where L is the strictly lower part of A and P holds the pivots.
 class PoissonMatrix {
@@ -31,38 +45,54 @@ class PoissonMatrix {
     compute_pivots();
   }
 
-  void multiply_vector(const Vector& input, Vector& output) const {
+  // output = A input. Returns the dot product of both.
+  double multiply_vector(const PaddedVector& input, PaddedVector& output) const {
+    double dot_product = 0;
     for (int64_t cell = 0; cell < cell_count_; ++cell) {
       output[cell] = diagonal_[cell] * input[cell] - sum_lower_terms(input, cell) -
                      sum_upper_terms(input, cell);
+      dot_product += input[cell] * output[cell];
     }
+    return dot_product;
   }
 
-  // output = M^-1 input.
-  void apply_preconditioner(const Vector& input, Vector& output) const {
-    for (int64_t cell = 0; cell < cell_count_; ++cell) {
+  // output = M^-1 input. Returns the dot product of both.
+  double apply_preconditioner(const Vector& input, PaddedVector& output) const {
+    visit_wavefronts([&](int64_t cell) {
       output[cell] = inverse_pivots_[cell] * (input[cell] + sum_lower_terms(output, cell));
-    }
-    for (int64_t cell = cell_count_ - 1; cell >= 0; --cell) {
+    });
+    visit_wavefronts([&](int64_t index) {
+      const int64_t cell = cell_count_ - 1 - index;
       output[cell] += inverse_pivots_[cell] * sum_upper_terms(output, cell);
-    }
+    });
+    return std::inner_product(input.begin(), input.end(), &output[0], 0.0);
   }
 
  private:
   double get_east(int64_t cell) const { return west_[cell + 1]; }
   double get_north(int64_t cell) const { return south_[cell + stride_]; }
 
-  // The neighbour behind a closed face may lie outside the array.
-  static double compute_term(double conductance, const Vector& values, int64_t neighbour) {
-    return conductance > 0 ? conductance * values[neighbour] : 0.0;
+  double sum_lower_terms(const PaddedVector& values, int64_t cell) const {
+    return south_[cell] * values[cell - stride_] + west_[cell] * values[cell - 1];
   }
-  double sum_lower_terms(const Vector& values, int64_t cell) const {
-    return compute_term(south_[cell], values, cell - stride_) +
-           compute_term(west_[cell], values, cell - 1);
+  double sum_upper_terms(const PaddedVector& values, int64_t cell) const {
+    return get_north(cell) * values[cell + stride_] + get_east(cell) * values[cell + 1];
   }
-  double sum_upper_terms(const Vector& values, int64_t cell) const {
-    return compute_term(get_north(cell), values, cell + stride_) +
-           compute_term(get_east(cell), values, cell + 1);
+
+  // Visits each cell after its western and southern neighbours. Along a row, each would wait for
+  // the last one's result, whereas the cells on a diagonal of a band of rows are independent.
+  void visit_wavefronts(const auto& visit) const {
+    constexpr int64_t kBandRowCount = 8;
+    int64_t band = 0;
+    for (; band + kBandRowCount * stride_ <= cell_count_; band += kBandRowCount * stride_) {
+      for (int64_t diagonal = 0; diagonal < stride_ + kBandRowCount - 1; ++diagonal) {
+        const int64_t end_row = std::min(diagonal + 1, kBandRowCount);
+        for (int64_t row = std::max<int64_t>(diagonal + 1 - stride_, 0); row < end_row; ++row) {
+          visit(band + row * (stride_ - 1) + diagonal);
+        }
+      }
+    }
+    for (int64_t cell = band; cell < cell_count_; ++cell) visit(cell);
   }
 
   // A constant can be added to x on each closed set of connected cells. A larger diagonal entry in
@@ -121,34 +151,29 @@ class PoissonMatrix {
   Vector inverse_pivots_;
 };
 
-double compute_dot_product(const Vector& first, const Vector& second) {
-  return std::inner_product(first.begin(), first.end(), second.begin(), 0.0);
-}
-
 }  // namespace
 
 // Preconditioned conjugate gradients.
 Result<Vector> solve_poisson_problem(const PoissonProblem& problem, double residual_tolerance) {
   const PoissonMatrix matrix(problem);
-  const size_t cell_count = problem.sources.size();
-  const size_t max_iteration_count = 100 + 10 * cell_count;
-  Vector solution(cell_count), direction(cell_count), product(cell_count);
+  const int64_t cell_count = std::ssize(problem.sources);
+  const int64_t max_iteration_count = 100 + 10 * cell_count;
+  Vector solution(cell_count);
+  PaddedVector direction(problem), product(problem);
   Vector residual = problem.sources;
   double previous_norm = 1;
-  for (size_t iteration = 0; iteration < max_iteration_count; ++iteration) {
+  for (int64_t iteration = 0; iteration < max_iteration_count; ++iteration) {
     const auto is_small = [&](double value) { return std::abs(value) <= residual_tolerance; };
     if (std::ranges::all_of(residual, is_small)) return solution;
-    matrix.apply_preconditioner(residual, product);
-    const double norm = compute_dot_product(residual, product);
+    const double norm = matrix.apply_preconditioner(residual, product);
     if (!(norm > 0)) break;
     const double direction_weight = norm / previous_norm;
     previous_norm = norm;
-    for (size_t cell = 0; cell < cell_count; ++cell) {
+    for (int64_t cell = 0; cell < cell_count; ++cell) {
       direction[cell] = product[cell] + direction_weight * direction[cell];
     }
-    matrix.multiply_vector(direction, product);
-    const double step_length = norm / compute_dot_product(direction, product);
-    for (size_t cell = 0; cell < cell_count; ++cell) {
+    const double step_length = norm / matrix.multiply_vector(direction, product);
+    for (int64_t cell = 0; cell < cell_count; ++cell) {
       solution[cell] += step_length * direction[cell];
       residual[cell] -= step_length * product[cell];
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
@@ -18,6 +19,8 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kPotentialName = "velocity_potential";
+// The levels of one record keep the cores busy while the others are loaded and measured.
+constexpr int kConcurrentRecordCount = 3;
 
 // Removes every part of input `name` from the table `inputs`.
 void erase_input(json& inputs, std::string_view name) {
@@ -94,10 +97,13 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
 
   const auto record_count = static_cast<int64_t>(inputs->get_velocity_record_count());
   std::vector<double> potential(record_count * grid->get_cell_count());
-  std::vector<ocean_heat::AdjustmentSize> sizes;
-  for (int64_t record_index = 0; record_index < record_count; ++record_index) {
+  std::vector<ocean_heat::AdjustmentSize> sizes(record_count);
+  std::mutex input_mutex;
+  const auto adjust_record = [&](int record_index) -> Result<void> {
+    std::unique_lock lock(input_mutex);
     const ocean_heat::FaceVelocities velocities =
         make_unadjusted_currents(*grid, parameters, *inputs, record_index);
+    lock.unlock();
     const std::span record = std::span(potential).subspan(record_index * grid->get_cell_count());
     RETURN_IF_ERROR(run_in_parallel(grid->nz, get_core_count(), [&](int level) -> Result<void> {
       const Result<std::vector<double>> values =
@@ -106,8 +112,11 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
       std::ranges::copy(*values, record.begin() + level * grid->get_column_count());
       return {};
     }));
-    sizes.push_back(measure_adjustment(*grid, record, velocities));
-  }
+    sizes[record_index] = measure_adjustment(*grid, record, velocities);
+    return {};
+  };
+  RETURN_IF_ERROR(
+      run_in_parallel(static_cast<int>(record_count), kConcurrentRecordCount, adjust_record));
 
   const ocean_heat::AdjustmentSize size = combine_sizes(sizes);
   Adjustment adjustment;
