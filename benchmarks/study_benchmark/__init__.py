@@ -1,0 +1,1 @@
+"""Times the steps of a regional study through each client."""
