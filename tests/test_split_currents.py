@@ -80,14 +80,25 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
     # The inherited velocity_rates would be too low for this diffusivity, and be refused.
     diffusive_model = {"horizontal_diffusivity_m2_s": 20000}
     cluster.run("plan", write_job(continue_from=first_id, model=diffusive_model))
-    # The continuation's currents replace every part of the earlier ones.
-    second_id = cluster.complete_run(
-        write_job(continue_from=first_id, model={"inputs": unsplit_currents})
+    # Both members inherit the parts, of which this node lacks some.
+    node_index = min(range(2, 5), key=lambda index: len(list_full_parts(cluster.nodes[index])))
+    ensemble = {"values": {"priority": ["normal", "low"]}}
+    _, member = cluster.make_client(node_index).read_json_lines(
+        "submit", write_job(continue_from=first_id, steps=140, slices=2, ensemble=ensemble)
     )
+    # The continuation's currents replace every part of the earlier ones.
+    last_id = cluster.complete_run(
+        write_job(
+            continue_from=member["run_id"], steps=140, slices=2, model={"inputs": unsplit_currents}
+        )
+    )
+    cluster.run("fetch", last_id, "--chain", "--output", tmp_path / "chain.nc")
+    cluster.run("verify", member["run_id"], "--serial")
 
     job_path = write_job(model=make_model(unsplit_currents), steps=560, slices=8)
     cluster.run("serial", job_path, "--raw", tmp_path / "serial")
-    events = cluster.get_accepted_events(first_id) + cluster.get_accepted_events(second_id)
+    run_ids = [first_id, member["run_id"], last_id]
+    events = [event for run_id in run_ids for event in cluster.get_accepted_events(run_id)]
     assert [event["sha256"] for event in events] == compute_digests(tmp_path / "serial")
 
 
