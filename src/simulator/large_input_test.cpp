@@ -1,0 +1,43 @@
+// Submissions whose inputs take longer to copy than any single timeout.
+#include <gtest/gtest.h>
+
+#include "common/input_parts.h"
+#include "common/run_id.h"
+#include "scheme/oracles/in_process_executor.h"
+#include "simulator/client_requests.h"
+#include "simulator/simulated_cluster.h"
+#include "simulator/test_jobs.h"
+
+namespace parareal::simulator {
+namespace {
+
+TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
+  constexpr int64_t kValueCount = 2'000'000;
+  pb::Problem problem = make_test_problem({});
+  InProcessRun run = *run_in_process(get_test_model(), problem);
+  for (int index = 0; index < 114; ++index) {
+    pb::ModelInput& input = *problem.mutable_model()->add_inputs();
+    input.set_name(format_part_name("forcing", index));
+    input.add_shape(kValueCount);
+    input.mutable_blob()->set_digest(compute_digest(input.name()));
+    input.mutable_blob()->set_size_bytes(kValueCount * sizeof(double));
+  }
+  ReferenceSet references;
+  const pb::Job job = make_job(references.add_reference(problem, std::move(run)).get_problem(),
+                               std::chrono::seconds(1));
+  SimulatedCluster cluster(references, {});
+  for (int index = 0; index < 3; ++index) cluster.add_node();
+  cluster.wait_until_formed();
+
+  // The simulated client's timeout is shorter than the copies, and it does not submit again.
+  cluster.execute_request(cluster.get_nodes()[0], make_submit_request("large", job));
+  cluster.wait_until_clear(
+      [&] {
+        return cluster.execute_request(make_get_request(compute_run_id("large"))).error_message();
+      },
+      std::chrono::seconds(120));
+  EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
