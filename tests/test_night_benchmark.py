@@ -158,6 +158,17 @@ def test_shards_check_each_run_of_existing_cluster_once(cluster):
     assert sorted(checked_ids) == sorted(run["run_id"] for run in night["runs"])
 
 
+def test_report_is_checked_without_its_cluster(tmp_path):
+    report = run_night(*SMALL_NIGHT, "--nodes", 4, "--step-cost-us", 1, "--seed", 7, "--no-check")
+    report["runs"][0]["trajectory_sha256"] = report["runs"][1]["trajectory_sha256"]
+    report_path = tmp_path / "night.json"
+    report_path.write_text(json.dumps(report))
+    checked = run_night("--check-report", report_path, "--nodes", 3, exit_code=1)
+    assert [run["verified"] for run in checked["runs"]] == [False, True, True]
+    assert checked["makespan_s"] == report["makespan_s"]
+    assert checked["true_error"] <= checked["error_bound"]
+
+
 def test_refused_run_fails_benchmark(cluster):
     run_night(*SMALL_NIGHT, "--config", cluster.config_path, "--model", "dt_s=1e5", exit_code=1)
 

@@ -15,6 +15,7 @@ from night_benchmark.monitoring import count_saved_steps
 Counters = dict[str, float]  # By metric name, without "parareal_" and "_total".
 
 METRICS_TIMEOUT_S = 20
+METRICS_THREAD_COUNT = 64  # So that the timeouts of lost nodes overlap.
 
 
 def read_counters(cluster: Cluster) -> list[Counters]:
@@ -34,7 +35,7 @@ def read_counters(cluster: Cluster) -> list[Counters]:
         samples = re.findall(r"^parareal_(\w+)_total (\S+)$", text, re.MULTILINE)
         return {name: float(value) for name, value in samples}
 
-    return map_in_parallel(read_node_counters, cluster.nodes)
+    return map_in_parallel(read_node_counters, cluster.nodes, METRICS_THREAD_COUNT)
 
 
 def sum_counter_increases(cluster: Cluster, initial_counters: list[Counters]) -> Counters:

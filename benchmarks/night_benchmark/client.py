@@ -18,8 +18,10 @@ Value = TypeVar("Value")
 MAX_PARALLEL_COMMAND_COUNT = 16
 
 
-def map_in_parallel(function: Callable[[Item], Value], items: Iterable[Item]) -> list[Value]:
-    thread_count = min(len(os.sched_getaffinity(0)), MAX_PARALLEL_COMMAND_COUNT)
+def map_in_parallel(
+    function: Callable[[Item], Value], items: Iterable[Item], thread_count: int | None = None
+) -> list[Value]:
+    thread_count = thread_count or min(len(os.sched_getaffinity(0)), MAX_PARALLEL_COMMAND_COUNT)
     with ThreadPoolExecutor(thread_count) as executor:
         return list(executor.map(function, items))
 

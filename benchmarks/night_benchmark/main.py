@@ -16,8 +16,13 @@ from night_benchmark.accounting import (
     read_counters,
     sum_counter_increases,
 )
-from night_benchmark.checking import check_runs, select_shard
-from night_benchmark.client import CommandError, Document, TimedRuns
+from night_benchmark.checking import (
+    add_trajectory_digests,
+    check_reported_run,
+    check_runs,
+    select_shard,
+)
+from night_benchmark.client import CommandError, Document, TimedRuns, map_in_parallel
 from night_benchmark.cluster import Cluster, get_speed_sum, open_cluster
 from night_benchmark.disturbances import Disturbances, disturb_night, signal_nodes
 from night_benchmark.jobs import write_job
@@ -47,6 +52,9 @@ from night_benchmark.timing import (
 )
 from night_benchmark.workload import make_night_jobs, make_urgent_job
 
+# A reference run stores about 7 GB until its check has ended.
+MAX_REPEATED_RUN_COUNT = 5
+
 
 def time_night(
     options: argparse.Namespace,
@@ -74,7 +82,11 @@ def time_night(
 def trace_night(options: argparse.Namespace, cluster: Cluster) -> Document:
     if not options.trace:
         return {}
-    (summary,) = cluster.client.call("trace", "--output", options.trace)
+    try:
+        (summary,) = cluster.client.call("trace", "--output", options.trace)
+    except CommandError as error:
+        print(f"warning: the report has no trace: {error}", file=sys.stderr)
+        return {}
     return {"critical_path": summary["critical_path"]}
 
 
@@ -142,8 +154,23 @@ def measure_night(
     return figures, statuses + idle_run.statuses
 
 
+def check_report(options: argparse.Namespace, cluster: Cluster, directory: Path) -> Document:
+    jobs = make_night_jobs(options, directory)
+    if options.urgent:
+        jobs.append(make_urgent_job(options))
+    job_paths = {job.name: write_job(options, directory, job) for job in jobs}
+    runs = map_in_parallel(
+        lambda run: check_reported_run(cluster.client, run, job_paths[run["name"]]),
+        options.check_report["runs"],
+        MAX_REPEATED_RUN_COUNT,
+    )
+    return make_report(options.check_report, runs)
+
+
 def produce_report(options: argparse.Namespace, directory: Path) -> Document:
     with open_cluster(options, directory / "cluster") as cluster:
+        if options.check_report:
+            return check_report(options, cluster, directory)
         if options.check_only:
             figures: Document = {}
             statuses = select_shard(cluster.client, options.label, *options.check_only)
@@ -153,7 +180,9 @@ def produce_report(options: argparse.Namespace, directory: Path) -> Document:
             options.runs = options.runs or compute_run_count(len(cluster.nodes))
             figures, statuses = measure_night(options, cluster, directory)
         runs = [summarize_run(status, figures.get("plan")) for status in statuses]
-        if not options.no_check:
+        if options.no_check:
+            runs = add_trajectory_digests(cluster.client, runs)
+        else:
             print(f"checking {len(runs)} runs against the serial solve", file=sys.stderr)
             runs = check_runs(cluster.client, runs)
     return make_report(figures, runs)

@@ -1,9 +1,11 @@
 """The command line. Its defaults are the standard night."""
 
 import argparse
+import json
 import os
 from pathlib import Path
 
+from night_benchmark.client import Document
 from night_benchmark.workload import CASES, NIGHTS
 
 STANDARD_RUN_COUNT = 40
@@ -50,6 +52,16 @@ def parse_shard(text: str) -> tuple[int, int]:
     if not 0 <= index < count:
         raise argparse.ArgumentTypeError(f"{text} is invalid; expected I/N with 0 <= I < N")
     return index, count
+
+
+def read_report(path: str) -> Document:
+    try:
+        report = json.loads(Path(path).read_bytes())
+    except (OSError, ValueError) as error:
+        raise argparse.ArgumentTypeError(f"cannot read {path}: {error}") from error
+    if not (isinstance(report, dict) and {"settings", "runs"} <= report.keys()):
+        raise argparse.ArgumentTypeError(f"{path} is invalid; expected a night's --json output")
+    return report
 
 
 def add_workload_options(parser: argparse.ArgumentParser) -> None:
@@ -139,7 +151,13 @@ def add_disturbance_options(parser: argparse.ArgumentParser) -> None:
 def add_output_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("checking and output").add_argument
     add("--label", default="night", help="the prefix of the runs' names; default: %(default)s")
-    add("--no-check", action="store_true", help="leave the checking to --check-only")
+    add("--no-check", action="store_true", help="leave that to --check-only or --check-report")
+    add(
+        "--check-report",
+        type=read_report,
+        metavar="JSON",
+        help="repeat that night's jobs without artificial cost, check them and compare the digests",
+    )
     add(
         "--check-only",
         nargs="?",
@@ -167,8 +185,11 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
     add_cluster_options(parser)
     add_disturbance_options(parser)
     add_output_options(parser)
-    if parser.parse_args(arguments).reference:
+    options = parser.parse_args(arguments)
+    if options.reference:
         parser.set_defaults(**REFERENCE_NIGHT)
+    if options.check_report:
+        parser.set_defaults(**options.check_report["settings"] | {"speed_spread": 1})
     options = parser.parse_args(arguments)
 
     if options.reference and not (options.config or options.nodes):
@@ -190,7 +211,7 @@ def apply_night_defaults(options: argparse.Namespace) -> None:
     is_uneven = options.night == "uneven"
     options.owners = options.owners or (5 if is_uneven else 1)
     options.speed_spread = options.speed_spread or (2 if is_uneven and not options.config else 1)
-    if options.night == "native":
+    if options.night == "native" or options.check_report:
         options.step_cost_us = 0
         if not options.config:
             options.nodes = options.nodes or len(os.sched_getaffinity(0))

@@ -18,6 +18,7 @@ SETTING_KEYS = (
     *("runs", "case", "grid", "steps", "slices", "tolerance", "schedule", "step_cost_us"),
     *("cost_mode", "first_seed", "owners", "model", "scheme", "speed_spread", "night"),
     *("no_zero_tolerance", "no_splitting", "max_gang_size", "no_tile_interface"),
+    *("label", "urgent"),
 )
 
 
