@@ -124,6 +124,23 @@ def test_member_fault_does_not_change_result(start_cluster, make_job, tmp_path, 
     assert get_run_digests(cluster, run_id) == compute_serial_digests(job_path, tmp_path / "serial")
 
 
+def test_long_solves_run_in_parts_with_the_same_result(start_cluster, make_job, tmp_path):
+    """The gang starts on one slot, and grows within a slice."""
+    cluster = start_cluster(2, "--heartbeat-interval-ms", 250)
+    keys = GANG_JOB | {"steps": 479, "slices": 6}
+    job_path = make_job(**keys, cost=make_cost(60))
+    run_ids = [cluster.submit(job_path) for _ in range(2)]
+    cluster.wait_for_slices(run_ids[0], 3)
+    cluster.run("cancel", run_ids[1])
+    assert get_run_digests(cluster, run_ids[0]) == compute_serial_digests(
+        job_path, tmp_path / "serial"
+    )
+    cluster.run("trace", run_ids[0], "--output", tmp_path / "trace.json")
+    events = json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
+    expected = {"run_id": run_ids[0], "role": "collector", "outcome": "finished"}
+    assert sum(expected.items() <= event.get("args", {}).items() for event in events) > 6
+
+
 def test_split_check_covers_the_layout_of_a_grown_gang(start_cluster, tmp_path):
     """The model omits halo corners, which changes its result on 4 tiles but not on 2."""
     cluster = start_cluster(2, environment=TILED_MODELS)

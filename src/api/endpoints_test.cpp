@@ -219,7 +219,7 @@ TEST_F(EndpointsTest, QueuedRunHasNoFinishWhileItsPredecessorIsStalled) {
 TEST_F(EndpointsTest, StatusHasTheGangAndItsWaste) {
   pb::SlotDemand& demand = backend.costs.demands[kRunId];
   demand.mutable_member_node_hashes()->Resize(3, 0);
-  demand.mutable_gang_usage()->set_task_count(2);
+  demand.mutable_gang_usage()->set_total_work(2);
   demand.mutable_gang_usage()->set_wasted_slot_us(50e6);
   const json status = call_endpoint("GET", run_path);
   EXPECT_EQ(status["gang_count"], 1);

@@ -153,7 +153,7 @@ json format_gang_usage(const pb::SlotDemand& chain, std::span<const pb::SlotDema
   const auto add_gang = [&](const pb::SlotDemand& demand) {
     gang_count += demand.member_node_hashes_size() > 0;
     slot_count += demand.member_node_hashes_size();
-    serial_us += static_cast<double>(demand.gang_usage().task_count()) * demand.fine_solve_us();
+    serial_us += static_cast<double>(demand.gang_usage().total_work()) * demand.fine_solve_us();
     wasted_us += demand.gang_usage().wasted_slot_us();
   };
   add_gang(chain);

@@ -9,7 +9,7 @@
 #include "gang/step_chunker.h"
 #include "gang/tiling_description.h"
 #include "scheme/model/task_execution.h"
-#include "scheme/problem/problem.h"
+#include "scheme/problem/task.h"
 #include "scheme/tiling/tile_task_execution.h"
 
 namespace parareal {
@@ -33,15 +33,20 @@ struct MemberHistory {
   GangHints hints;
 };
 
-// Its slice `slice_index` has the first steps of that slice of `problem`.
+// Its slice `slice_index` consists of `steps`, and has no diagnostics.
+pb::Problem make_partial_problem(const pb::Problem& problem, int slice_index, StepRange steps) {
+  pb::Problem partial = problem;
+  partial.set_step_count(steps.step_count * problem.slice_count());
+  partial.set_first_step_index(problem.first_step_index() + steps.first_step_index -
+                               get_step_range(partial, slice_index).first_step_index);
+  partial.clear_output_plan();
+  return partial;
+}
+
 pb::Problem make_probe_problem(const pb::Problem& problem, int slice_index) {
-  pb::Problem probe = problem;
-  probe.set_step_count(std::min(problem.step_count(), kProbeStepCount * problem.slice_count()));
-  probe.set_first_step_index(problem.first_step_index() +
-                             get_step_range(problem, slice_index).first_step_index -
-                             get_step_range(probe, slice_index).first_step_index);
-  probe.clear_output_plan();
-  return probe;
+  const StepRange steps = get_step_range(problem, slice_index);
+  return make_partial_problem(
+      problem, slice_index, {steps.first_step_index, std::min(steps.step_count, kProbeStepCount)});
 }
 
 // Holds the member's tile during one attempt.
@@ -102,8 +107,10 @@ class AttemptSolver final : private GangChannel {
   }
 
   pb::Problem get_problem(const pb::GangControl::Command& command) const {
-    return command.is_probe() ? make_probe_problem(problem_, command.task().slice_index())
-                              : problem_;
+    const pb::Task& task = command.task();
+    if (command.is_probe()) return make_probe_problem(problem_, task.slice_index());
+    if (!is_part(task)) return problem_;
+    return make_partial_problem(problem_, task.slice_index(), get_task_steps(problem_, task));
   }
 
   Result<void> set_layout(const pb::GangControl::Command& command) {

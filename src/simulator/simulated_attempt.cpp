@@ -4,7 +4,7 @@
 
 #include "gang/core/test_costs.h"
 #include "protocol/core/timing.h"
-#include "scheme/problem/problem.h"
+#include "scheme/problem/task.h"
 
 namespace parareal::simulator {
 namespace {
@@ -17,6 +17,15 @@ pb::TaskResult make_unused_result(const pb::Task& task, double work) {
   output.set_digest(compute_digest(std::string_view(task.SerializeAsString())));
   result.set_work(work);
   return result;
+}
+
+// Maps a task's input to its state after `step_count` steps, and that state back to the input.
+pb::Blob toggle_partial_state(pb::Blob state, int64_t step_count) {
+  if (step_count == 0) return state;
+  const Digest mask = compute_digest(std::string_view(std::to_string(step_count)));
+  std::string& digest = *state.mutable_digest();
+  std::ranges::transform(digest, mask, digest.begin(), std::bit_xor<char>());
+  return state;
 }
 
 }  // namespace
@@ -57,16 +66,32 @@ void SimulatedAttempt::connect_members(const std::vector<GangMemberAddress>& mem
   watch_members(0);
 }
 
+pb::TaskResult SimulatedAttempt::make_result(const pb::Task& part) const {
+  const pb::Problem& problem = coordinator_->job->problem();
+  pb::Task task = part;
+  task.clear_skipped_step_count();
+  task.clear_omitted_step_count();
+  *task.mutable_inputs(0) = toggle_partial_state(part.inputs(0), part.skipped_step_count());
+  const pb::TaskResult* reference =
+      leader_.context_.references.get_reference(problem).find_task_result(task);
+  pb::TaskResult result = reference ? *reference : make_unused_result(task, last_result_.work());
+  if (task.kind() != pb::TASK_KIND_FINE || result.outputs().empty()) return result;
+  const int64_t step_count = get_task_steps(problem, part).step_count;
+  result.set_work(step_count);
+  if (part.omitted_step_count() > 0) {
+    *result.mutable_outputs(0) =
+        toggle_partial_state(task.inputs(0), part.skipped_step_count() + step_count);
+  }
+  return result;
+}
+
 void SimulatedAttempt::submit_task(const pb::Task& task, bool must_check_split) {
   if (is_stopped_) return;
   if (!leader_.read_task_inputs(*coordinator_->job, task))
     return fail_attempt({GangFailure::Cause::kLeader, -1, "an input is missing or corrupt"});
   pb::Task complete_task = task;
   if (task.inputs().empty()) *complete_task.add_inputs() = last_result_.outputs().at(0);
-  const pb::TaskResult* reference =
-      leader_.context_.references.get_reference(coordinator_->job->problem())
-          .find_task_result(complete_task);
-  last_result_ = reference ? *reference : make_unused_result(complete_task, last_result_.work());
+  last_result_ = make_result(complete_task);
   submissions_.push_back({complete_task, last_result_, must_check_split});
   // The tasks after a failed one never start, but they need an input.
   if (last_result_.outputs().empty()) last_result_ = make_unused_result(complete_task, 0);
@@ -153,8 +178,7 @@ void SimulatedAttempt::plan_solve(const Command& command) {
   const pb::Job& job = *coordinator_->job;
   double work = submission.result.work();
   if (is_probe(solve.purpose)) {
-    const int64_t step_count =
-        get_step_range(job.problem(), submission.task.slice_index()).step_count;
+    const int64_t step_count = get_task_steps(job.problem(), submission.task).step_count;
     work *= std::min(1.0, 1.0 * kProbeStepCount / step_count);
   }
   const double cost_s = work * job.step_cost_us() * 1e-6 *

@@ -59,6 +59,7 @@ class SimulatedAttempt : public std::enable_shared_from_this<SimulatedAttempt> {
   void watch_members(int silent_count);
   void advance_activity(Duration interval);
 
+  pb::TaskResult make_result(const pb::Task& part) const;
   void send_commands();
   std::optional<GangFailure> find_failure(const Command& command) const;
   void start_next_command();

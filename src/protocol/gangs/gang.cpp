@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "protocol/core/task_properties.h"
+#include "scheme/problem/task.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -19,6 +20,10 @@ constexpr double kLostWorkWeight = 1.5;
 constexpr Intervals kMaxUrgentWait{2};
 // A grant that keeps changing must not keep a task from finishing.
 constexpr int kMaxFreeResizeCount = 4;
+// A part of a task is long enough that its gather and its call of the model cost little.
+constexpr Intervals kMinPartTime{15};
+constexpr double kMinPartStepCount = 16;
+constexpr double kMinPartTimePerTransfer = 100;
 constexpr int kSplitCheckCount = 3;
 // A task whose members keep exchanging halos is hedged only at this many times its deadline.
 constexpr int kEndlessTaskExpiryCount = 7;
@@ -40,23 +45,45 @@ int Gang::get_max_size(const pb::Task& task, int unmeasured_size) {
                   get_max_split_count(*run_.get_job(), task.kind(), task.solver_index()));
 }
 
-Duration Gang::estimate_task_time() const {
-  const pb::Task& task = *queue_.get_current_task();
-  const auto solver = solvers_.find(task.kind());
-  const bool is_measured = solver != solvers_.end() && solver->second.slot_time > Duration(0);
-  const double predicted_ratio = task.kind() == pb::TASK_KIND_COARSE && task.is_chain()
+double Gang::count_slices(const pb::Task& task) const {
+  return get_task_steps(run_.get_problem(), task).step_count / run_.get_steps_per_slice();
+}
+
+Duration Gang::estimate_slice_time(pb::TaskKind kind, bool is_chain) const {
+  const auto solver = solvers_.find(kind);
+  if (solver != solvers_.end() && solver->second.slot_time > Duration(0))
+    return solver->second.slot_time / get_size();
+  const double predicted_ratio = kind == pb::TASK_KIND_COARSE && is_chain
                                      ? run_.get_problem().scheme().predicted_chain_ratio()
                                      : 1;
-  const Duration slot_time =
-      is_measured ? solver->second.slot_time
-                  : limit_estimate(predicted_ratio * get_recent_solve_time(run_).count());
-  return (split_checks_.front() ? 2 : 1) * (1 + task.extra_slice_count()) * slot_time / get_size();
+  return limit_estimate(predicted_ratio * get_recent_solve_time(run_).count() / get_size());
+}
+
+Duration Gang::estimate_task_time() const {
+  const pb::Task& task = *queue_.get_current_task();
+  return limit_estimate((split_checks_.front() ? 2 : 1) * count_slices(task) *
+                        estimate_slice_time(task.kind(), task.is_chain()).count());
 }
 
 double Gang::estimate_task_progress() const {
   constexpr double kMaxProgress = 0.9;
-  if (!queue_.get_current_task() || estimate_task_time() == Duration(0)) return 0;
-  return std::min(1.0 * get_elapsed_time() / estimate_task_time(), kMaxProgress);
+  const pb::Task* part = queue_.get_current_task();
+  if (!part || estimate_task_time() == Duration(0)) return 0;
+  const double step_count = get_task_steps(run_.get_problem(), *part).step_count;
+  const double progress = std::min(1.0 * get_elapsed_time() / estimate_task_time(), kMaxProgress);
+  return (part->skipped_step_count() + progress * step_count) /
+         (part->skipped_step_count() + step_count + part->omitted_step_count());
+}
+
+double Gang::compute_min_part_step_count() const {
+  const double transfer_us =
+      1e6 * estimate_transfer_time_s(run_.get_problem().state_size_bytes(),
+                                     context_.transfer_rate.get_bytes_per_s());
+  const double part_us = std::max<double>(context_.runtime.get_duration(kMinPartTime).count(),
+                                          kMinPartTimePerTransfer * transfer_us);
+  const double slice_us = estimate_slice_time(pb::TASK_KIND_FINE, /*is_chain=*/false).count();
+  return std::max(slice_us > 0 ? run_.get_steps_per_slice() * part_us / slice_us : 0,
+                  kMinPartStepCount);
 }
 
 void Gang::advance(int slot_count, bool must_shrink_now, const SweepQueue::Limits& limits) {
@@ -83,7 +110,8 @@ void Gang::advance(int slot_count, bool must_shrink_now, const SweepQueue::Limit
     get_environment().start_attempt(gang_id_, attempt_id_, run_.get_id(), run_.get_job(), members_);
   }
   while (queue_.get_submitted_count() < kMaxSubmittedCount) {
-    const std::optional<pb::Task> task = queue_.submit_next_task(limits);
+    const std::optional<pb::Task> task =
+        queue_.submit_next_task(limits, compute_min_part_step_count());
     if (!task) break;
     if (split_checks_.empty())
       monitor_.record_task_start(task_started_at_ = context_.runtime.get_time());
@@ -124,6 +152,8 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
 // A submitted check precedes every later result, so it stands for them too.
 bool Gang::must_check_split(const pb::Task& task) {
   if (members_.size() == 1 || has_proved_model(run_.get_problem())) return false;
+  if (task.skipped_step_count() > 0 && task.inputs().empty() && !split_checks_.empty())
+    return split_checks_.back();
   const int period = run_.get_problem().slice_count() / kSplitCheckCount + 1;
   const bool is_checked = run_.get_progress().split_check_mask() & get_split_check_bit(task);
   int next_index = is_checked ? (begin_index_ + period - 1) / period * period : 0;
@@ -135,7 +165,7 @@ bool Gang::must_check_split(const pb::Task& task) {
 
 void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   const pb::Task& task = *queue_.get_current_task();
-  if (split_checks_.front()) {
+  if (split_checks_.front() && task.omitted_step_count() == 0) {
     next_check_indexes_[{task.kind(), task.solver_index()}] =
         task.slice_index() + 1 + run_.get_problem().slice_count() / kSplitCheckCount;
     pb::RunProgress progress;
@@ -145,14 +175,21 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   split_checks_.pop_front();
   monitor_.record_task_start(task_started_at_ = context_.runtime.get_time());
   retry_count_ = resize_count_ = 0;
-  task_time_ = timing.solve_time;
+  const double slice_count = count_slices(task);
+  const double part_count = (1 + task.extra_slice_count()) / slice_count;
+  task_time_ = limit_estimate(part_count * timing.solve_time.count());
   Solver& solver = solvers_[task.kind()];
-  solver.slot_time = timing.solve_time * get_size() / (1 + task.extra_slice_count());
+  solver.slot_time = limit_estimate(timing.solve_time.count() * get_size() / slice_count);
+  // A run's first parts may be so short that they measure mostly its start.
+  if (task.omitted_step_count() > 0 &&
+      timing.solve_time < context_.runtime.get_duration(kTickPeriod))
+    return;
   if (task.kind() == pb::TASK_KIND_FINE) recruiter_.record_fine_solve(members_, timing);
   solver.sizer.record_task(timing, result.work());
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;
-  run_.record_task_time(task, result.work(), busy_time, /*is_split=*/true);
+  run_.record_task_time(task, part_count * result.work(),
+                        limit_estimate(part_count * busy_time.count()), /*is_split=*/true);
   context_.runtime.write_log(
       LogLevel::kDebug,
       "gang task: run_id={} slice_index={} kind={} size={} work={:.1f} solve_us={} busy_us={}",

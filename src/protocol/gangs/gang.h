@@ -33,7 +33,7 @@ class Gang {
   int get_max_size(const pb::Task& task, int unmeasured_size);
   // The measured time of the last task; 0 before the first.
   Duration get_task_time() const { return task_time_; }
-  // The part of the current task that should be done by now.
+  // The share of the current task, over all its parts, that should be done by now.
   double estimate_task_progress() const;
 
   // Approaches `slot_count` slots, and keeps the attempt's queue filled. With `must_shrink_now`, it
@@ -58,10 +58,14 @@ class Gang {
  private:
   struct Solver {
     GangSizer sizer;
-    Duration slot_time{};  // Of the last task, over all members.
+    Duration slot_time{};  // Per slice of the last task, over all members.
   };
 
   Duration get_elapsed_time() const { return context_.runtime.get_time() - task_started_at_; }
+  double count_slices(const pb::Task& task) const;
+  // Both need an attempt.
+  Duration estimate_slice_time(pb::TaskKind kind, bool is_chain) const;
+  double compute_min_part_step_count() const;
   // Both need a current task. The estimate is 0 without a timing.
   Duration estimate_task_time() const;
   bool is_task_late(int extra_expiry_count = 0) const;

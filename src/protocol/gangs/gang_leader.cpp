@@ -62,7 +62,7 @@ void GangLeader::handle_request(const pb::Envelope& message) {
   const pb::Task& task = request.task();
   const int slice_index = task.slice_index();
   if (run_->is_duplicate() || slice_index < key_.begin_index || slice_index >= get_end_index() ||
-      task.inputs_size() != 1 ||
+      task.inputs_size() != 1 || is_part(task) ||
       (task.kind() != pb::TASK_KIND_FINE && task.kind() != pb::TASK_KIND_COARSE)) {
     return;
   }
@@ -93,11 +93,13 @@ void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& t
   const double work = result.work() / run_->get_steps_per_slice();
   gang_.record_task(result, timing);
   meter_.record_gang_task(work, timing, context_.runtime.get_time());
-  const pb::Task& task = queue_.add_result(result, context_.runtime.get_time()).task();
-  next_slice_index_ = get_task_end_index(task);
+  const pb::Task task = *queue_.get_current_task();
+  queue_.add_result(result, context_.runtime.get_time());
   demand_.clear_failure_count();
   demand_.clear_fallback_count();
   advance_call_.request();
+  if (task.omitted_step_count() > 0) return;
+  next_slice_index_ = get_task_end_index(task);
   if (task.kind() == pb::TASK_KIND_COARSE) {
     double& ratio = progress_.coarse_solve_ratio;
     ratio = std::lerp(ratio, work / (1 + task.extra_slice_count()), ratio > 0 ? 0.25 : 1);
@@ -213,6 +215,7 @@ void GangLeader::maintain_sweeps() {
   const auto is_stored = [&](const pb::Blob& blob) { return blobs.contains(blob.digest()); };
   const auto is_obsolete = [&](const SweepQueue::Sweep& sweep) {
     return runtime.has_elapsed(sweep.used_at, kSweepLifetime) ||
+           (sweep.finished_step_count > 0 && !is_stored(sweep.state)) ||
            !std::ranges::all_of(sweep.results, [&](const pb::TaskRecord& record) {
              return std::ranges::all_of(record.result().outputs(), is_stored);
            });
@@ -220,6 +223,7 @@ void GangLeader::maintain_sweeps() {
   if (queue_.remove_sweeps(is_obsolete)) abandon_attempt();
   for (const SweepQueue::Sweep& sweep : queue_.get_sweeps()) {
     blobs.touch(sweep.task.inputs(0).digest());
+    blobs.touch(sweep.state.digest());
     for (const pb::TaskRecord& record : sweep.results) {
       for (const pb::Blob& output : record.result().outputs()) blobs.touch(output.digest());
     }

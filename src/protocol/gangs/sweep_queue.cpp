@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "scheme/output/output_plan.h"
 #include "scheme/problem/task.h"
 
 namespace parareal {
@@ -52,6 +53,7 @@ bool SweepQueue::add_request(const pb::Task& task, int end_index, Instant now) {
     });
     sweep = sweeps_.emplace(sweeps_.end());
     sweep->task = task;
+    sweep->state = task.inputs(0);
   }
   sweep->used_at = now;
   if (slice_index < sweep->requested_index) return false;
@@ -75,7 +77,7 @@ pb::Task SweepQueue::predict_next_task(const Sweep& sweep) const {
 }
 
 bool SweepQueue::can_submit(const Sweep& sweep, const Limits& limits) const {
-  if (sweep.submitted_count == 0 && !limits.has_blob(sweep.task.inputs(0).digest())) return false;
+  if (!sweep.has_submitted_part() && !limits.has_blob(sweep.state.digest())) return false;
   const int index = predict_next_task(sweep).slice_index();
   const int64_t unanswered_count = std::ranges::count_if(sweep.results, [&](const auto& record) {
     return record.task().slice_index() >= sweep.requested_index;
@@ -91,7 +93,8 @@ bool SweepQueue::has_next_task(const Limits& limits) const {
                              [&](const Sweep& sweep) { return can_submit(sweep, limits); });
 }
 
-std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
+std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits,
+                                                     double min_part_step_count) {
   const auto get_rank = [this](const Sweep& sweep) {
     const int index = predict_next_task(sweep).slice_index();
     return std::pair(index > sweep.requested_index, index);
@@ -99,35 +102,56 @@ std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits) {
   Sweep* best = nullptr;
   for (Sweep& sweep : sweeps_) {
     // After another sweep's task, a sweep continues from its stored output.
-    const bool has_input = sweep.submitted_count == 0 || &sweep == resident_sweep_;
+    const bool has_input = !sweep.has_submitted_part() || &sweep == resident_sweep_;
     if (has_input && can_submit(sweep, limits) && (!best || get_rank(sweep) < get_rank(*best)))
       best = &sweep;
   }
   if (!best) return std::nullopt;
   pb::Task task = predict_next_task(*best);
+  *task.mutable_inputs(0) = best->state;
   if (std::exchange(resident_sweep_, best) == best) task.clear_inputs();
-  ++best->submitted_count;
-  submitted_.push_back(best);
+  task.set_skipped_step_count(best->submitted_step_count);
+  const int64_t step_count = get_task_steps(problem_, task).step_count;
+  const auto part_count = static_cast<int64_t>(step_count / std::max(min_part_step_count, 1.0));
+  if (part_count > 1 && task.kind() == pb::TASK_KIND_FINE && problem_.max_tile_count() > 1 &&
+      count_diagnostic_values(problem_, task.slice_index()) == 0) {
+    task.set_omitted_step_count(step_count - step_count / part_count);
+    best->submitted_step_count += step_count / part_count;
+  } else {
+    best->submitted_step_count = 0;
+    ++best->submitted_count;
+  }
+  submitted_.push_back({best, task});
   return task;
 }
 
-const pb::TaskRecord& SweepQueue::add_result(const pb::TaskResult& result, Instant now) {
+void SweepQueue::add_result(const pb::TaskResult& result, Instant now) {
   CHECK(!submitted_.empty() && !result.outputs().empty(),
         "a gang's result has {} outputs, with submitted_count={}", result.outputs_size(),
         submitted_.size());
-  Sweep& sweep = *submitted_.front();
+  Sweep& sweep = *submitted_.front().sweep;
+  const pb::Task part = std::move(submitted_.front().part);
   submitted_.pop_front();
+  sweep.state = result.outputs(0);
+  sweep.used_at = now;
+  if (part.omitted_step_count() > 0) {
+    sweep.finished_step_count += get_task_steps(problem_, part).step_count;
+    return;
+  }
   --sweep.submitted_count;
   pb::TaskRecord& record = sweep.results.emplace_back();
   *record.mutable_task() = sweep.task;
   *record.mutable_result() = result;
-  sweep.task = make_next_sweep_task(problem_, sweep.task, result.outputs(0));
-  sweep.used_at = now;
-  return record;
+  // A fine solve's work is its step count.
+  record.mutable_result()->set_work(result.work() + std::exchange(sweep.finished_step_count, 0));
+  sweep.task = make_next_sweep_task(problem_, sweep.task, sweep.state);
 }
 
 void SweepQueue::abandon_submitted_tasks() {
-  for (Sweep* sweep : std::exchange(submitted_, {})) sweep->submitted_count = 0;
+  for (const auto& [sweep, part] : std::exchange(submitted_, {})) {
+    sweep->submitted_count = 0;
+    sweep->submitted_step_count = sweep->finished_step_count;
+  }
   resident_sweep_ = nullptr;
 }
 
@@ -136,7 +160,7 @@ bool SweepQueue::remove_sweeps(const std::function<bool(const Sweep&)>& predicat
   sweeps_.remove_if([&](const Sweep& sweep) {
     if (!predicate(sweep)) return false;
     if (resident_sweep_ == &sweep) resident_sweep_ = nullptr;
-    if (sweep.submitted_count > 0) {
+    if (sweep.has_submitted_part()) {
       abandon_submitted_tasks();
       has_abandoned = true;
     }

@@ -15,7 +15,12 @@ pb::Task make_task(int slice_index, const std::string& input_digest) {
 
 class SweepQueueTest : public testing::Test {
  protected:
-  SweepQueueTest() { queue_.add_request(make_task(0, "a"), /*end_index=*/10, {}); }
+  SweepQueueTest() {
+    problem_.set_step_count(100);
+    problem_.set_slice_count(10);
+    problem_.set_max_tile_count(2);
+    queue_.add_request(make_task(0, "a"), /*end_index=*/10, {});
+  }
 
   int submit_tasks() {
     int task_count = 0;
@@ -25,6 +30,7 @@ class SweepQueueTest : public testing::Test {
 
   void finish_task(const std::string& output_digest) {
     pb::TaskResult result;
+    result.set_work(get_task_steps(problem_, *queue_.get_current_task()).step_count);
     result.add_outputs()->set_digest(output_digest);
     queue_.add_result(result, {});
   }
@@ -71,6 +77,26 @@ TEST_F(SweepQueueTest, NextAttemptStartsFromTheLastOutput) {
   queue_.abandon_submitted_tasks();
   EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_).value(), make_task(1, "b")));
   EXPECT_TRUE(queue_.submit_next_task(limits_).value().inputs().empty());
+}
+
+TEST_F(SweepQueueTest, NextAttemptContinuesAfterTheLastFinishedPart) {
+  EXPECT_EQ(queue_.submit_next_task(limits_, 3).value().omitted_step_count(), 7);
+  EXPECT_EQ(queue_.submit_next_task(limits_, 3).value().omitted_step_count(), 4);
+  finish_task("partial");
+  EXPECT_EQ(queue_.find_result(make_task(0, "a")), nullptr);
+  queue_.abandon_submitted_tasks();
+  pb::Task last_part = make_task(0, "partial");
+  last_part.set_skipped_step_count(3);
+  EXPECT_TRUE(is_same_task(queue_.submit_next_task(limits_, 4).value(), last_part));
+  finish_task("b");
+  EXPECT_EQ(queue_.find_result(make_task(0, "a"))->outputs(0).digest(), "b");
+  EXPECT_EQ(queue_.find_result(make_task(0, "a"))->work(), 10);
+  EXPECT_FALSE(is_part(queue_.submit_next_task(limits_).value()));
+}
+
+TEST_F(SweepQueueTest, ModelThatCannotBeSplitGetsNoParts) {
+  problem_.clear_max_tile_count();
+  EXPECT_FALSE(is_part(queue_.submit_next_task(limits_, 3).value()));
 }
 
 TEST_F(SweepQueueTest, TaskAfterAnotherSweepNamesItsInput) {

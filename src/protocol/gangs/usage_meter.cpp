@@ -28,6 +28,7 @@ void UsageMeter::record_gang_task(double work, const GangTiming& timing, Instant
   usage_.set_task_count(usage_.task_count() + 1);
   usage_.set_wasted_slot_us(std::max(0.0, usage_.wasted_slot_us() + slot_us - busy_time.count()));
   if (!(work > 0)) return;
+  usage_.set_total_work(usage_.total_work() + work);
   // The first task also starts the workers and opens their links, so the second replaces it.
   recent_work_ = (usage_.task_count() > 2 ? kDecayFactor * recent_work_ : 0) + work;
   const auto update_mean = [&](double mean, double value) {

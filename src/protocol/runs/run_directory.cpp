@@ -83,7 +83,8 @@ void Run::record_task_time(const pb::Task& task, double work, Duration slot_time
   if (task.kind() == pb::TASK_KIND_FINE) {
     progress.set_recent_solve_us(time_us);
     progress.set_recent_saved_count(progress_.saved_count());
-    if (task.slice_index() == 0) progress.set_first_solve_us(time_us);
+    if (task.slice_index() == 0 && task.omitted_step_count() == 0)
+      progress.set_first_solve_us(time_us);
     if (!is_split) progress.set_fastest_solve_us(time_us);
   }
   if (is_arithmetic(task)) {

@@ -36,7 +36,9 @@ int get_task_end_index(const pb::Task& task) {
 }
 
 StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task) {
-  return get_step_range(problem, task.slice_index(), 1 + task.extra_slice_count());
+  const StepRange steps = get_step_range(problem, task.slice_index(), 1 + task.extra_slice_count());
+  return {steps.first_step_index + task.skipped_step_count(),
+          steps.step_count - task.skipped_step_count() - task.omitted_step_count()};
 }
 
 pb::Task make_next_sweep_task(const pb::Problem& problem, const pb::Task& task,

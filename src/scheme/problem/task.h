@@ -21,6 +21,10 @@ pb::Task make_segment_coarse_task(const pb::Problem& problem, int slice_index,
 // One past the last slice that `task` covers.
 int get_task_end_index(const pb::Task& task);
 
+inline bool is_part(const pb::Task& task) {
+  return task.skipped_step_count() != 0 || task.omitted_step_count() != 0;
+}
+
 StepRange get_task_steps(const pb::Problem& problem, const pb::Task& task);
 
 // The task that follows `task` in a sweep, and starts from its `output`.
