@@ -1,4 +1,4 @@
-// Read access to a NetCDF file.
+// Read access to a NetCDF file. Thread-safe while no thread writes one.
 #pragma once
 
 #include <array>

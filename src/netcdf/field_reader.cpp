@@ -3,24 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
-#include "netcdf/field_converter.h"
+#include "netcdf/batch_converter.h"
 #include "netcdf/missing_values.h"
 #include "netcdf/record_selection.h"
 
 namespace parareal::netcdf {
 namespace {
-
-constexpr size_t kMaxBatchValueCount = size_t{1} << 24;
-
-// The number of leading records that share a file and a conversion, from 1 to `max_count`.
-size_t count_batch_records(std::span<const SelectedRecord> records, size_t max_count) {
-  size_t count = 1;
-  while (count < std::min(max_count, records.size()) && records[count].path == records[0].path &&
-         records[count].period_s == records[0].period_s) {
-    ++count;
-  }
-  return count;
-}
 
 // Records by ascending time. Those at one time become one record.
 class RecordList {
@@ -98,16 +86,10 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
   const WaterMask mask = make_water_mask(field.type, grid, basin);
   RecordList list;
   list.get_values().reserve(count_values(result.field.shape));
-  for (std::span remaining(*records); !remaining.empty();) {
-    const std::span batch =
-        remaining.first(count_batch_records(remaining, kMaxBatchValueCount / mask.size()));
-    ConvertedRecords part;
-    RETURN_IF_ERROR(visit_file(field, batch[0].path, [&](const OceanField& file) -> Result<void> {
-      Result<ConvertedRecords> converted = convert_records(file, batch, grid, mask);
-      RETURN_IF_ERROR(converted);
-      part = *std::move(converted);
-      return {};
-    }));
+  for (BatchConverter converter(field, grid, mask, *records); converter.has_next_batch();) {
+    auto [batch, converted] = converter.take_next_batch();
+    RETURN_IF_ERROR(converted);
+    ConvertedRecords& part = *converted;
     for (size_t index = 0; index < batch.size(); ++index) {
       const std::span values =
           std::span(part.field.values).subspan(index * mask.size(), mask.size());
@@ -116,7 +98,6 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
     if (field.type.quantity == Quantity::kLength) {
       result.field.valid_fractions = std::move(part.field.valid_fractions);
     }
-    remaining = remaining.subspan(batch.size());
   }
   RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
   if (records->front().period_s == 3600 && !field.options.period_s) {

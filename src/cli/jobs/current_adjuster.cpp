@@ -122,9 +122,11 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
   Adjustment adjustment;
   if (size.max_change_m_s == 0) return adjustment;
   LoadedJob owner;
-  adjustment.inputs =
+  Result<json> parts =
       owner.add_records(kPotentialName, {record_count * grid->nz, grid->ny, grid->nx}, record_count,
                         std::move(potential));
+  RETURN_IF_ERROR(parts);
+  adjustment.inputs = *std::move(parts);
   adjustment.arrays = std::move(owner.arrays);
   // Rounding to float alone gives a change of about 1e-7.
   if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {

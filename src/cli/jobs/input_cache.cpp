@@ -44,8 +44,10 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
     RETURN_IF_ERROR(inputs);
     for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
       selection["inputs"].update(add_input_range(name, array.values, job));
-      selection["inputs"].update(
-          job.add_records(name, array.shape, array.shape[0], std::move(array.values)));
+      const Result<json> parts =
+          job.add_records(name, array.shape, array.shape[0], std::move(array.values));
+      RETURN_IF_ERROR(parts);
+      selection["inputs"].update(*parts);
     }
     share_arrays(job);
     entries_.emplace(key, Entry{std::move(selection), job.arrays, *std::move(inputs)});

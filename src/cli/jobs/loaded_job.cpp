@@ -1,8 +1,10 @@
 #include "cli/jobs/loaded_job.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "cli/client/run_checks.h"
+#include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
@@ -55,22 +57,31 @@ nlohmann::json LoadedJob::add_array(const std::vector<int64_t>& shape, std::vect
   return {{"shape", shape}, {"sha256", format_hex(digest)}};
 }
 
-nlohmann::json LoadedJob::add_records(const std::string& name, std::vector<int64_t> shape,
-                                      int64_t record_count, std::vector<double> values) {
+Result<nlohmann::json> LoadedJob::add_records(const std::string& name, std::vector<int64_t> shape,
+                                              int64_t record_count, std::vector<double> values) {
   if (std::span(values).size_bytes() <= size_t{kMaxBlobSizeBytes}) {
-    return {{name, add_array(shape, std::move(values))}};
+    return nlohmann::json{{name, add_array(shape, std::move(values))}};
   }
   const int64_t record_value_count = std::ssize(values) / record_count;
   const int64_t record_extent = shape[0] / record_count;
   const int64_t part_record_count = std::max<int64_t>(kPartValueCount / record_value_count, 1);
   nlohmann::json entries;
-  for (int64_t first_index = 0; first_index < record_count; first_index += part_record_count) {
+  std::mutex mutex;
+  const auto add_part = [&](int part_index) -> Result<void> {
+    const int64_t first_index = part_index * part_record_count;
     const int64_t count = std::min(part_record_count, record_count - first_index);
     const auto begin = values.begin() + first_index * record_value_count;
-    shape[0] = count * record_extent;
-    entries[format_part_name(name, first_index / part_record_count)] =
-        add_array(shape, {begin, begin + count * record_value_count});
-  }
+    std::vector<int64_t> part_shape = shape;
+    part_shape[0] = count * record_extent;
+    LoadedJob owner;
+    nlohmann::json entry = owner.add_array(part_shape, {begin, begin + count * record_value_count});
+    const std::lock_guard lock(mutex);
+    entries[format_part_name(name, part_index)] = std::move(entry);
+    arrays.merge(owner.arrays);
+    return {};
+  };
+  RETURN_IF_ERROR(run_in_parallel(static_cast<int>((record_count - 1) / part_record_count + 1),
+                                  get_core_count(), add_part));
   return entries;
 }
 

@@ -41,8 +41,8 @@ struct LoadedJob {
   nlohmann::json add_array(const std::vector<int64_t>& shape, std::vector<double> values);
   // As add_array for input `name`, whose first axis spans `record_count` records. Returns a table
   // of entries, which has several parts if the array exceeds one blob.
-  nlohmann::json add_records(const std::string& name, std::vector<int64_t> shape,
-                             int64_t record_count, std::vector<double> values);
+  Result<nlohmann::json> add_records(const std::string& name, std::vector<int64_t> shape,
+                                     int64_t record_count, std::vector<double> values);
   // Prefixes the message with `source`.
   Error attribute_error(const Error& error) const;
 };
