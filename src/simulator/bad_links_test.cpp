@@ -178,6 +178,27 @@ TEST(BadLinksTest, PartitionBlamesNothing) {
   expect_no_blame(scenario, 40s);
 }
 
+// With 20 nodes, some of the peers are not neighbours of the isolated one.
+TEST(BadLinksTest, PartitionHealsThroughAnySingleLink) {
+  constexpr int kNodeCount = 20;
+  Scenario scenario({.node_count = kNodeCount});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int peer_index = 1; peer_index < kNodeCount; ++peer_index) {
+    isolate_node(cluster, 0);
+    cluster.wait_until_clear(
+        [&] {
+          return scenario.get_node(0).get_statistics().live_member_count > 1 ? "n0 has a live peer"
+                                                                             : "";
+        },
+        2min);
+    cluster.get_network().clear_link_faults();
+    break_node_links(cluster, 0, NodeLinkDefect::kOnePeer, peer_index);
+    cluster.get_network().unblock_all();
+    cluster.wait_until_formed();
+    ASSERT_EQ(scenario.get_violation(), "") << "peer_index=" << peer_index;
+  }
+}
+
 TEST(BadLinksTest, KilledAndPausedNodesLeaveNoBlame) {
   for (const Duration outage : {3s, 5s, 40s}) {
     Scenario scenario(make_options(/*has_gang=*/false));

@@ -250,7 +250,9 @@ std::string FaultInjector::repeat_mode_changes() {
                                         !cluster_.get_node(name).is_running()
                                   : member->mode() == mode)
         continue;
-      cluster_.execute_request(node, make_mode_request(name, mode));
+      const pb::ClientRequest request = make_mode_request(name, mode);
+      // The command fails over to other nodes.
+      if (is_retryable(cluster_.execute_request(node, request))) cluster_.execute_request(request);
       return fmt::format("{} does not see {} as {}", node.get_name(), name,
                          pb::NodeMode_Name(mode));
     }

@@ -196,6 +196,23 @@ TEST(RecoveryTest, WipedNodesThatAreCutOffFoundNoSecondCluster) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RecoveryTest, SeedsThatAreAddedLaterAndNeverJoinBlockNoClient) {
+  Scenario scenario({.node_count = 3});
+  for (int index = 0; index < 3; ++index)
+    scenario.get_cluster().add_node().crash(CrashKind::kPowerLoss);
+  for (int restart_index = 0; restart_index < 2; ++restart_index) {
+    scenario.get_loop().run_for(5s);
+    for (int index = 0; index < 3; ++index) {
+      scenario.get_node(index).crash(CrashKind::kPowerLoss);
+      scenario.get_node(index).start();
+    }
+  }
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_cluster().execute_request(make_mode_request("n2", pb::NODE_MODE_REMOVED));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RecoveryTest, ClusterIsFoundedAgainOnceEveryDiskIsEmpty) {
   Scenario scenario({.node_count = 20});
   scenario.get_loop().run_for(1s);

@@ -19,6 +19,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
       neighbours_(neighbours),
       loads_(loads),
       started_at_(context.runtime.get_time()),
+      seed_count_(std::max<size_t>(context.runtime.get_config().seed_addresses.size(), 1)),
       stored_member_addresses_(stored_state.member_addresses),
       unanswered_member_addresses_(stored_state.member_addresses),
       last_seed_check_time_(started_at_),
@@ -26,6 +27,9 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
   has_stored_roster_ =
       stored_state.metadata.contains(kJoinKey) && context.membership.get_roster().size() > 1;
+  for (const auto& join : load_messages<pb::StoredJoin>(stored_state, kJoinKey)) {
+    if (join.seed_count() > 0) seed_count_ = std::min<size_t>(seed_count_, join.seed_count());
+  }
   const NodeConfig& config = context.runtime.get_config();
   unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
   unanswered_seed_addresses_.erase(config.address);
@@ -54,6 +58,7 @@ void Gossip::handle_tick() {
   for (const std::string& name : neighbours_.get_names()) {
     send_heartbeat(context_.membership.find(name)->process().address(), /*is_answer=*/false);
   }
+  contact_next_dead_member();
 }
 
 bool Gossip::has_completed_join() const {
@@ -70,12 +75,11 @@ Result<void> Gossip::check_joined() const {
 Result<void> Gossip::check_seed_majority() const {
   RETURN_IF_ERROR(check_joined());
   const size_t member_count = context_.membership.get_table().get_entries().size();
-  const size_t seed_count = context_.runtime.get_config().seed_addresses.size();
-  if (2 * member_count > seed_count) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "node {} knows {} nodes; expected more than half as many as its {} seed_addresses",
-      context_.runtime.get_name(), member_count, seed_count);
+  if (2 * member_count > seed_count_) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "node {} knows {} nodes; expected more than half as many as its {} "
+                    "seed_addresses. Start the others, or restart it with only those that exist",
+                    context_.runtime.get_name(), member_count, seed_count_);
 }
 
 uint64_t Gossip::get_table_hash() const {
@@ -155,6 +159,20 @@ void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
   for (const HeartbeatPayload& payload : payloads_) payload.write(heartbeat);
   loads_.add_samples(heartbeat);
   context_.messenger.send_to_address(address, std::move(message));
+}
+
+// A partition may heal on a link between two nodes that are not neighbours. Each node visits one
+// member per interval, so a dead one gets about one such heartbeat per interval in all.
+void Gossip::contact_next_dead_member() {
+  const auto& members = context_.membership.get_table().get_entries();
+  const auto next = members.upper_bound(last_visited_name_);
+  const auto& [name, member] = next == members.end() ? *members.begin() : *next;
+  last_visited_name_ = name;
+  if (member.mode() != pb::NODE_MODE_REMOVED && !context_.membership.is_alive(name) &&
+      !neighbours_.contains(name) &&
+      member.process().address() != context_.runtime.get_config().address) {
+    send_heartbeat(member.process().address(), /*is_answer=*/false);
+  }
 }
 
 void Gossip::send_rumors() {
@@ -254,7 +272,9 @@ void Gossip::become_ready() {
   ready_at_ = context_.runtime.get_time();
   context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
                              context_.membership.get_roster().size());
-  context_.metadata.put(kJoinKey, pb::StoredJoin());
+  pb::StoredJoin join;
+  join.set_seed_count(seed_count_);
+  context_.metadata.put(kJoinKey, join);
   // Every later settled roster descends from this first one.
   if (context_.settled_roster.get_value().entries().empty()) {
     context_.settled_roster.settle_current_roster({});

@@ -36,6 +36,7 @@ class Gossip {
   Result<void> check_joined() const;
   // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
   // Until then it may be in a cluster that was founded while the other seeds were unreachable.
+  // Seeds that were added after it joined do not count.
   Result<void> check_seed_majority() const;
 
  private:
@@ -45,6 +46,7 @@ class Gossip {
   void contact_former_members();
   void store_member_addresses();
   void send_heartbeat(const std::string& address, bool is_answer);
+  void contact_next_dead_member();
   void send_rumors();
   void pull_tables(const std::string& address);
 
@@ -61,6 +63,8 @@ class Gossip {
   // The node had joined before it was restarted, and knows other members.
   bool has_stored_roster_ = false;
   const Instant started_at_;
+  size_t seed_count_;
+  std::string last_visited_name_ = context_.runtime.get_name();
   std::set<std::string> unanswered_seed_addresses_;
   std::vector<std::string> stored_member_addresses_;
   uint64_t stored_view_version_ = 0;
