@@ -74,6 +74,8 @@ void Scheduler::promote_hedge(TaskId task_id) {
 
 void Scheduler::set_delegated(TaskId task_id, bool is_delegated) {
   ScheduledTask& task = tasks_.at(task_id);
+  // The thief may refuse the task, so it waits until a report says otherwise.
+  if (task.state == State::kQueued) task.is_waiting_on_thief = true;
   if (!task.has_started()) task.state = is_delegated ? State::kDelegated : State::kQueued;
   schedule_call_.request();
 }

@@ -94,7 +94,9 @@ bool SliceComputation::has_tasks() const {
 }
 
 bool SliceComputation::has_advancing_gang() const {
-  return std::ranges::any_of(std::views::values(executions_), &TaskExecution::is_advancing);
+  return std::ranges::any_of(executions_, [&](const auto& entry) {
+    return entry.second.is_advancing() && !log_.find_result(entry.first);
+  });
 }
 
 // A chain task is shown before a solve, and either before a task that is queued.

@@ -49,6 +49,7 @@ class SliceComputation : private TaskSource {
   }
   // Whether a task is in this node's scheduler.
   bool has_tasks() const;
+  // Ignores recomputations, which may repeat for ever.
   bool has_advancing_gang() const;
   pb::SliceActivity::Phase get_phase() const;
   // Sets the phase, and the gang or the other run for which the slice waits.

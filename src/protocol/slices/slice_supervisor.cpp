@@ -22,6 +22,13 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   if (outcome.failure == TaskFailure::kLocal) {
     context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
                                        outcome.message);
+    // The slice has returned, so all other nodes have declined it. None keeps it for a stall
+    // timeout.
+    if (decline.decline_count() > 1 && slice_index_ <= run_.get_progress().saved_count()) {
+      set_stall_cause(decline,
+                      fmt::format("slice_index={} keeps failing on node {}: {}", slice_index_,
+                                  context_.runtime.get_name(), outcome.message));
+    }
     return context_.health.decline_slice(std::move(decline));
   }
 
@@ -45,11 +52,16 @@ std::optional<pb::Failure> SliceSupervisor::get_failure() const {
   return failure_;
 }
 
-void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase) {
+void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocking) {
   const Runtime& runtime = context_.runtime;
+  const Duration interval = runtime.get_time() - std::exchange(checked_at_, runtime.get_time());
+  if (phase == pb::SliceActivity::PHASE_QUEUED) {
+    progressed_at_ += interval;
+    return;
+  }
   const Duration stalled_time = runtime.get_time() - progressed_at_;
   const Duration timeout = get_stall_timeout(runtime, run_);
-  if (stalled_time < timeout) return;
+  if (!is_blocking || stalled_time < timeout) return;
   // Each move doubles the timeout, so that a solve that is merely long is not started everywhere.
   uint32_t move_count = 0;
   for (const pb::Member* member : context_.membership.get_roster()) {
@@ -63,14 +75,18 @@ void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase) {
   pb::DeclinedSlice decline = get_own_decline();
   // Another owner would need the same copies and the same record holders.
   decline.set_decline_count(decline.decline_count() + (phase != pb::SliceActivity::PHASE_SAVING));
-  decline.set_saved_count(run_.get_progress().saved_count());
-  decline.set_stall_cause(fmt::format(
-      "slice_index={} made no progress on node {} for {} s while {}", slice_index_,
-      runtime.get_name(), std::chrono::duration_cast<std::chrono::seconds>(stalled_time).count(),
-      describe_phase(phase)));
-  runtime.write_log(LogLevel::kWarning, "run_id={} is stalled: {}", run_.get_id(),
-                    decline.stall_cause());
+  set_stall_cause(
+      decline, fmt::format("slice_index={} made no progress on node {} for {} s while {}",
+                           slice_index_, runtime.get_name(),
+                           std::chrono::duration_cast<std::chrono::seconds>(stalled_time).count(),
+                           describe_phase(phase)));
   context_.health.decline_slice(std::move(decline));
+}
+
+void SliceSupervisor::set_stall_cause(pb::DeclinedSlice& decline, const std::string& cause) const {
+  context_.runtime.write_log(LogLevel::kWarning, "run_id={} is stalled: {}", run_.get_id(), cause);
+  decline.set_saved_count(run_.get_progress().saved_count());
+  decline.set_stall_cause(cause);
 }
 
 pb::DeclinedSlice SliceSupervisor::get_own_decline() const {

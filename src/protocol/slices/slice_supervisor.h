@@ -19,19 +19,22 @@ class SliceSupervisor {
   // run that has ended already, whose replay must still succeed.
   std::optional<pb::Failure> get_failure() const;
 
-  // Call one of these once per kRetryPeriod. The second is for a slice that something waits for.
-  void record_progress() { progressed_at_ = context_.runtime.get_time(); }
-  void check_stall(pb::SliceActivity::Phase phase);
+  // Call one of these once per kRetryPeriod. Only a slice that `is_blocking` something stalls.
+  void record_progress() { progressed_at_ = checked_at_ = context_.runtime.get_time(); }
+  void check_stall(pb::SliceActivity::Phase phase, bool is_blocking);
 
  private:
   // This node's entry for the slice, or a new one.
   pb::DeclinedSlice get_own_decline() const;
+  void set_stall_cause(pb::DeclinedSlice& decline, const std::string& cause) const;
   std::string describe_phase(pb::SliceActivity::Phase phase) const;
 
   NodeContext& context_;
   Run& run_;
   const int slice_index_;
+  // Advanced by the time for which the slice has since waited for a slot.
   Instant progressed_at_ = context_.runtime.get_time();
+  Instant checked_at_ = progressed_at_;
   Instant failed_at_ = kDistantPast;
   pb::Failure failure_;
 };
