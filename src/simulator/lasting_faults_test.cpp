@@ -203,7 +203,75 @@ TEST(FaultyNodeTest, HungThiefLosesItsSolve) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// No run has timed a solve, so each hung task costs the stall timeout of 15 minutes.
+int find_frontier_node_index(Scenario& scenario) {
+  pb::ClientRequest request = make_get_request(scenario.get_run_id());
+  request.mutable_get_run()->set_include_activity(true);
+  SimulatedCluster& cluster = scenario.get_cluster();
+  return cluster.get_node(cluster.execute_request(request).run().activity().at(0).node_name())
+      .get_index();
+}
+
+void set_worker_defects(Scenario& scenario, WorkerDefect defect) {
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) node.set_worker_defect(defect);
+}
+
+// Of two nodes, `healthy_index` recovers and the other one hangs.
+void expect_completion_without_a_stall(Scenario& scenario, int healthy_index) {
+  set_worker_defects(scenario, WorkerDefect::kHangs);
+  scenario.get_node(healthy_index).set_worker_defect(WorkerDefect::kNone);
+  scenario.get_loop().run_for(4min);
+  EXPECT_EQ(scenario.get_status().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(FaultyNodeTest, HedgeReturnsToANodeThatDeclinedTheSliceIfNoOtherIsLeft) {
+  Scenario scenario(
+      {.node_count = 2, .problem = {.step_count = 100, .slice_count = 1, .tolerance = 0}});
+  set_worker_defects(scenario, WorkerDefect::kCannotStart);
+  scenario.submit_job();
+  scenario.get_loop().run_for(500ms);
+  const int owner_index = find_frontier_node_index(scenario);
+  scenario.get_node(1 - owner_index).set_worker_defect(WorkerDefect::kHangs);
+  scenario.get_loop().run_for(20s);
+  ASSERT_NE(find_frontier_node_index(scenario), owner_index);
+  expect_completion_without_a_stall(scenario, owner_index);
+}
+
+TEST(FaultyNodeTest, QueuedArithmeticStartsOnItsOwnerAlthoughItsHedgeHangs) {
+  Scenario scenario(
+      {.node_count = 2, .problem = {.step_count = 100, .slice_count = 1, .tolerance = 0}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  set_worker_defects(scenario, WorkerDefect::kHangs);
+  // Its first task and that one's hedge take both nodes' workers for arithmetic.
+  cluster.execute_request(make_submit_request("hung", scenario.get_job()));
+  scenario.get_loop().run_for(70s);
+  scenario.submit_job();
+  scenario.get_loop().run_for(70s);
+  ASSERT_EQ(scenario.sum_statistic(&NodeStatistics::hedged_task_total), 2);
+  const int owner_index = find_frontier_node_index(scenario);
+  cluster.retry_request(make_cancel_request(compute_run_id("hung")), [](const auto&) {});
+  expect_completion_without_a_stall(scenario, owner_index);
+}
+
+TEST(FaultyNodeTest, GangFinishesItsTasksWhileItsGrantKeepsChanging) {
+  Scenario scenario({.node_count = 4,
+                     .problem = {.step_count = 800, .slice_count = 8, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 80s});
+  scenario.submit_job();
+  scenario.get_loop().run_for(5s);
+  // The first slice's owner leads the gang.
+  const std::string name = scenario.get_node(find_frontier_node_index(scenario) ^ 1).get_name();
+  for (int index = 0; index < 300; ++index) {
+    scenario.get_cluster().execute_request(
+        make_mode_request(name, index % 2 == 0 ? pb::NODE_MODE_DRAINING : pb::NODE_MODE_ACTIVE));
+    scenario.get_loop().run_for(500ms);
+  }
+  EXPECT_GE(scenario.get_status().accepted_count(), 4);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// No run has timed a solve, so each hung task costs the stall timeout of 8 minutes.
 TEST(FaultyNodeTest, HungNodeDoesNotStealTheSolveOfASliceThatItDeclined) {
   Scenario scenario(
       {.node_count = 2, .problem = {.step_count = 100, .slice_count = 1, .tolerance = 0}});
