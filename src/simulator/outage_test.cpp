@@ -52,10 +52,10 @@ TEST_P(OutageTest, RunningRunIsNotReplayed) {
     Scenario scenario(make_options(tolerance));
     scenario.submit_job();
     scenario.wait_until_accepted(20);
-    scenario.get_loop().run_for(2s);  // Logs are written, and progress spreads, periodically.
-    // A restarted node may repeat the slices in its logs before it learns that they are saved.
-    const bool is_pause = std::get<0>(GetParam());
-    EXPECT_EQ(count_tasks_in_outage(scenario, is_pause ? 20 : 10), 0) << "tolerance=" << tolerance;
+    const int saved_count = scenario.get_status().accepted_count();
+    // Progress spreads periodically, and a survivor takes over a slice that it believes unsaved.
+    if (std::get<int>(GetParam()) < kNodeCount) scenario.get_loop().run_for(2s);
+    EXPECT_EQ(count_tasks_in_outage(scenario, saved_count), 0) << "tolerance=" << tolerance;
   }
 }
 
@@ -81,6 +81,21 @@ TEST(PowerLossTest, AllTornStatesAreFoundAtTheStart) {
   EXPECT_EQ(count_torn_blobs(), 0);
   scenario.wait_until_complete();
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(PowerLossTest, CallsToNodesThatStartLaterDoNotAwaitTheirTimeout) {
+  Scenario scenario(make_options(1e-3));
+  scenario.submit_job();
+  scenario.wait_until_accepted(8);
+  auto& nodes = scenario.get_cluster().get_nodes();
+  for (SimulatedNode& node : nodes) node.crash(CrashKind::kPowerLoss);
+  for (SimulatedNode& node : nodes) {
+    node.start();
+    scenario.get_loop().run_for(30ms);
+  }
+  const Instant start_time = scenario.get_loop().get_time();
+  EXPECT_GE(scenario.get_status().accepted_count(), 8);
+  EXPECT_LT(scenario.get_loop().get_time() - start_time, 1500ms);
 }
 
 TEST(LastingOutageTest, LostStatesAreRecomputedAfterTheWait) {

@@ -198,7 +198,7 @@ TEST(RecoveryTest, WipedNodesThatAreCutOffFoundNoSecondCluster) {
 
 TEST(RecoveryTest, SeedsThatAreAddedLaterAndNeverJoinBlockNoClient) {
   Scenario scenario({.node_count = 3});
-  for (int index = 0; index < 3; ++index)
+  for (int index = 0; index < 4; ++index)
     scenario.get_cluster().add_node().crash(CrashKind::kPowerLoss);
   for (int restart_index = 0; restart_index < 2; ++restart_index) {
     scenario.get_loop().run_for(5s);

@@ -96,7 +96,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
     if (member.process().is_suspected()) suspicions_[member.name()] = {runtime.get_time()};
   }
   // A node that restarts cannot tell how many others were down.
-  if (find(config.name)) outage_seen_at_ = runtime.get_time();
+  if (find(config.name)) restarted_at_ = outage_seen_at_ = runtime.get_time();
   pb::Member self = find(config.name) ? get_self() : pb::Member();
   self.set_name(config.name);
   insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
@@ -208,6 +208,10 @@ bool Membership::is_expected_to_return(const std::string& name) const {
   const pb::Member* member = find(name);
   return member && member->mode() != pb::NODE_MODE_REMOVED && !is_alive(name) &&
          !runtime_.has_elapsed(outage_seen_at_, kOutageGracePeriod);
+}
+
+bool Membership::has_just_restarted() const {
+  return !runtime_.has_elapsed(restarted_at_, kOutageGracePeriod);
 }
 
 const std::string& Membership::get_failure_domain(const std::string& name) const {

@@ -53,6 +53,8 @@ class Membership {
   // Whether the node is dead, and most nodes are or just were. Such nodes probably return with
   // their disks, so what they have saved is not recomputed.
   bool is_expected_to_return(const std::string& name) const;
+  // Whether this node has restarted so recently that other nodes may still be starting.
+  bool has_just_restarted() const;
   // Both are empty or 0 for an unknown name.
   const std::string& get_failure_domain(const std::string& name) const;
   uint64_t get_boot_id(const std::string& name) const;
@@ -92,6 +94,7 @@ class Membership {
   mutable std::unordered_map<std::string, std::pair<uint64_t, bool>> faulty_majorities_;
   // Caches can_exclude_bad_links, with the view version.
   mutable std::pair<uint64_t, bool> bad_link_exclusion_;
+  Instant restarted_at_ = kDistantPast;
   Instant outage_seen_at_ = kDistantPast;
   uint64_t roster_hash_ = 0;
   Callback roster_listener_;

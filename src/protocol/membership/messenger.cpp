@@ -61,6 +61,9 @@ void Messenger::send_to_address(const std::string& address, pb::Envelope message
 void Messenger::call(const std::string& name, pb::Envelope message, ReplyHandler handler,
                      Intervals timeout) {
   message.set_call_id(register_call(std::move(handler), timeout));
+  PendingCall& call = calls_.at(message.call_id());
+  call.callee_name = name;
+  call.callee_boot_id = membership_.get_boot_id(name);
   send(name, std::move(message));
 }
 
@@ -129,8 +132,12 @@ void Messenger::handle_tick() {
   message_routes_.handle_tick();
   blob_routes_.handle_tick();
   std::erase_if(calls_, [&](const auto& entry) {
-    if (runtime_.get_time() < entry.second.deadline) return false;
-    runtime_.defer([handler = entry.second.handler] { handler(nullptr); });
+    const PendingCall& call = entry.second;
+    if (runtime_.get_time() < call.deadline &&
+        membership_.get_boot_id(call.callee_name) == call.callee_boot_id) {
+      return false;
+    }
+    runtime_.defer([handler = call.handler] { handler(nullptr); });
     return true;
   });
 }

@@ -35,7 +35,7 @@ bool is_valid_run_id(std::string_view run_id);
 class Messenger {
  public:
   using Handler = std::function<void(const pb::Envelope& message)>;
-  // `reply` is nullptr after a timeout.
+  // `reply` is nullptr after a timeout, or once the callee has restarted.
   using ReplyHandler = std::function<void(const pb::Envelope* reply)>;
 
   Messenger(Runtime& runtime, const Membership& membership);
@@ -76,6 +76,8 @@ class Messenger {
   struct PendingCall {
     Instant deadline;
     ReplyHandler handler;
+    std::string callee_name{};  // Empty if any node may answer.
+    uint64_t callee_boot_id = 0;
   };
 
   void set_sender(pb::Envelope& message) const;

@@ -24,6 +24,10 @@ bool is_replay(const pb::Envelope& message) {
 
 }  // namespace
 
+std::string get_slice_log_key(const std::string& run_id, int slice_index) {
+  return fmt::format("{}{}/{}", kSliceKeyPrefix, run_id, slice_index);
+}
+
 bool is_demand(const pb::Envelope& message, const Run& run) {
   if (!message.slice_pull().is_waiting() && !message.has_blob_request())
     return message.has_resume_slice_request();
@@ -77,6 +81,7 @@ void Slice::handle_message(const pb::Envelope& message) {
 void Slice::handle_tick() {
   advance();
   retain_blobs();
+  store_log();
   if (!computation_) return;
   detect_stall();
   run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
@@ -92,9 +97,9 @@ bool Slice::has_expired() const {
          run_->get_owner_name(slice_index_) != context_.runtime.get_name();
 }
 
-const pb::StoredSlice* Slice::take_changed_log() {
-  const bool has_changed = std::exchange(stored_log_size_, log_.get_size()) != log_.get_size();
-  return has_changed ? &log_.get_stored() : nullptr;
+void Slice::store_log() {
+  if (std::exchange(stored_log_size_, log_.get_size()) == log_.get_size()) return;
+  context_.metadata.put(get_slice_log_key(run_->get_id(), slice_index_), log_.get_stored());
 }
 
 pb::SliceActivity Slice::get_activity() const {
@@ -119,7 +124,10 @@ void Slice::advance() {
     // This node's slice machine would misread a log or message of another version.
     const std::vector<std::string>& model_ids = context_.runtime.get_config().models;
     if (std::ranges::count(model_ids, get_model_id(run_->get_problem())) == 0) return;
-    if (is_saved() &&
+    // After a restart of all nodes, nothing is known to be saved until most holders are back.
+    const bool may_be_saved = is_saved() || (run_->get_progress().saved_count() == 0 &&
+                                             context_.membership.has_just_restarted());
+    if (may_be_saved &&
         context_.membership.is_expected_to_return(run_->get_placed_name(slice_index_)))
       return;
     computation_.emplace(services_, run_, log_, advance_call_);
@@ -266,6 +274,8 @@ void Slice::save(const pb::Certificate& certificate) {
   }
   if (!has_blobs) return;
   if (!replicator_) {
+    // With an older log, a restarted node would solve the saved slice again.
+    store_log();
     pb::SavedSlice slice;
     *slice.mutable_certificate() = certificate;
     replicator_.emplace(context_, run_->get_id(), std::move(slice), advance_call_);

@@ -13,6 +13,11 @@
 
 namespace parareal {
 
+inline constexpr const char* kSliceKeyPrefix = "slice/";
+
+// The metadata key of a slice's log.
+std::string get_slice_log_key(const std::string& run_id, int slice_index);
+
 // Whether `message` needs its slice to run even if the slice is retired.
 bool is_demand(const pb::Envelope& message, const Run& run);
 
@@ -22,13 +27,11 @@ class Slice {
 
   // A SlicePush, SlicePull, SliceBackup, ResumeSliceRequest or BlobRequest.
   void handle_message(const pb::Envelope& message);
-  // Retries whatever is outstanding, and keeps the blobs that recovery may need.
+  // Retries whatever is outstanding, and keeps the log and the blobs that recovery may need.
   void handle_tick();
 
   // Whether the slice can be dropped, with its stored log.
   bool has_expired() const;
-  // Returns the log if it has changed since the last call.
-  const pb::StoredSlice* take_changed_log();
   pb::SliceActivity get_activity() const;
   bool has_sent_message() const {
     return computation_ && !(computation_->get_output().messages.empty() &&
@@ -44,6 +47,7 @@ class Slice {
   void detect_stall();
   void serve_blob_requests();
   void retain_blobs();
+  void store_log();
   // Sends the results to the slice's owner, which is another node.
   void hand_over();
   void save(const pb::Certificate& certificate);

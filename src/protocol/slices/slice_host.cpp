@@ -1,15 +1,6 @@
 #include "protocol/slices/slice_host.h"
 
 namespace parareal {
-namespace {
-
-constexpr const char* kSliceKeyPrefix = "slice/";
-
-std::string get_storage_key(const std::pair<std::string, int>& key) {
-  return fmt::format("{}{}/{}", kSliceKeyPrefix, key.first, key.second);
-}
-
-}  // namespace
 
 SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
                      const StoredState& stored_state)
@@ -31,7 +22,7 @@ SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
 void SliceHost::handle_tick() {
   std::erase_if(slices_, [&](const auto& entry) {
     if (!entry.second->has_expired()) return false;
-    context_.metadata.erase(get_storage_key(entry.first));
+    context_.metadata.erase(get_slice_log_key(entry.first.first, entry.first.second));
     return true;
   });
   const uint64_t version = context_.get_routing_version();
@@ -40,12 +31,7 @@ void SliceHost::handle_tick() {
       !has_routing_changed) {
     return;
   }
-  for (const auto& [key, slice] : slices_) {
-    slice->handle_tick();
-    if (const pb::StoredSlice* log = slice->take_changed_log()) {
-      context_.metadata.put(get_storage_key(key), *log);
-    }
-  }
+  for (const auto& [key, slice] : slices_) slice->handle_tick();
 }
 
 void SliceHost::handle_slice_message(const pb::Envelope& message) {
