@@ -51,6 +51,11 @@ int GangLeader::get_end_index() const {
   return key_.is_chain() ? run_->get_problem().slice_count() : key_.end_index;
 }
 
+// It may come from an earlier leader.
+int GangLeader::get_failure_count() const {
+  return std::clamp(demand_.failure_count(), 0, kMaxFailureCount);
+}
+
 bool GangLeader::is_declined(const pb::Task& task) const {
   return task.slice_index() >= demand_.unsplit_begin_index() &&
          task.slice_index() < demand_.unsplit_end_index();
@@ -126,7 +131,7 @@ void GangLeader::handle_failure(const GangFailure& failure) {
   gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
   if (failure.cause == GangFailure::Cause::kLeader) gang_.stop_coordinator();
   if (!task) return;
-  demand_.set_failure_count(std::clamp(demand_.failure_count(), 0, kMaxFailureCount) + 1);
+  demand_.set_failure_count(get_failure_count() + 1);
   if (failure.cause == GangFailure::Cause::kSplitMismatch) {
     *demand_.mutable_failure() =
         make_failure("split_changes_result",
@@ -163,8 +168,7 @@ void GangLeader::advance_gang() {
   }
   if (key_.is_chain()) run_->poll_progress(kRetryPeriod);
   // A large state can keep a coordinator busy for longer, so the timeout doubles.
-  const Intervals timeout{
-      std::ldexp(kFailureTimeout.count, std::clamp(demand_.failure_count(), 0, kMaxFailureCount))};
+  const Intervals timeout{std::ldexp(kFailureTimeout.count, get_failure_count())};
   recruiter_.expire_leases();
   if (const std::optional<GangFailure> failure = gang_.find_failure(timeout))
     handle_failure(*failure);
@@ -282,7 +286,8 @@ SweepQueue::Limits GangLeader::get_limits() const {
 
 // A segment is too short to find its size alone, so it starts from that of the largest other one.
 int GangLeader::find_unmeasured_size() const {
-  std::pair best(0.0F, GangSizer::kUnmeasuredSize);
+  std::pair best(
+      0.0F, choose_first_gang_size(run_->estimate_fine_solve_us() / run_->get_steps_per_slice()));
   if (key_.is_chain() || gang_.get_task_time() > Duration(0)) return best.second;
   for (const pb::SlotDemand* other : services_.ledger.list_demands(key_.run_id)) {
     if (other->role().end_index() > 0 && other->useful_gang_size() > 0 && other->has_gang_usage())

@@ -50,6 +50,7 @@ class GangLeader {
   };
 
   int get_end_index() const;
+  int get_failure_count() const;
   bool is_declined(const pb::Task& task) const;
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();

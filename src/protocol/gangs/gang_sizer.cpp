@@ -19,8 +19,16 @@ constexpr double kMinGain = 1.1;
 constexpr double kCostJumpFactor = 2;
 constexpr int kFirstRetryDelayTaskCount = 16;
 constexpr int kMaxRetryDelayDoublingCount = 4;
+// A tile's step of this length outweighs an exchange on a slow network.
+constexpr double kSafeTileStepUs = 8000;
+constexpr int kMaxFirstSize = 128;
 
 }  // namespace
+
+int choose_first_gang_size(double fine_step_us) {
+  return static_cast<int>(std::clamp<double>(fine_step_us / kSafeTileStepUs,
+                                             GangSizer::kUnmeasuredSize, kMaxFirstSize));
+}
 
 void GangSizer::record_task(const GangTiming& timing, double work) {
   if (!(work > 0) || timing.solve_time.count() <= 0) return;

@@ -41,4 +41,7 @@ class GangSizer {
   int shrink_count_ = 0;
 };
 
+// The limit for a solver without a measured task. `fine_step_us` is 0 if the run has no timing.
+int choose_first_gang_size(double fine_step_us);
+
 }  // namespace parareal

@@ -43,5 +43,11 @@ TEST(GangSizerTest, UsesOneSlotIfExchangesCostMoreThanTheyGain) {
   EXPECT_EQ(find_size(/*overhead_us=*/600'000), 1);
 }
 
+TEST(FirstGangSizeTest, FollowsTheMeasuredStepTime) {
+  EXPECT_EQ(choose_first_gang_size(0), 16);
+  EXPECT_EQ(choose_first_gang_size(540e3), 67);
+  EXPECT_EQ(choose_first_gang_size(1e15), 128);
+}
+
 }  // namespace
 }  // namespace parareal
