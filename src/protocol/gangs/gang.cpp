@@ -40,7 +40,7 @@ uint64_t get_split_check_bit(const pb::Task& task) {
 
 int Gang::get_max_size(const pb::Task& task, int unmeasured_size) {
   Solver& solver = solvers_[task.kind()];
-  if (solver.slot_time == Duration(0)) solver.sizer = GangSizer(unmeasured_size);
+  if (!solver.is_sized) solver.sizer = GangSizer(unmeasured_size);
   return std::min(solver.sizer.get_max_size(),
                   get_max_split_count(*run_.get_job(), task.kind(), task.solver_index()));
 }
@@ -180,12 +180,17 @@ void Gang::record_task(const pb::TaskResult& result, const GangTiming& timing) {
   task_time_ = limit_estimate(part_count * timing.solve_time.count());
   Solver& solver = solvers_[task.kind()];
   solver.slot_time = limit_estimate(timing.solve_time.count() * get_size() / slice_count);
-  // A run's first parts may be so short that they measure mostly its start.
-  if (task.omitted_step_count() > 0 &&
-      timing.solve_time < context_.runtime.get_duration(kTickPeriod))
-    return;
+  // A run's first parts may be so short that they measure mostly its links' and its model's start.
+  const auto is_representative = [&](Intervals min_time) {
+    return task.omitted_step_count() == 0 ||
+           timing.solve_time >= context_.runtime.get_duration(min_time);
+  };
+  if (is_representative({kMinPartTime.count / 2})) {
+    solver.is_sized = true;
+    solver.sizer.record_task(timing, result.work());
+  }
+  if (!is_representative(kTickPeriod)) return;
   if (task.kind() == pb::TASK_KIND_FINE) recruiter_.record_fine_solve(members_, timing);
-  solver.sizer.record_task(timing, result.work());
   Duration busy_time{};
   for (const GangTiming::Member& member : timing.members) busy_time += member.busy_time;
   run_.record_task_time(task, part_count * result.work(),

@@ -58,7 +58,8 @@ class Gang {
  private:
   struct Solver {
     GangSizer sizer;
-    Duration slot_time{};  // Per slice of the last task, over all members.
+    bool is_sized = false;  // The sizer has recorded a task.
+    Duration slot_time{};   // Per slice of the last task, over all members.
   };
 
   Duration get_elapsed_time() const { return context_.runtime.get_time() - task_started_at_; }

@@ -288,7 +288,7 @@ SweepQueue::Limits GangLeader::get_limits() const {
 int GangLeader::find_unmeasured_size() const {
   std::pair best(
       0.0F, choose_first_gang_size(run_->estimate_fine_solve_us() / run_->get_steps_per_slice()));
-  if (key_.is_chain() || gang_.get_task_time() > Duration(0)) return best.second;
+  if (key_.is_chain()) return best.second;
   for (const pb::SlotDemand* other : services_.ledger.list_demands(key_.run_id)) {
     if (other->role().end_index() > 0 && other->useful_gang_size() > 0 && other->has_gang_usage())
       best = std::max(best, std::pair(other->gang_usage().mean_size(), other->useful_gang_size()));
