@@ -37,6 +37,12 @@ class EventLoop {
     if (is_logging()) write_line(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  // The nodes' log messages of kWarning and above, each with its time.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
+  void add_warning(const std::string& node_name, std::string_view message) {
+    warnings_.push_back(fmt::format("{:.1f} {}: {}", to_seconds(time_), node_name, message));
+  }
+
   // Reports a violation unless `condition` holds. The first one stops the simulation.
   template <typename... Arguments>
   bool require(bool condition, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -72,6 +78,7 @@ class EventLoop {
   uint64_t next_sequence_number_ = 0;
   int64_t event_count_ = 0;
   uint64_t fingerprint_ = 0;
+  std::vector<std::string> warnings_;
   std::optional<std::string> violation_;
 };
 

@@ -234,6 +234,7 @@ void HistoryChecker::check_copies(const std::string& run_id, int slice_index,
   for (const auto& [node_name, entry] : disks_) {
     if (entry.disk->has_durable_blob(digest) || entry.disk->get_destroyed_copy_count(digest) > 0) {
       failure_domains.insert(entry.failure_domain);
+      if (failure_domains.size() >= kRequiredCopyCount) break;
     }
   }
   loop_.require(failure_domains.size() >= kRequiredCopyCount,

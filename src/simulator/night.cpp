@@ -243,6 +243,7 @@ class Night {
     }
     result_.network = cluster_.get_network().get_statistics();
     result_.traffic = traffic_meter_.summarize_traffic(get_elapsed_s());
+    result_.warnings = loop_.get_warnings();
     result_.event_count = loop_.get_event_count();
   }
 

@@ -89,6 +89,7 @@ struct NightResult {
   NodeStatistics statistics;  // The totals of the surviving nodes.
   NetworkStatistics network;
   TrafficSummary traffic;  // Empty without should_measure_traffic.
+  std::vector<std::string> warnings;
   int64_t event_count = 0;
 };
 

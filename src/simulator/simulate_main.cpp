@@ -51,6 +51,7 @@ int run_night_command(const NightOptions& options) {
     fmt::print(stderr, "{}\n", night.error().message);
     return 1;
   }
+  for (const std::string& warning : night->warnings) fmt::print(stderr, "{}\n", warning);
   fmt::print("{:<10}{:>12}{:>12}{:>7}\n", "run", "submitted_h", "duration_h", "W");
   for (const NightRun& run : night->runs) {
     fmt::print("{:<10}{:>12.3f}{:>12.3f}{:>7.3f}\n", run.name, run.submission_time_s / kHourS,

@@ -123,7 +123,8 @@ int64_t SimulatedNode::get_wall_time_ms() const {
   return kInitialWallTimeMs + loop_.get_time().count() / 1000 + faults_.wall_clock_offset_ms;
 }
 
-void SimulatedNode::write_log(LogLevel /*level*/, std::string_view message) {
+void SimulatedNode::write_log(LogLevel level, std::string_view message) {
+  if (level >= LogLevel::kWarning) loop_.add_warning(get_name(), message);
   loop_.log("{} logs: {}", get_name(), message);
 }
 

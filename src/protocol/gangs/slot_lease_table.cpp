@@ -12,6 +12,8 @@ using Report = pb::MemberReport;
 
 // The time in which the ledger frees a slot for a new task.
 constexpr Intervals kReclaimDelay{2};
+// Renewals are most of a leader's messages, and its whole gang waits while it handles them.
+constexpr Intervals kRenewalPeriod{kMemberLeaseTimeout.count / 3};
 
 }  // namespace
 
@@ -46,7 +48,9 @@ void SlotLeaseTable::update_leases() {
   const std::set<GangMemberId> reclaimed_ids = choose_reclaimed_members();
   for (auto& [member_id, lease] : leases_) {
     const bool has_changed = update_report(lease, reclaimed_ids.contains(member_id));
-    if (context_.runtime.restart_if_elapsed(lease.reported_at, kRetryPeriod) || has_changed)
+    const Intervals period =
+        lease.confirmed_at >= lease.reported_at ? kRenewalPeriod : kRetryPeriod;
+    if (context_.runtime.restart_if_elapsed(lease.reported_at, period) || has_changed)
       context_.messenger.send(lease.leader_name, make_report_message(lease));
   }
   std::erase_if(leases_, [](const auto& entry) {

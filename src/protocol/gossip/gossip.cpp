@@ -55,8 +55,8 @@ void Gossip::handle_tick() {
   link_monitor_.handle_tick();
   send_rumors();
   if (!context_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
-  for (const std::string& name : neighbours_.get_names()) {
-    send_heartbeat(context_.membership.find(name)->process().address(), /*is_answer=*/false);
+  for (const Neighbour& neighbour : neighbours_.get_entries()) {
+    send_heartbeat(neighbour.member->process().address(), /*is_answer=*/false);
   }
   contact_next_dead_member();
 }
@@ -112,11 +112,9 @@ void Gossip::contact_seeds() {
     contact_former_members();
   }
   for (const std::string& address : config.seed_addresses) pull_tables(address);
-  const std::vector<std::string> names = neighbours_.get_names();
-  if (!names.empty()) {
-    pull_tables(
-        context_.membership.find(names[runtime.pick_index(names.size())])->process().address());
-  }
+  const std::vector<Neighbour>& entries = neighbours_.get_entries();
+  if (!entries.empty())
+    pull_tables(entries[runtime.pick_index(entries.size())].member->process().address());
 }
 
 void Gossip::contact_former_members() {

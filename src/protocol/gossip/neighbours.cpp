@@ -1,6 +1,7 @@
 #include "protocol/gossip/neighbours.h"
 
 #include <algorithm>
+#include <set>
 
 #include "protocol/placement/placement.h"
 
@@ -24,17 +25,16 @@ constexpr int kHeartbeatDelayDecayDivisor = 50;
 
 }  // namespace
 
-std::vector<std::string> Neighbours::get_names() const {
+std::vector<std::string> Neighbours::get_live_names() const {
   std::vector<std::string> names;
-  names.reserve(last_contact_times_.size());
-  for (const auto& [name, time] : last_contact_times_) names.push_back(name);
+  for (const Neighbour& entry : entries_) {
+    if (context_.membership.is_alive(*entry.member)) names.push_back(entry.name);
+  }
   return names;
 }
 
-std::vector<std::string> Neighbours::get_live_names() const {
-  std::vector<std::string> names = get_names();
-  std::erase_if(names, [&](const auto& name) { return !context_.membership.is_alive(name); });
-  return names;
+bool Neighbours::contains(const std::string& name) const {
+  return std::ranges::binary_search(entries_, name, {}, &Neighbour::name);
 }
 
 std::vector<std::string> Neighbours::get_broadcast_names() const {
@@ -42,10 +42,11 @@ std::vector<std::string> Neighbours::get_broadcast_names() const {
 }
 
 void Neighbours::record_contact(const std::string& name) {
-  const auto entry = last_contact_times_.find(name);
-  if (entry == last_contact_times_.end()) return;
+  const auto entry = std::ranges::find(entries_, name, &Neighbour::name);
+  if (entry == entries_.end()) return;
   const Runtime& runtime = context_.runtime;
-  const Duration gap = runtime.get_time() - std::exchange(entry->second, runtime.get_time());
+  const Duration gap =
+      runtime.get_time() - std::exchange(entry->last_contact_time, runtime.get_time());
   heartbeat_delay_ = std::max(heartbeat_delay_, gap - runtime.get_duration(kRetryPeriod));
   context_.late_nodes.remove(name);
 }
@@ -58,17 +59,17 @@ void Neighbours::handle_tick(Duration pause) {
     view_changed_at_ = runtime.get_time();
   }
   if (chosen_view_version_ != observed_view_version_ &&
-      (last_contact_times_.size() < kSmallNeighbourCount ||
+      (entries_.size() < kSmallNeighbourCount ||
        runtime.has_elapsed(view_changed_at_, kSettlingTime) ||
        runtime.has_elapsed(chosen_at_, kMaxChoiceAge))) {
     choose_neighbours();
   }
 
   heartbeat_delay_ -= heartbeat_delay_ / kHeartbeatDelayDecayDivisor;
-  for (auto& [name, last_contact_time] : last_contact_times_) {
+  for (auto& [name, member, last_contact_time] : entries_) {
     last_contact_time = std::min(last_contact_time + pause, runtime.get_time());
     if (runtime.get_time() - last_contact_time >= get_late_timeout()) context_.late_nodes.add(name);
-    if (membership.find(name)->process().is_suspected()) {
+    if (member->process().is_suspected()) {
       // A refutation gets a whole timeout before the next suspicion.
       last_contact_time = runtime.get_time();
     } else if (runtime.has_elapsed(last_contact_time, kSuspicionTimeout)) {
@@ -76,7 +77,7 @@ void Neighbours::handle_tick(Duration pause) {
       membership.suspect(name);
       last_contact_time = runtime.get_time();  // The refutation may precede the next tick.
       pb::Envelope message;
-      *message.mutable_rumors()->add_members() = *membership.find(name);
+      *message.mutable_rumors()->add_members() = *member;
       context_.messenger.send(name, std::move(message));
     }
   }
@@ -92,7 +93,7 @@ Duration Neighbours::get_late_timeout() const {
 void Neighbours::choose_neighbours() {
   const Members ring = order_ring(context_.membership.get_roster());
   const size_t own_index = std::ranges::find(ring, &context_.membership.get_self()) - ring.begin();
-  std::map<std::string, Instant> chosen;
+  std::set<std::string> chosen_names;
   broadcast_names_.clear();
   for (size_t offset_index = 0; const size_t offset : get_neighbour_offsets(ring.size())) {
     const bool is_broadcast_offset =
@@ -102,16 +103,21 @@ void Neighbours::choose_neighbours() {
       for (size_t distance = offset; distance < ring.size(); ++distance) {
         const std::string& name = ring[(own_index + distance * direction) % ring.size()]->name();
         const bool is_alive = context_.membership.is_alive(name);
-        if (is_alive || distance == offset) {
-          chosen[name] = contains(name) ? last_contact_times_[name] : context_.runtime.get_time();
-        }
+        if (is_alive || distance == offset) chosen_names.insert(name);
         if (!is_alive) continue;
         if (is_broadcast_offset && direction == 1) broadcast_names_.push_back(name);
         break;
       }
     }
   }
-  last_contact_times_ = std::move(chosen);
+  const std::vector<Neighbour> previous_entries = std::exchange(entries_, {});
+  for (const std::string& name : chosen_names) {
+    const auto previous = std::ranges::find(previous_entries, name, &Neighbour::name);
+    entries_.push_back(
+        previous != previous_entries.end()
+            ? *previous
+            : Neighbour{name, context_.membership.find(name), context_.runtime.get_time()});
+  }
   chosen_view_version_ = observed_view_version_;
   chosen_at_ = context_.runtime.get_time();
 }

@@ -1,7 +1,6 @@
 // The few nodes with which this one exchanges heartbeats, and their failure detection.
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -9,17 +8,23 @@
 
 namespace parareal {
 
+struct Neighbour {
+  std::string name;
+  const pb::Member* member;
+  Instant last_contact_time;
+};
+
 class Neighbours {
  public:
   explicit Neighbours(NodeContext& context) : context_(context) {}
 
   // Includes dead neighbours, so that a healed partition is noticed.
-  std::vector<std::string> get_names() const;
+  const std::vector<Neighbour>& get_entries() const { return entries_; }
   std::vector<std::string> get_live_names() const;
   // A message reaches the cluster if every node forwards it to these. In a large cluster they are
   // three, so a node that misses all three copies needs another source.
   std::vector<std::string> get_broadcast_names() const;
-  bool contains(const std::string& name) const { return last_contact_times_.contains(name); }
+  bool contains(const std::string& name) const;
 
   // Whether the neighbours were chosen from the present roster.
   bool is_current() const { return chosen_view_version_ == context_.membership.get_view_version(); }
@@ -34,7 +39,7 @@ class Neighbours {
   Duration get_late_timeout() const;
 
   NodeContext& context_;
-  std::map<std::string, Instant> last_contact_times_;
+  std::vector<Neighbour> entries_;            // In order of name.
   std::vector<std::string> broadcast_names_;  // Empty in a full mesh.
   // A decaying maximum of the time by which any neighbour's heartbeat was overdue.
   Duration heartbeat_delay_{};

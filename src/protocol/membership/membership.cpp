@@ -132,8 +132,12 @@ uint64_t Membership::count_roster_changes() const {
 
 bool Membership::is_alive(const std::string& name) const {
   const pb::Member* member = find(name);
-  if (!member || member->mode() == pb::NODE_MODE_REMOVED) return false;
-  return !member->process().is_suspected() || !suspicions_.at(name).is_dead;
+  return member && is_alive(*member);
+}
+
+bool Membership::is_alive(const pb::Member& member) const {
+  if (member.mode() == pb::NODE_MODE_REMOVED) return false;
+  return !member.process().is_suspected() || !suspicions_.at(member.name()).is_dead;
 }
 
 bool Membership::is_alive(const pb::NodeReference& node) const {

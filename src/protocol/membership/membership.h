@@ -37,6 +37,8 @@ class Membership {
   // Changes whenever any of the answers below may have changed.
   uint64_t get_view_version() const { return view_version_; }
   bool is_alive(const std::string& name) const;
+  // `member` is an entry of this node's table.
+  bool is_alive(const pb::Member& member) const;
   // Whether that very disk is alive.
   bool is_alive(const pb::NodeReference& node) const;
   // Whether the node may be given new work and data.

@@ -135,8 +135,8 @@ bool RecordReplica::has_expired() const {
     return false;
   }
   return published->is_deleted() ||
-         (!is_newer_summary(state_.get_summary(), *published) &&
-          !is_holder(*published, context_.membership.get_self_reference()));
+         (!is_holder(*published, context_.membership.get_self_reference()) &&
+          !is_newer_summary(state_.get_summary(), *published));
 }
 
 void RecordReplica::advance() {
@@ -183,7 +183,7 @@ bool RecordReplica::can_suspend_ticks(bool is_acting) const {
 
 bool RecordReplica::is_acting_holder() const {
   const std::vector<std::string> names =
-      get_live_holder_names(context_.membership, state_.get_summary().holders());
+      get_live_holder_names(context_.membership, state_.get_summary().holders(), /*max_count=*/1);
   return !names.empty() && names.front() == context_.runtime.get_name();
 }
 

@@ -38,10 +38,11 @@ uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
 
 std::vector<std::string> get_live_holder_names(
     const Membership& membership,
-    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders) {
+    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders, size_t max_count) {
   std::vector<std::string> names;
   for (const bool is_last_resort : {false, true}) {
     for (const pb::NodeReference& holder : holders) {
+      if (names.size() == max_count) return names;
       const bool is_avoided =
           membership.needs_replacement(holder) || membership.has_bad_links(holder.name());
       if (membership.is_alive(holder) && is_avoided == is_last_resort) {
@@ -183,12 +184,12 @@ bool Run::is_slice_retired(int slice_index) const {
 
 void Run::poll_progress(Intervals period) {
   if (!context_.runtime.has_elapsed(queried_at_, period)) return;
-  const std::vector<std::string> names = get_holder_names();
+  const std::vector<std::string> names = get_holder_names(failed_call_count_ + 1);
   if (!names.empty()) query(names[failed_call_count_ % names.size()]);
 }
 
 void Run::report(const pb::RecordReport& report, std::function<void(bool)> handler) {
-  const std::vector<std::string> names = get_holder_names();
+  const std::vector<std::string> names = get_holder_names(failed_call_count_ + 1);
   if (names.empty()) {
     context_.runtime.defer([handler = std::move(handler)] { handler(false); });
     return;
@@ -205,9 +206,10 @@ void Run::report(const pb::RecordReport& report, std::function<void(bool)> handl
                           guard_.wrap(handle_reply));
 }
 
-std::vector<std::string> Run::get_holder_names() const {
+std::vector<std::string> Run::get_holder_names(size_t max_count) const {
   const pb::RunSummary* summary = context_.catalog.find(run_id_);
-  return get_live_holder_names(context_.membership, summary ? summary->holders() : holders_);
+  return get_live_holder_names(context_.membership, summary ? summary->holders() : holders_,
+                               max_count);
 }
 
 void Run::query(const std::string& name) {

@@ -24,7 +24,8 @@ inline bool are_different_definitions(uint64_t first_hash, uint64_t second_hash)
 // The names of a run's live holders, in the order in which they should be asked.
 std::vector<std::string> get_live_holder_names(
     const Membership& membership,
-    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders);
+    const google::protobuf::RepeatedPtrField<pb::NodeReference>& holders,
+    size_t max_count = SIZE_MAX);
 
 class Run {
  public:
@@ -73,7 +74,7 @@ class Run {
  private:
   friend class RunDirectory;
 
-  std::vector<std::string> get_holder_names() const;
+  std::vector<std::string> get_holder_names(size_t max_count = SIZE_MAX) const;
   // Returns whether every part that was requested at least `min_age` ago is here.
   bool fetch_parts(Intervals min_age, DeferredCall& call);
   void query(const std::string& name);

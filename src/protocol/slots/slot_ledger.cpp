@@ -62,6 +62,7 @@ SlotLedger::SlotLedger(NodeContext& context, const Neighbours& neighbours)
     view_.reset();
     listener_();
   });
+  context.catalog.add_listener([this](const pb::RunSummary&) { swept_at_ = kDistantPast; });
 }
 
 const pb::SlotDemand* SlotLedger::find(const GangKey& key) const {
@@ -98,6 +99,7 @@ void SlotLedger::merge(const pb::SlotDemand& demand, bool is_urgent) {
   entry.demand = demand;
   entry.changed_at = context_.runtime.get_time();
   mark_changed(run);
+  if (key.is_chain()) remove_saved_segments(run, demand.saved_count());
   if (std::exchange(entry.is_announced, false)) unannounced_entries_.push_back(&entry);
   if (!is_urgent) return;
   // Within one priority, a segment takes its slots from the other gangs of its run.
@@ -252,9 +254,8 @@ void SlotLedger::read_heartbeat(const pb::Heartbeat& heartbeat) {
 }
 
 void SlotLedger::handle_tick() {
-  const Intervals lifetime{kExpiryPeriodCount * get_publication_period().count};
-  if (context_.runtime.restart_if_elapsed(swept_at_, {lifetime.count / 100}))
-    remove_expired_entries(lifetime);
+  if (context_.runtime.restart_if_elapsed(swept_at_, get_publication_period()))
+    remove_expired_entries();
   const uint64_t version = context_.membership.get_view_version();
   if (std::exchange(membership_version_, version) != version ||
       (view_ && view_->is_stale &&
@@ -263,23 +264,30 @@ void SlotLedger::handle_tick() {
   }
 }
 
-void SlotLedger::remove_expired_entries(Intervals lifetime) {
+SlotLedger::Entries::iterator SlotLedger::remove_entry(RunEntries& run, Entries::iterator entry) {
+  count_entry(entry->second.demand, -1);
+  occupancy_.replace_members(entry->second.demand, pb::SlotDemand::default_instance());
+  std::erase(unannounced_entries_, &entry->second);
+  mark_changed(run);
+  return run.entries.erase(entry);
+}
+
+void SlotLedger::remove_saved_segments(RunEntries& run, int saved_count) {
+  for (auto entry = run.entries.upper_bound({0, 0});
+       entry != run.entries.end() && entry->first.first < saved_count;) {
+    entry = entry->first.second <= saved_count ? remove_entry(run, entry) : std::next(entry);
+  }
+}
+
+void SlotLedger::remove_expired_entries() {
+  const Intervals lifetime{kExpiryPeriodCount * get_publication_period().count};
   for (auto& [run_id, run] : runs_) {
     const bool has_ended = context_.catalog.has_ended(run_id);
-    const pb::SlotDemand* chain = find(GangKey(run_id));
-    const int saved_count = chain ? chain->saved_count() : 0;
-    const size_t removed_count = std::erase_if(run.entries, [&](const auto& range_and_entry) {
-      const Entry& entry = range_and_entry.second;
-      const bool is_saved =
-          !is_chain(entry.demand) && entry.demand.role().end_index() <= saved_count;
-      if (!has_ended && !is_saved && !context_.runtime.has_elapsed(entry.changed_at, lifetime))
-        return false;
-      count_entry(entry.demand, -1);
-      occupancy_.replace_members(entry.demand, pb::SlotDemand::default_instance());
-      std::erase(unannounced_entries_, &entry);
-      return true;
-    });
-    if (removed_count > 0) mark_changed(run);
+    for (auto entry = run.entries.begin(); entry != run.entries.end();) {
+      const bool has_expired =
+          has_ended || context_.runtime.has_elapsed(entry->second.changed_at, lifetime);
+      entry = has_expired ? remove_entry(run, entry) : std::next(entry);
+    }
   }
   if (std::erase_if(runs_, [](const auto& run) { return run.second.entries.empty(); }) > 0)
     view_.reset();

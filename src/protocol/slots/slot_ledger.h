@@ -73,9 +73,10 @@ class SlotLedger {
     Instant changed_at;
     bool is_announced = true;  // False while it is in unannounced_entries_.
   };
+  // By the begin and end index of the role, so the chain's entry is the first.
+  using Entries = std::map<std::pair<int, int>, Entry>;
   struct RunEntries {
-    // By the begin and end index of the role, so the chain's entry is the first.
-    std::map<std::pair<int, int>, Entry> entries;
+    Entries entries;
     // Both as of the latest view. `requests` is empty if an entry has changed since.
     std::optional<RunRequests> requests;
     RunGrants grants;
@@ -99,7 +100,9 @@ class SlotLedger {
   const RunEntries* find_allocated_run(const std::string& run_id);
   void mark_changed(RunEntries& run);
   void count_entry(const pb::SlotDemand& demand, int increment);
-  void remove_expired_entries(Intervals lifetime);
+  Entries::iterator remove_entry(RunEntries& run, Entries::iterator entry);
+  void remove_saved_segments(RunEntries& run, int saved_count);
+  void remove_expired_entries();
   void send_urgent_changes();
 
   NodeContext& context_;
