@@ -8,6 +8,10 @@ namespace parareal {
 namespace {
 
 constexpr Intervals kMinAnnouncementGap{10};
+// Most open slices wait well ahead of the frontier. An unsaved predecessor repeats its pushes by
+// itself, so their pulls only revive one that was lost.
+constexpr int kFrontierSliceCount = 3;
+constexpr Intervals kSlowPullPeriod{4};
 
 }  // namespace
 
@@ -41,7 +45,9 @@ void PredecessorLink::advance(size_t consumed_count, bool is_repair) {
   }
   const bool is_waiting = !log_.has_final_input();
   if (!is_waiting && pulled_at_ != kDistantPast) return;
-  if (!context_.runtime.restart_if_elapsed(pulled_at_, kRetryPeriod)) return;
+  const bool is_ahead = slice_index > run_.get_progress().saved_count() + kFrontierSliceCount;
+  if (!context_.runtime.restart_if_elapsed(pulled_at_, is_ahead ? kSlowPullPeriod : kRetryPeriod))
+    return;
 
   pb::Envelope message = run_.make_envelope(slice_index - 1);
   pb::SlicePull& pull = *message.mutable_slice_pull();
