@@ -25,7 +25,10 @@ static_assert(sizeof(Preamble) == 16);
 asio::awaitable<FileDescriptor> open_gang_connection(LinkContext& context, std::string address,
                                                      uint64_t member_id) {
   const Address parsed_address = get_or_throw(parse_address(address));
-  const auto stream = co_await connect_socket(context, parsed_address);
+  // An overlay network can delay the first packet by seconds, and a failure restarts the gang. This
+  // is as long as a member may be silent.
+  const auto timeout = 3 * context.options.link_timeout / 2;
+  const auto stream = co_await connect_socket(context, parsed_address, timeout);
   asio::ip::tcp::socket& socket = stream->get_socket();
   socket.set_option(asio::ip::tcp::no_delay(true));
   const Preamble preamble{.member_id = member_id};

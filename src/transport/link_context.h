@@ -25,7 +25,7 @@ struct TransportOptions {
   std::chrono::milliseconds idle_timeout{60'000};
   // Past this, the least recently used message connections are closed, once they have been unused
   // for half of `link_timeout`. Heartbeats keep those to the neighbours open.
-  size_t max_message_link_count = 64;
+  size_t max_message_link_count = 256;
   // Past this, the oldest unauthenticated connection is closed.
   size_t max_handshake_count = 1024;
   // Per peer. Past them, new messages and transfers are dropped.
