@@ -43,6 +43,19 @@ TEST_F(NightTest, FaultsAndUnequalSpeedsDoNotChangeTheCertifiedWork) {
   EXPECT_GT(night.statistics.takeover_total, 0);
 }
 
+TEST_F(NightTest, DelayedFirstPacketsCauseNoWarning) {
+  options_.node_count = 40;
+  options_.step_cost_us = 50000;
+  options_.heartbeat_interval_s = 1;
+  options_.link_setup_s = 2.5;
+  options_.should_measure_traffic = true;
+  const NightResult night = *run_night(options_);
+  EXPECT_EQ(night.warnings, std::vector<std::string>());
+  const auto& rates = night.traffic.rates_by_body_name;
+  EXPECT_GT(rates.at("recruit_request").idle_link_message_count, 0);
+  EXPECT_NEAR(rates.at("heartbeat").message_count, 16, 0.5);
+}
+
 TEST_F(NightTest, SlowNodesDoNotLengthenAChain) {
   options_.node_count = 64;
   options_.run_count = 1;

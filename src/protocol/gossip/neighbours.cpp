@@ -13,6 +13,8 @@ namespace {
 constexpr Intervals kSettlingTime{1};
 constexpr Intervals kMaxChoiceAge{10};
 constexpr size_t kSmallNeighbourCount = 8;
+// A new neighbour needs a connection first. Each false death would bring further new neighbours.
+constexpr Intervals kFirstHeartbeatTimeout{10};
 // A broadcast follows every third offset of the ring, in one direction: 25 hops among 512 nodes.
 constexpr size_t kBroadcastOffsetStride = 3;
 // A neighbour is late once its heartbeat is overdue by all of the following. The delays of the
@@ -44,6 +46,7 @@ std::vector<std::string> Neighbours::get_broadcast_names() const {
 void Neighbours::record_contact(const std::string& name) {
   const auto entry = std::ranges::find(entries_, name, &Neighbour::name);
   if (entry == entries_.end()) return;
+  entry->has_sent_heartbeat = true;
   const Runtime& runtime = context_.runtime;
   const Duration gap =
       runtime.get_time() - std::exchange(entry->last_contact_time, runtime.get_time());
@@ -66,13 +69,16 @@ void Neighbours::handle_tick(Duration pause) {
   }
 
   heartbeat_delay_ -= heartbeat_delay_ / kHeartbeatDelayDecayDivisor;
-  for (auto& [name, member, last_contact_time] : entries_) {
+  const bool is_full_mesh = broadcast_names_.empty();
+  for (auto& [name, member, last_contact_time, has_sent_heartbeat] : entries_) {
+    const Intervals timeout =
+        has_sent_heartbeat || is_full_mesh ? kSuspicionTimeout : kFirstHeartbeatTimeout;
     last_contact_time = std::min(last_contact_time + pause, runtime.get_time());
     if (runtime.get_time() - last_contact_time >= get_late_timeout()) context_.late_nodes.add(name);
     if (member->process().is_suspected()) {
       // A refutation gets a whole timeout before the next suspicion.
       last_contact_time = runtime.get_time();
-    } else if (runtime.has_elapsed(last_contact_time, kSuspicionTimeout)) {
+    } else if (runtime.has_elapsed(last_contact_time, timeout)) {
       runtime.write_log(LogLevel::kWarning, "suspecting node={}: no heartbeat", name);
       membership.suspect(name);
       last_contact_time = runtime.get_time();  // The refutation may precede the next tick.

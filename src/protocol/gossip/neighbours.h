@@ -12,6 +12,7 @@ struct Neighbour {
   std::string name;
   const pb::Member* member;
   Instant last_contact_time;
+  bool has_sent_heartbeat = false;
 };
 
 class Neighbours {

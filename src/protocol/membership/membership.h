@@ -10,6 +10,10 @@
 
 namespace parareal {
 
+inline constexpr size_t kMaxNeighbourOffsetCount = 8;
+// Up to this size of the roster, all nodes are neighbours.
+inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;
+
 // The join of two entries of one name: commutative, associative and idempotent.
 pb::Member merge_members(const pb::Member& first, const pb::Member& second);
 
@@ -27,6 +31,8 @@ class Membership {
   const pb::NodeReference& get_self_reference() const { return self_reference_; }
   // Every member that is not removed, dead ones included, in order of name.
   std::vector<const pb::Member*> get_roster() const;
+  // Removed ones included.
+  size_t count_members() const { return table_.get_entries().size(); }
   // Of the roster's names, disks and failure domains, which determine a run's voters.
   uint64_t get_roster_hash() const { return roster_hash_; }
   // The number of joins, replaced disks and removals so far.

@@ -22,8 +22,11 @@ constexpr Intervals kLatencyCheckPeriod{30};
 // A peer that resumes or restarts may answer through a relay first. Its link is therefore reported
 // only after this many immediate retries have failed.
 constexpr int kConfirmationProbeCount = 2;
+// An overlay network may hold the first packets of an idle link for seconds in each direction.
+// Retries within this time confirm nothing.
+constexpr Duration kMaxLinkSetupTime = std::chrono::seconds(10);
 constexpr Intervals kDirectRetryPeriod{4};
-constexpr Intervals kUnusedDirectRetryPeriod{60};
+constexpr Intervals kUnusedDirectRetryPeriod{20};
 
 }  // namespace
 
@@ -34,7 +37,8 @@ Duration get_probe_timeout(const Runtime& runtime, Traffic traffic) {
 
 const Route& RouteTable::use_route(const std::string& address, bool expects_receipt) {
   Peer& peer = peers_[address];
-  if (peer.used_at == kDistantPast) peer.latency_checked_at = runtime_.get_time();
+  if (peer.used_at == kDistantPast)
+    peer.first_used_at = peer.latency_checked_at = runtime_.get_time();
   peer.used_at = runtime_.get_time();
   if (expects_receipt && !peer.unanswered_since) peer.unanswered_since = peer.used_at;
   return peer.route;
@@ -49,6 +53,7 @@ void RouteTable::record_receipt(const std::string& address) {
 
 void RouteTable::check_route(const std::string& address, Intervals min_period) {
   Peer& peer = peers_[address];
+  if (peer.first_used_at == kDistantPast) peer.first_used_at = runtime_.get_time();
   if (peer.search_round_count == 0 && runtime_.has_elapsed(peer.searched_at, min_period)) {
     search_route(address, peer);
   }
@@ -133,7 +138,9 @@ void RouteTable::retry_direct_link(const std::string& address, Peer& peer) {
         period, runtime_.get_duration(is_used ? kDirectRetryPeriod : kUnusedDirectRetryPeriod));
   }
   if (runtime_.get_time() - peer.direct_probed_at < period) return;
-  if (peer.direct_retry_count++ == kConfirmationProbeCount) {
+  const bool may_be_in_setup = membership_.count_members() > kMaxFullMeshSize &&
+                               runtime_.get_time() - peer.first_used_at < kMaxLinkSetupTime;
+  if (!may_be_in_setup && peer.direct_retry_count++ == kConfirmationProbeCount) {
     runtime_.write_log(LogLevel::kWarning,
                        "the link to node={} is broken or slow; using relay={} for {}",
                        peer.route.peer_name, peer.route.relay_name,

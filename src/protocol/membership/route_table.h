@@ -56,6 +56,7 @@ class RouteTable {
  private:
   struct Peer {
     Route route;
+    Instant first_used_at = kDistantPast;
     Instant used_at = kDistantPast;
     Instant received_at = kDistantPast;
     // Of the first message that was sent after the last one received.

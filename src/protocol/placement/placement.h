@@ -13,10 +13,6 @@ namespace parareal {
 
 using Members = std::vector<const pb::Member*>;
 
-inline constexpr size_t kMaxNeighbourOffsetCount = 8;
-// Up to this size of the roster, all nodes are neighbours.
-inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;
-
 // Orders `roster` as a ring in which each failure domain is spread evenly.
 Members order_ring(Members roster);
 
