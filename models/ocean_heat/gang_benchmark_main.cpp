@@ -70,16 +70,18 @@ Result<void> benchmark_gang(const Options& options, const Basin& basin,
   double work = 0;
   double modeled_time_s = 0;
   int64_t message_count = 0;
+  int64_t size_bytes = 0;
   for (const ThreadGangCounters& member : *members) {
     work += member.reported_work / kSolveCount;
     modeled_time_s = std::max(modeled_time_s, member.modeled_time_s / kSolveCount);
+    size_bytes += member.sent_size_bytes / kSolveCount;
     message_count += member.sent_message_count / kSolveCount;
   }
   fmt::print(
-      "{:4} members: modeled {:8.4f} s, work {:7.1f} steps, {:5} messages per member, "
+      "{:4} members: modeled {:8.4f} s, work {:7.1f} steps, {:5} messages and {:5} kB per member, "
       "CPU {:7.1f} ms in all and {:6.1f} ms at most\n",
       member_count, modeled_time_s, work, message_count / member_count,
-      1e3 * std::reduce(cpu_times_s.begin(), cpu_times_s.end()),
+      size_bytes / member_count / 1000, 1e3 * std::reduce(cpu_times_s.begin(), cpu_times_s.end()),
       1e3 * std::ranges::max(cpu_times_s));
   return {};
 }

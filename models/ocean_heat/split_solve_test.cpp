@@ -9,6 +9,7 @@
 #include "ocean_heat/test_problems.h"
 #include "scheme/oracles/thread_gang.h"
 #include "scheme/tiling/tile.h"
+#include "scheme/tiling/tile_layout.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -20,7 +21,7 @@ using TileSolve = std::function<int64_t(Integrator&, Gang&, std::span<double>)>;
 constexpr int64_t kFirstStepIndex = 30000;
 constexpr int64_t kFineStepCount = 37;
 
-// From a halo depth of 1 to the largest, with and without overlap, and rings that lead or trail.
+// From a halo depth of 1 to the largest, with and without overlap, and moving tiles.
 constexpr std::array<GangHints, 7> kHints = {
     {{}, {1, 0.05, 0}, {1, 1e-6, 0}, {1, 0.005, 0}, {1, 1, 1e-9}, {1e-9, 1e-10, 0}, {1e-3, 1, 0}}};
 
@@ -96,6 +97,7 @@ ThreadGangCounters check_split_solve(const Basin& basin, const TileSolve& solve,
                           static_cast<double>(expected_cost);
     sums.sent_message_count += member.sent_message_count;
     sums.sent_size_bytes += member.sent_size_bytes;
+    sums.modeled_time_s += member.modeled_time_s;
   }
   return sums;
 }
@@ -198,48 +200,23 @@ class FailingChannel final : public GangChannel {
   Result<void> report_work(double) override { return {}; }
 };
 
-// Records the work that a member has done when it first waits, and when it last sends.
-class ObservingChannel final : public GangChannel {
- public:
-  explicit ObservingChannel(bool is_halo_late) : is_halo_late_(is_halo_late) {}
-
-  Result<void> send(int, std::span<const std::byte>) override {
-    work_at_last_send = total_work;
-    return {};
-  }
-  Result<bool> has_message(int) override { return !is_halo_late_; }
-  Result<void> receive(int, std::span<std::byte>) override {
-    if (work_at_first_wait < 0) work_at_first_wait = total_work;
-    return {};
-  }
-  Result<void> report_work(double work) override {
-    total_work += work;
-    return {};
-  }
-
-  double total_work = 0;
-  double work_at_first_wait = -1;
-  double work_at_last_send = 0;
-
- private:
-  bool is_halo_late_;
-};
-
-TEST_F(TwoTileTest, CostlyTileRunsManyStepsAheadOfALateHaloAndBehindItsOwnSends) {
-  ObservingChannel late_channel(/*is_halo_late=*/true);
-  ObservingChannel early_channel(/*is_halo_late=*/false);
-  for (ObservingChannel* channel : {&late_channel, &early_channel}) {
-    TileGang host(*channel, tiles_, 0);
-    host.set_hints({1, 1e-6, 0});
-    Gang gang(grid_, &host.get_interface());
-    Integrator integrator(problem_.basin);
-    State tile_state(start_.size() / 2);
-    advance_fine(integrator, gang, tile_state);
-  }
-  const double step_work = late_channel.total_work / kFineStepCount;
-  EXPECT_NEAR(early_channel.total_work, late_channel.total_work, 1e-9);
-  EXPECT_GT(late_channel.work_at_first_wait, 10 * step_work);
-  EXPECT_GT(early_channel.total_work - early_channel.work_at_last_send, 10 * step_work);
+TEST(MovingTilesTest, CostlyTilesShareMessagesAmongStepsAndHideTheirLatency) {
+  const Problem problem = *make_problem({.grid = {150, 150, 2}});
+  const Grid& grid = problem.basin.grid;
+  const std::vector<double> column_costs(grid.level_counts.begin(), grid.level_counts.end());
+  const Tiles tiles =
+      compute_tile_layout({{grid.nz, grid.ny, grid.nx, 1}, {}, {}, column_costs.data(), {}},
+                          std::vector(9, 1.0))
+          .tiles;
+  const State start = draw_state(grid, {0, 25}, 4);
+  const ThreadGangCounters fixed = check_split_solve(problem.basin, advance_fine, start, tiles);
+  // A message takes as long as a step of a tile.
+  const ThreadGangCounters moving =
+      check_split_solve(problem.basin, advance_fine, start, tiles, {9, 1, 0});
+  EXPECT_NEAR(moving.reported_work, 1, 1e-12);
+  EXPECT_LT(moving.sent_message_count, fixed.sent_message_count / 5);
+  EXPECT_LT(moving.sent_size_bytes, 1.1 * fixed.sent_size_bytes);
+  EXPECT_LT(moving.modeled_time_s / 9, 1.1 * kFineStepCount);
 }
 
 TEST_F(TwoTileTest, AbandonedSolveReturnsAndLeavesSolverUsable) {

@@ -31,6 +31,32 @@ struct Region {
 
 inline Region get_whole_region(const Grid& grid) { return {0, grid.nx, 0, grid.ny}; }
 
+inline Region intersect_regions(const Region& left, const Region& right) {
+  return {std::max(left.x_begin, right.x_begin), std::min(left.x_end, right.x_end),
+          std::max(left.y_begin, right.y_begin), std::min(left.y_end, right.y_end)};
+}
+
+// Adds `distance` to the indexes of both axes.
+inline Region shift_region(const Region& region, int distance) {
+  return {region.x_begin + distance, region.x_end + distance, region.y_begin + distance,
+          region.y_end + distance};
+}
+
+inline Region pad_region(const Region& region, int distance) {
+  return {region.x_begin - distance, region.x_end + distance, region.y_begin - distance,
+          region.y_end + distance};
+}
+
+// Returns the sum of compute_span(span) over the rows of `region`.
+template <typename Function>
+auto sum_over_rows(const Region& region, const Function& compute_span) {
+  decltype(compute_span(RowSpan{})) sum = 0;
+  for (int y_index = region.y_begin; y_index < region.y_end; ++y_index) {
+    sum += compute_span(RowSpan{y_index, region.x_begin, region.x_end});
+  }
+  return sum;
+}
+
 // Moves each side of `region` outward by `distance`, but not beyond `bounds`. A negative `distance`
 // moves only the sides that are not those of `bounds`, and may leave an empty region.
 inline Region expand_region(const Region& region, int distance, const Region& bounds) {

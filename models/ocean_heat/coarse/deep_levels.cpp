@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "ocean_heat/tiling/boundary_values.h"
-#include "ocean_heat/tiling/exchange_cycle.h"
+#include "ocean_heat/tiling/time_skewing.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -41,7 +41,7 @@ DeepLevels::DeepLevels(LevelPartition& partition, int64_t step_index, const Leve
   // One Euler step backward stands for the previous macro step.
   const StabilizedMethod euler_step{
       .stages = {{.time = 0, .euler_weight = 1}}, .substep = 1, .weight = 1};
-  run_levels([&](Level& level) {
+  run_levels(above, [&](Level& level) {
     std::swap(level.earlier_increments, level.later_increments);
     level.later = level.earlier;
     double* result = plan_method(level, euler_step, {step_index, 1}, level.later, above);
@@ -54,7 +54,7 @@ DeepLevels::DeepLevels(LevelPartition& partition, int64_t step_index, const Leve
 
 int DeepLevels::advance_levels(StepInterval steps, const LevelTrajectory& above) {
   mean_current_scales_.clear();
-  const int inverted_level = run_levels([&](Level& level) {
+  const int inverted_level = run_levels(above, [&](Level& level) {
     level.spare_fields.push_back(level.earlier);
     return plan_macro_step(level, steps, above);
   });
@@ -197,14 +197,14 @@ double DeepLevels::get_mean_current_scale(StepInterval steps) {
 // On a gang all levels advance together, to share their exchanges. Otherwise each one advances by
 // itself, so that its fields stay in the cache.
 template <typename Function>
-int DeepLevels::run_levels(const Function& plan_level) {
+int DeepLevels::run_levels(const LevelTrajectory& above, const Function& plan_level) {
   const size_t batch_size = solve_.gang.is_split() ? levels_.size() : 1;
   int inverted_level = 0;
   size_t finished_count = 0;
   for (size_t end_index = batch_size; end_index <= levels_.size(); end_index += batch_size) {
     const std::span batch = std::span(levels_).first(end_index).last(batch_size);
     for (Level& level : batch) level.earlier = plan_level(level);
-    run_stages(batch);
+    solve_.gang.is_split() ? run_split_stages(above) : run_unsplit_stages(batch[0]);
     for (Level& level : batch) {
       spare_fields_.insert(spare_fields_.end(), level.spare_fields.begin(),
                            level.spare_fields.end());
@@ -223,51 +223,55 @@ int DeepLevels::run_levels(const Function& plan_level) {
   return inverted_level;
 }
 
-// A level with few stages takes part in a few consecutive rounds. Staggering these gives every
-// round computation that overlaps its exchange.
-int DeepLevels::assign_rounds(std::span<Level> batch) {
-  int round_count = 0;
-  for (const Level& level : batch) round_count = std::max(round_count, level.get_stage_count());
-  int next_round = 0;
-  for (Level& level : batch) {
-    level.first_round = std::min(next_round, round_count - level.get_stage_count());
-    next_round = level.first_round + level.get_stage_count();
-    if (next_round == round_count) next_round = 0;
-  }
-  return round_count;
+int64_t DeepLevels::compute_span(const Level& level, int64_t stage_index, RowSpan span) const {
+  const LevelStage& stage = level.stages[stage_index];
+  const int64_t update_count = solve_.kernels.run_level_stage(level.view, stage, span);
+  write_boundary_values(partition_.subdomain, {stage.output, level.view.level, 1}, span,
+                        level.output_step_indexes[stage_index]);
+  return update_count;
 }
 
-void DeepLevels::run_stages(std::span<Level> batch) {
-  const Subdomain& subdomain = partition_.subdomain;
-  const BlockLayout layout(subdomain.get_window().get_width(), subdomain.get_window().get_height(),
-                           1);
-  const int round_count = assign_rounds(batch);
-  const ExchangeCycle cycle{.step_count = solve_.gang.is_split() ? 1 : round_count};
-  std::vector<const Level*> active_levels;
-  std::vector<HaloField> inputs;
-  for (int round = 0; round < round_count; round += cycle.step_count) {
-    active_levels.clear();
-    inputs.clear();
-    for (const Level& level : batch) {
-      const int stage_index = round - level.first_round;
-      if (stage_index < 0 || stage_index >= level.get_stage_count()) continue;
-      active_levels.push_back(&level);
-      inputs.push_back({level.stages[stage_index].input, level.view.level, 1});
-    }
-    run_exchange_cycle(solve_.gang, subdomain, cycle, inputs, [&](const CyclePhase& phase) {
-      int64_t update_count = 0;
-      for (const Level* level : active_levels) {
-        phase.visit_spans(layout, [&](int index, RowSpan span) {
-          const int stage_index = round - level->first_round + index;
-          const LevelStage& stage = level->stages[stage_index];
-          update_count += solve_.kernels.run_level_stage(level->view, stage, span);
-          write_boundary_values(subdomain, {stage.output, level->view.level, 1}, span,
-                                level->output_step_indexes[stage_index]);
-        });
-      }
-      return solve_.cost.add_updates(update_count, kStagePassCount);
-    });
+void DeepLevels::run_unsplit_stages(const Level& level) {
+  const BlockLayout layout(solve_.basin.grid.nx, solve_.basin.grid.ny, 1);
+  int64_t update_count = 0;
+  for (int index = 0; index < level.get_stage_count(); index += kMaxSkewedStepCount) {
+    visit_skewed_spans(
+        layout, std::min(kMaxSkewedStepCount, level.get_stage_count() - index),
+        [&](int lag, RowSpan span) { update_count += compute_span(level, index + lag, span); });
   }
+  solve_.gang.report_work(solve_.cost.add_updates(update_count, kStagePassCount));
+}
+
+Sweep DeepLevels::make_sweep(const Level& level, const LevelTrajectory& above) {
+  const auto get_input = [&level](int64_t index) {
+    return HaloField{index == 0 ? level.stages[0].input : level.stages[index - 1].output,
+                     level.view.level, 1};
+  };
+  const auto list_column_fields = [this, &level, &above](int64_t index) {
+    std::vector<HaloField> fields;
+    if (index == level.get_stage_count()) return fields;
+    const auto add_fields = [&](std::initializer_list<double*> list) {
+      for (double* values : list) fields.push_back({values, level.view.level, 1});
+    };
+    const LevelStage& stage = level.stages[index];
+    add_fields({stage.earlier_increments, stage.later_increments});
+    if (stage.start != stage.previous) add_fields({stage.start});
+    if (&level == &levels_.front()) add_fields({above.earlier, above.later});
+    return fields;
+  };
+  const auto compute_region = [this, &level](int64_t index, const Region& region) {
+    return solve_.cost.add_updates(
+        sum_over_rows(region, [&](RowSpan span) { return compute_span(level, index, span); }),
+        kStagePassCount);
+  };
+  return {level.get_stage_count(), get_input, list_column_fields, compute_region};
+}
+
+void DeepLevels::run_split_stages(const LevelTrajectory& above) {
+  std::vector<Sweep> sweeps;
+  sweeps.reserve(levels_.size());
+  for (const Level& level : levels_) sweeps.push_back(make_sweep(level, above));
+  run_shifted_sweeps(solve_.gang, *solve_.shift_planner, partition_.subdomain, sweeps);
 }
 
 bool DeepLevels::compute_vertical_increments(size_t index) {

@@ -10,12 +10,13 @@
 #include "ocean_heat/coarse/level_partition.h"
 #include "ocean_heat/coarse/stabilized_method.h"
 #include "ocean_heat/coarse/step_interval.h"
+#include "ocean_heat/tiling/shifted_sweep.h"
 
 namespace parareal::ocean_heat {
 
 // Vertical diffusion is weak here and there is no convection, so the vertical increment between
 // these levels is extrapolated from the last two macro steps. Each level then takes only as many
-// stages as its own currents need, and the levels share their halo exchanges.
+// stages as its own currents need, and the levels share their messages.
 class DeepLevels {
  public:
   // Collective. Loads the levels, at least one, from the tile's state at `step_index`.
@@ -41,11 +42,9 @@ class DeepLevels {
     double* later;
     double* earlier_increments;
     double* later_increments;
-    // The present macro step: its stages, the first round of exchanges that it takes part in, and
-    // the buffers that are free again when it ends.
+    // The present macro step: its stages, and the buffers that are free again when it ends.
     std::vector<LevelStage> stages;
     std::vector<double> output_step_indexes;  // The time of each stage's output.
-    int first_round = 0;
     std::vector<double*> spare_fields;
 
     int get_stage_count() const { return static_cast<int>(stages.size()); }
@@ -68,10 +67,12 @@ class DeepLevels {
   // Runs the stages of plan_level(level) for every level, and leaves the results in `earlier` and
   // `earlier_increments`. Returns what advance_levels does.
   template <typename Function>
-  int run_levels(const Function& plan_level);
-  // Returns the number of rounds.
-  static int assign_rounds(std::span<Level> batch);
-  void run_stages(std::span<Level> batch);
+  int run_levels(const LevelTrajectory& above, const Function& plan_level);
+  // Returns the physics cell updates.
+  int64_t compute_span(const Level& level, int64_t stage_index, RowSpan span) const;
+  void run_unsplit_stages(const Level& level);
+  Sweep make_sweep(const Level& level, const LevelTrajectory& above);
+  void run_split_stages(const LevelTrajectory& above);
   bool compute_vertical_increments(size_t index);
 
   LevelPartition& partition_;

@@ -11,8 +11,10 @@ double get_face_rate(const Basin& basin, int face_index, int level) {
 LevelPartition::LevelPartition(MultirateSolve& solve, int mixed_level_count, int64_t step_index)
     : solve(solve),
       mixed_level_count(mixed_level_count),
-      subdomain(solve.basin, solve.gang.get_tile(), /*halo_depth=*/1, mixed_level_count,
-                step_index),
+      subdomain(
+          solve.basin, solve.gang.get_tile(),
+          /*halo_depth=*/1 + (solve.gang.is_split() ? solve.shift_planner->get_max_shift() : 0),
+          mixed_level_count, step_index),
       stencil(extract_grid(solve.basin.grid, subdomain.get_window(), solve.basin.grid.nz),
               solve.basin.mixing),
       arena(kMaxFieldCountPerLevel * sizeof(double) * stencil.layout.get_cell_count()) {}

@@ -10,6 +10,7 @@
 #include "ocean_heat/kernels/kernels.h"
 #include "ocean_heat/support/field_arena.h"
 #include "ocean_heat/tiling/gang.h"
+#include "ocean_heat/tiling/shift_planner.h"
 #include "ocean_heat/tiling/subdomain.h"
 
 namespace parareal::ocean_heat {
@@ -21,6 +22,7 @@ struct MultirateSolve {
   const MultirateSettings& settings;
   std::span<const HorizontalRates> level_rates;
   Gang& gang;
+  ShiftPlanner* shift_planner;  // Null unless the gang is split.
   std::span<double> tile_state;
   int64_t end_index;
   CostCounter cost;  // Of this member.
@@ -28,8 +30,8 @@ struct MultirateSolve {
 
 // A level's temperatures at two step indexes, which define them at any other by linearity.
 struct LevelTrajectory {
-  const double* earlier;
-  const double* later;
+  double* earlier;
+  double* later;
   int64_t earlier_index;
   int64_t later_index;
 

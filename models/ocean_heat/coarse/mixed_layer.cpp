@@ -5,7 +5,8 @@
 
 #include "ocean_heat/coarse/multirate_limits.h"
 #include "ocean_heat/tiling/boundary_values.h"
-#include "ocean_heat/tiling/exchange_cycle.h"
+#include "ocean_heat/tiling/shifted_sweep.h"
+#include "ocean_heat/tiling/time_skewing.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -14,6 +15,8 @@ constexpr double kMaxStepGrowthFactor = 3;
 // A step combines two fields of earlier tendencies. One more pass stands for the interpolation of
 // the level below, the last level's mean, and the copies of each macro step.
 constexpr int kStepPassCount = 3;
+// Bounds the memory of the planned steps.
+constexpr size_t kMaxSweepStepCount = 1024;
 
 }  // namespace
 
@@ -57,10 +60,9 @@ bool MixedLayer::advance_layer(StepInterval steps, const LevelTrajectory& below)
   // The mean over the fine steps' start times, by linear interpolation within each step.
   const double half_weight = 0.5 / static_cast<double>(steps.count);
   double end_weight = 0;
-  // A deeper halo would need the three fields of earlier tendencies too.
-  const size_t cycle_step_count = solve_.gang.is_split() ? 1 : kMaxSkewedStepCount;
+  const size_t cycle_step_count = solve_.gang.is_split() ? kMaxSweepStepCount : kMaxSkewedStepCount;
   std::vector<PlannedStep> cycle;
-  bool has_inversion = false;
+  has_inversion_below_ = false;
   for (int64_t index = steps.first_index;
        index < steps.get_end_index() && !solve_.gang.is_abandoned();) {
     const int64_t count = choose_step_count(index, mean_current_scale);
@@ -69,13 +71,13 @@ bool MixedLayer::advance_layer(StepInterval steps, const LevelTrajectory& below)
     end_weight = half_weight * static_cast<double>(count - 1);
     index += count;
     if (cycle.size() == cycle_step_count || index == steps.get_end_index()) {
-      has_inversion |= run_steps(cycle);
+      solve_.gang.is_split() ? run_split_steps(cycle, below) : run_unsplit_steps(cycle);
       cycle.clear();
     }
   }
   add_last_level(current_, end_weight, earlier_);
   fit_trajectory();
-  return has_inversion;
+  return has_inversion_below_;
 }
 
 void MixedLayer::store_state(int64_t step_index) const {
@@ -141,43 +143,67 @@ MultistepStep MixedLayer::make_multistep(StepInterval steps, const LevelTrajecto
 }
 
 MixedLayer::PlannedStep MixedLayer::plan_step(StepInterval steps, const LevelTrajectory& below) {
-  const Basin& basin = solve_.basin;
   double* output = *std::ranges::find_if(
       fields_, [&](const double* field) { return field != start_ && field != current_; });
-  PlannedStep planned{{current_, output, basin.step_duration_s, compute_mean_forcing(basin, steps)},
-                      make_multistep(steps, below),
-                      steps.get_end_index()};
-  // Advection is among the extrapolated terms, which are evaluated at the start.
-  planned.step.forcing.current_scale =
-      compute_current_scale(basin, static_cast<double>(steps.first_index));
+  const PlannedStep planned{current_, output, make_multistep(steps, below), steps};
   current_ = output;
   std::swap(increments_[0], increments_[1]);
   step_counts_ = {static_cast<double>(steps.count), step_counts_[0]};
   return planned;
 }
 
-bool MixedLayer::run_steps(std::span<const PlannedStep> steps) {
+Step MixedLayer::make_step(const PlannedStep& planned) const {
+  const Basin& basin = solve_.basin;
+  Step step{planned.input, planned.output, basin.step_duration_s,
+            compute_mean_forcing(basin, planned.fine_steps)};
+  // Advection is among the extrapolated terms, which are evaluated at the start.
+  step.forcing.current_scale =
+      compute_current_scale(basin, static_cast<double>(planned.fine_steps.first_index));
+  return step;
+}
+
+double MixedLayer::compute_span(const PlannedStep& planned, const Step& step, RowSpan span) {
   const Subdomain& subdomain = partition_.subdomain;
-  const BasinView view = subdomain.get_view();
-  const HaloField input{steps[0].step.input, 0, partition_.mixed_level_count};
-  bool has_inversion = false;
-  const auto compute_phase = [&](const CyclePhase& phase) {
-    double cost = 0;
-    phase.visit_spans(subdomain.get_layout(), [&](int index, RowSpan span) {
-      const auto& [step, multistep, end_index] = steps[index];
-      const MultistepResult result = solve_.kernels.run_multistep_step(view, step, multistep, span);
-      write_boundary_values(subdomain, {step.output, 0, partition_.mixed_level_count}, span,
-                            static_cast<double>(end_index));
-      has_inversion |= result.has_inversion_below;
-      cost += solve_.cost.add_updates(
-          result.update_count,
-          kStepPassCount + (multistep.end_weight > 0 ? kTridiagonalPassCount : 0));
-    });
-    return cost;
+  const MultistepResult result =
+      solve_.kernels.run_multistep_step(subdomain.get_view(), step, planned.multistep, span);
+  write_boundary_values(subdomain, {step.output, 0, partition_.mixed_level_count}, span,
+                        static_cast<double>(planned.fine_steps.get_end_index()));
+  has_inversion_below_ |= result.has_inversion_below;
+  return solve_.cost.add_updates(
+      result.update_count,
+      kStepPassCount + (planned.multistep.end_weight > 0 ? kTridiagonalPassCount : 0));
+}
+
+void MixedLayer::run_unsplit_steps(std::span<const PlannedStep> steps) {
+  std::array<Step, kMaxSkewedStepCount> kernel_steps;
+  for (size_t index = 0; index < steps.size(); ++index)
+    kernel_steps[index] = make_step(steps[index]);
+  double cost = 0;
+  visit_skewed_spans(partition_.subdomain.get_layout(), static_cast<int>(steps.size()),
+                     [&](int index, RowSpan span) {
+                       cost += compute_span(steps[index], kernel_steps[index], span);
+                     });
+  solve_.gang.report_work(cost);
+}
+
+void MixedLayer::run_split_steps(std::span<const PlannedStep> steps, const LevelTrajectory& below) {
+  const int level_count = partition_.mixed_level_count;
+  const auto get_input = [&](int64_t index) {
+    return HaloField{index == 0 ? steps[0].input : steps[index - 1].output, 0, level_count};
   };
-  run_exchange_cycle(solve_.gang, subdomain, {.step_count = static_cast<int>(steps.size())},
-                     {&input, 1}, compute_phase);
-  return has_inversion;
+  const auto list_column_fields = [&](int64_t) {
+    return std::vector<HaloField>{
+        {increments_[0], 0, level_count}, {increments_[1], 0, level_count},
+        {divergences_, 0, level_count},   {earlier_.data(), level_count - 1, 1},
+        {below.earlier, level_count, 1},  {below.later, level_count, 1}};
+  };
+  const auto compute_region = [&](int64_t index, const Region& region) {
+    const Step step = make_step(steps[index]);
+    return sum_over_rows(region,
+                         [&](RowSpan span) { return compute_span(steps[index], step, span); });
+  };
+  const Sweep sweep{std::ssize(steps), get_input, list_column_fields, compute_region};
+  run_shifted_sweeps(solve_.gang, *solve_.shift_planner, partition_.subdomain, {&sweep, 1});
 }
 
 void MixedLayer::add_last_level(const double* field, double weight,

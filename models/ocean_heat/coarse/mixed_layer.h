@@ -19,20 +19,21 @@ class MixedLayer {
   MixedLayer(LevelPartition& partition, int64_t step_index);
 
   // The last level's trajectory that has its mean and its change over the latest advance_layer.
-  LevelTrajectory get_trajectory() const {
+  LevelTrajectory get_trajectory() {
     return {earlier_.data(), later_.data(), steps_.first_index, steps_.get_end_index()};
   }
 
-  // Collective. Returns whether the level below was warmer anywhere in the tile.
+  // Collective. Returns whether the level below was warmer in a cell that this member computed.
   bool advance_layer(StepInterval steps, const LevelTrajectory& below);
   // `step_index` is the start or the end of the latest advance_layer.
   void store_state(int64_t step_index) const;
 
  private:
   struct PlannedStep {
-    Step step;
+    double* input;
+    double* output;
     MultistepStep multistep;
-    int64_t end_index;
+    StepInterval fine_steps;
   };
 
   double* allocate_field();
@@ -40,7 +41,11 @@ class MixedLayer {
   MultistepStep make_multistep(StepInterval steps, const LevelTrajectory& below);
   // Rotates the fields as if the step had run.
   PlannedStep plan_step(StepInterval steps, const LevelTrajectory& below);
-  bool run_steps(std::span<const PlannedStep> steps);
+  Step make_step(const PlannedStep& planned) const;
+  // Returns the cost.
+  double compute_span(const PlannedStep& planned, const Step& step, RowSpan span);
+  void run_unsplit_steps(std::span<const PlannedStep> steps);
+  void run_split_steps(std::span<const PlannedStep> steps, const LevelTrajectory& below);
   // Adds weight * the last level of `field` to the two-dimensional `sum`.
   void add_last_level(const double* field, double weight, AlignedVector<double>& sum) const;
   void fit_trajectory();
@@ -52,7 +57,8 @@ class MixedLayer {
   HorizontalRates horizontal_rates_{};
   double explicit_rate_ = 0;
   double total_rate_ = 0;
-  StepInterval steps_;  // Of the latest advance_layer.
+  StepInterval steps_;                // Of the latest advance_layer.
+  bool has_inversion_below_ = false;  // Likewise.
   std::array<double*, 3> fields_;
   // Each is one of `fields_`.
   double* start_;  // At steps_.first_index.

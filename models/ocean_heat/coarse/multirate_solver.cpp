@@ -125,6 +125,7 @@ int64_t MultirateSolver::advance_tile(Gang& gang, std::span<double> tile_state,
                        .settings = settings_,
                        .level_rates = integrator_.get_level_rates(),
                        .gang = gang,
+                       .shift_planner = integrator_.prepare_shift_planner(gang),
                        .tile_state = tile_state,
                        .end_index = first_step_index + step_count,
                        .cost = {}};

@@ -6,7 +6,7 @@
 
 #include "ocean_heat/tiling/boundary_values.h"
 #include "ocean_heat/tiling/exchange_cycle.h"
-#include "ocean_heat/tiling/ring_schedule.h"
+#include "ocean_heat/tiling/shifted_sweep.h"
 
 namespace parareal::ocean_heat {
 
@@ -20,6 +20,14 @@ ExchangeCycle Integrator::choose_cycle(const Gang& gang) {
   if (!gang.is_split()) return {.step_count = kMaxSkewedStepCount};
   if (!planner_) planner_.emplace(basin_.grid);
   return planner_->choose_cycle(gang.get_description());
+}
+
+ShiftPlanner* Integrator::prepare_shift_planner(const Gang& gang) const {
+  if (!gang.is_split()) return nullptr;
+  if (!shift_planner_ || shift_planner_->get_layout_id() != gang.get_description().layout_id) {
+    shift_planner_.emplace(basin_.grid, gang.get_description());
+  }
+  return &*shift_planner_;
 }
 
 const Subdomain& Integrator::prepare_subdomain(const Region& tile, int halo_depth,
@@ -43,8 +51,10 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t fir
                            int64_t step_count, double duration_s, const TimeFunction& get_time_s,
                            const Kernel& run_span) {
   const ExchangeCycle cycle = choose_cycle(gang);
-  const Subdomain& subdomain =
-      prepare_subdomain(gang.get_tile(), cycle.step_count, first_step_index);
+  ShiftPlanner* shift_planner = cycle.prefers_shifts ? prepare_shift_planner(gang) : nullptr;
+  const int halo_depth =
+      shift_planner != nullptr ? shift_planner->get_max_shift() + 1 : cycle.step_count;
+  const Subdomain& subdomain = prepare_subdomain(gang.get_tile(), halo_depth, first_step_index);
   const BasinView view = subdomain.get_view();
   subdomain.load_field(tile_state, current_.data());
   const double step_ratio = duration_s / basin_.step_duration_s;
@@ -62,11 +72,9 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t fir
         static_cast<double>(first_step_index) + static_cast<double>(index + 1) * step_ratio);
     return cost;
   };
-  const auto compute_spans = [&](int64_t index, std::span<const RowSpan> spans) {
+  const auto compute_region = [&](int64_t index, const Region& region) {
     const Step step = make_step(index);
-    double cost = 0;
-    for (const RowSpan span : spans) cost += compute_span(index, step, span);
-    return cost;
+    return sum_over_rows(region, [&](RowSpan span) { return compute_span(index, step, span); });
   };
   const auto run_cycle = [&](int64_t first_index) {
     const int count =
@@ -84,8 +92,9 @@ void Integrator::run_steps(Gang& gang, std::span<double> tile_state, int64_t fir
                          return cost;
                        });
   };
-  if (cycle.prefers_rings) {
-    run_ring_schedule(gang, subdomain, step_count, {get_step_input, compute_spans});
+  if (shift_planner != nullptr) {
+    const Sweep sweep{step_count, get_step_input, nullptr, compute_region};
+    run_shifted_sweeps(gang, *shift_planner, subdomain, {&sweep, 1});
   } else {
     for (int64_t index = 0; index < step_count && !gang.is_abandoned(); index += cycle.step_count) {
       run_cycle(index);
@@ -133,7 +142,9 @@ int64_t Integrator::run_imex_steps(Gang& gang, std::span<double> tile_state,
   const double first_time_s =
       static_cast<double>(first_step_index) * fine_duration_s + (duration_s - fine_duration_s) / 2;
   scratch_.resize(int64_t{kImplicitScratchColumnCount} * basin_.grid.nz);
-  const Region& tile = gang.get_tile();
+  // Moving tiles have no redundant updates.
+  const Region tile =
+      choose_cycle(gang).prefers_shifts ? get_whole_region(basin_.grid) : gang.get_tile();
   int64_t tile_update_count = 0;
   run_steps(
       gang, tile_state, first_step_index, static_cast<int64_t>(imex_step_count), duration_s,

@@ -12,6 +12,7 @@
 #include "ocean_heat/support/aligned_vector.h"
 #include "ocean_heat/tiling/cycle_planner.h"
 #include "ocean_heat/tiling/gang.h"
+#include "ocean_heat/tiling/shift_planner.h"
 #include "ocean_heat/tiling/subdomain.h"
 
 namespace parareal::ocean_heat {
@@ -30,6 +31,8 @@ class Integrator {
   // Per level, the maxima over the whole basin and all records, from which the multirate solvers
   // choose their steps. Every member of a gang has the same values, without a reduction.
   const std::vector<HorizontalRates>& get_level_rates() const { return rates_.levels; }
+  // Null unless `gang` is split. All solvers share its plans, which last as long as the layout.
+  ShiftPlanner* prepare_shift_planner(const Gang& gang) const;
 
   // The fine solver: explicit Euler with the forcing at the start of each step.
   void advance_fine(Gang& gang, std::span<double> tile_state, int64_t first_step_index,
@@ -60,6 +63,7 @@ class Integrator {
   const Kernels& kernels_;
   CurrentRates rates_;
   std::optional<CyclePlanner> planner_;
+  mutable std::optional<ShiftPlanner> shift_planner_;
   std::optional<Subdomain> subdomain_;
   AlignedVector<double> current_;
   AlignedVector<double> next_;

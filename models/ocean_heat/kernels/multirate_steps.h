@@ -65,14 +65,14 @@ struct LevelStage {
   double current_scale;
   // The Euler step's vertical increment is the weighted sum of these two fields, plus the exchange
   // with `above` unless its fields are null.
-  const double* earlier_increments;
-  const double* later_increments;
+  double* earlier_increments;
+  double* later_increments;
   double earlier_weight;
   double later_weight;
   AdjacentLevel above;
   const double* previous;
   double euler_weight;
-  const double* start;
+  double* start;
   double weight;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ocean_heat/tiling/shift_planner.h"
+
 namespace parareal::ocean_heat {
 namespace {
 
@@ -13,8 +15,9 @@ constexpr double kLaneTimeS = 1e-9;
 // A tile that exceeds the core's cache is read from memory once per cycle, not once per step.
 constexpr double kCachedCellCount = 30000;
 constexpr double kMemoryTimePerCellS = 0.7e-9;
-// A ring's east and west sides fill one lane of each vector, which only costly cells can afford.
-constexpr double kMinRingCellTimeS = 50 * kLaneTimeS;
+// Moving tiles compute many partial vectors and lack time skewing, which costly cells can afford.
+constexpr double kMinShiftedCellTimeS = 50 * kLaneTimeS;
+constexpr double kRoundsPerLeg = 3;
 // A lower latency is mostly CPU time, so cheaper cells lose more by two phases than these hide.
 constexpr double kMinOverlappedLatencyS = 1e-3;
 constexpr double kMinOverlappedCellTimeS = 10 * kLaneTimeS;
@@ -95,7 +98,10 @@ ExchangeCycle CyclePlanner::choose_cycle(const PararealGang& gang) const {
                         std::ranges::min(times.overlapped) <= std::ranges::min(times.sequential);
   const auto& step_times = overlaps ? times.overlapped : times.sequential;
   const int depth = static_cast<int>(std::ranges::min_element(step_times) - step_times.begin()) + 1;
-  return {depth, overlaps, depth == 1 && cell_time_s >= kMinRingCellTimeS};
+  const double leg_time_s = 2 * choose_max_shift(gang) * step_times[depth - 1] / sample_count;
+  return {
+      depth, overlaps,
+      cell_time_s >= kMinShiftedCellTimeS && kRoundsPerLeg * gang.exchange_latency_s < leg_time_s};
 }
 
 }  // namespace parareal::ocean_heat

@@ -73,8 +73,8 @@ struct ExchangeCycle {
   int step_count = 1;
   // Whether the interior is computed during the exchange. Members may differ in it.
   bool overlaps_exchange = true;
-  // Whether run_ring_schedule should replace these cycles, which then have one step.
-  bool prefers_rings = false;
+  // Whether run_shifted_sweeps should replace these cycles.
+  bool prefers_shifts = false;
 };
 
 // Exchanges the halos of `fields`, the inputs of the cycle's first step, and calls

@@ -23,14 +23,18 @@ void Gang::start_exchange(const PararealHalo& halo) {
   if (is_split()) call_service(&PararealGang::start_halo_exchange, &halo);
 }
 
-bool Gang::poll_exchange(const PararealHalo& halo) {
-  int32_t has_arrived = 1;
-  if (is_split()) call_service(&PararealGang::poll_halo_exchange, &halo, &has_arrived);
-  return has_arrived != 0 || is_abandoned_;
-}
-
 void Gang::finish_exchange(const PararealHalo& halo) {
   if (is_split()) call_service(&PararealGang::finish_halo_exchange, &halo);
+}
+
+void Gang::send_message(int member_index, std::span<const double> values) {
+  call_service(&PararealGang::send_message, member_index, values.data(),
+               static_cast<int64_t>(values.size_bytes()));
+}
+
+void Gang::receive_message(int member_index, std::span<double> values) {
+  call_service(&PararealGang::receive_message, member_index, values.data(),
+               static_cast<int64_t>(values.size_bytes()));
 }
 
 void Gang::reduce_integers(PararealReduction reduction, std::span<int64_t> values) {

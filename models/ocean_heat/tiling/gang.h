@@ -27,9 +27,9 @@ class Gang {
   // Reports physics cell updates that this member has computed.
   void report_work(double update_count);
   void start_exchange(const PararealHalo& halo);
-  // Whether `finish_exchange` would return at once.
-  bool poll_exchange(const PararealHalo& halo);
   void finish_exchange(const PararealHalo& halo);
+  void send_message(int member_index, std::span<const double> values);
+  void receive_message(int member_index, std::span<double> values);
   void reduce_integers(PararealReduction reduction, std::span<int64_t> values);
   int64_t reduce_integer(PararealReduction reduction, int64_t value);
 

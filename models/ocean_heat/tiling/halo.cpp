@@ -7,13 +7,12 @@
 namespace parareal::ocean_heat {
 namespace {
 
-// Calls visit(field, x_index, y_index, wet level count) for each field and column of `tile`, in
+// Calls visit(field, x_index, y_index, wet level count) for each field and column of `region`, in
 // the order of a message. The indexes are the subdomain's.
 template <typename Visitor>
-void visit_columns(const HaloFields& halo, const PararealTile& tile, const Visitor& visit) {
+void visit_columns(const HaloFields& halo, const Region& region, const Visitor& visit) {
   const Grid& grid = halo.subdomain.get_parent().grid;
   const Region& window = halo.subdomain.get_window();
-  const Region region = convert_to_region(tile);
   for (const HaloField& field : halo.fields) {
     for (int y_index = region.y_begin; y_index < region.y_end; ++y_index) {
       const int* level_counts = &grid.level_counts[int64_t{y_index} * grid.nx];
@@ -25,37 +24,54 @@ void visit_columns(const HaloFields& halo, const PararealTile& tile, const Visit
   }
 }
 
-// Calls visit(cell) for each wet cell of `tile`, in the order of a message.
+// Calls visit(cell) for each wet cell of `region`, in the order of a message.
 template <typename Visitor>
-void visit_cells(void* context, const PararealTile& tile, const Visitor& visit) {
-  const auto& halo = *static_cast<const HaloFields*>(context);
+void visit_cells(const HaloFields& halo, const Region& region, const Visitor& visit) {
   BlockLayout layout = halo.subdomain.get_layout();
-  visit_columns(halo, tile, [&](const HaloField& field, int x_index, int y_index, int level_count) {
-    layout.level_count = field.level_count;
-    double* column = field.values + layout.get_cell_index(x_index, y_index, 0);
+  visit_columns(halo, region,
+                [&](const HaloField& field, int x_index, int y_index, int level_count) {
+                  layout.level_count = field.level_count;
+                  double* column = field.values + layout.get_cell_index(x_index, y_index, 0);
 #pragma GCC unroll 4
-    for (int64_t level = 0; level < level_count; ++level) visit(column[level * kBlockWidth]);
-  });
+                  for (int64_t level = 0; level < level_count; ++level)
+                    visit(column[level * kBlockWidth]);
+                });
 }
 
+const HaloFields& get_fields(void* context) { return *static_cast<const HaloFields*>(context); }
+
 int64_t get_packed_size(void* context, const PararealTile* region) {
-  int64_t cell_count = 0;
-  visit_columns(*static_cast<const HaloFields*>(context), *region,
-                [&](const HaloField&, int, int, int level_count) { cell_count += level_count; });
-  return cell_count * int64_t{sizeof(double)};
+  return count_packed_values(get_fields(context), convert_to_region(*region)) *
+         int64_t{sizeof(double)};
 }
 
 void pack_region(void* context, const PararealTile* region, void* buffer) {
-  auto* values = static_cast<double*>(buffer);
-  visit_cells(context, *region, [&](const double& cell) { *values++ = cell; });
+  pack_values(get_fields(context), convert_to_region(*region), static_cast<double*>(buffer));
 }
 
 void unpack_region(void* context, const PararealTile* region, const void* buffer) {
-  const auto* values = static_cast<const double*>(buffer);
-  visit_cells(context, *region, [&](double& cell) { cell = *values++; });
+  unpack_values(get_fields(context), convert_to_region(*region),
+                static_cast<const double*>(buffer));
 }
 
 }  // namespace
+
+int64_t count_packed_values(const HaloFields& fields, const Region& region) {
+  int64_t cell_count = 0;
+  visit_columns(fields, region,
+                [&](const HaloField&, int, int, int level_count) { cell_count += level_count; });
+  return cell_count;
+}
+
+double* pack_values(const HaloFields& fields, const Region& region, double* values) {
+  visit_cells(fields, region, [&](const double& cell) { *values++ = cell; });
+  return values;
+}
+
+const double* unpack_values(const HaloFields& fields, const Region& region, const double* values) {
+  visit_cells(fields, region, [&](double& cell) { cell = *values++; });
+  return values;
+}
 
 PararealHalo describe_halo(HaloFields& fields, int depth) {
   PararealHalo halo{};

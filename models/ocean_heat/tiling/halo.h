@@ -20,7 +20,13 @@ struct HaloFields {
   std::span<const HaloField> fields;
 };
 
-// Messages hold wet cells only. `fields` must outlive the exchange.
+// Messages hold wet cells only. `region` is in the parent's indexes. The last two functions return
+// the end of the region's values.
+int64_t count_packed_values(const HaloFields& fields, const Region& region);
+double* pack_values(const HaloFields& fields, const Region& region, double* values);
+const double* unpack_values(const HaloFields& fields, const Region& region, const double* values);
+
+// `fields` must outlive the exchange.
 PararealHalo describe_halo(HaloFields& fields, int depth);
 
 }  // namespace parareal::ocean_heat
