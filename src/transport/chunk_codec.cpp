@@ -62,7 +62,6 @@ Error make_decoding_error(size_t encoded_size_bytes, size_t chunk_size_bytes) {
 }  // namespace
 
 std::string_view encode_chunk(std::string_view chunk, std::span<char> buffer) {
-  if (chunk.size() % kPairSizeBytes != 0) return chunk;
   const size_t pair_count = chunk.size() / kPairSizeBytes;
   size_t offset = pair_count;
   DifferenceFilter filter;
@@ -79,6 +78,7 @@ std::string_view encode_chunk(std::string_view chunk, std::span<char> buffer) {
     const size_t second_size = append_residual(pair + sizeof(Word));
     buffer[index] = static_cast<char>(first_size | second_size << kSizeBitCount);
   }
+  offset += chunk.copy(&buffer[offset], kPairSizeBytes, pair_count * kPairSizeBytes);
   return offset < chunk.size() ? std::string_view(buffer.data(), offset) : chunk;
 }
 
@@ -87,9 +87,6 @@ Result<void> decode_chunk(std::span<const char> buffer, size_t encoded_size_byte
   if (encoded_size_bytes == chunk.size()) {
     std::ranges::copy(buffer.first(chunk.size()), chunk.begin());
     return {};
-  }
-  if (chunk.size() % kPairSizeBytes != 0) {
-    return make_decoding_error(encoded_size_bytes, chunk.size());
   }
   const size_t pair_count = chunk.size() / kPairSizeBytes;
   size_t offset = pair_count;
@@ -111,7 +108,11 @@ Result<void> decode_chunk(std::span<const char> buffer, size_t encoded_size_byte
     restore_word(first_size, pair);
     restore_word(second_size, pair + sizeof(Word));
   }
-  if (offset != encoded_size_bytes) return make_decoding_error(encoded_size_bytes, chunk.size());
+  const std::span tail = chunk.subspan(pair_count * kPairSizeBytes);
+  if (offset + tail.size() != encoded_size_bytes) {
+    return make_decoding_error(encoded_size_bytes, chunk.size());
+  }
+  std::ranges::copy(buffer.subspan(offset, tail.size()), tail.begin());
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Lossless compression of a chunk of a blob in transit; see docs/internals/formats.md.
+// Lossless compression of a blob's chunk or a gang's frame; see docs/internals/formats.md.
 //
 // A smooth field of float64 values shrinks to 55 to 70%; see journal/blob-transfer.md.
 #pragma once

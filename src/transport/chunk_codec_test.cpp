@@ -64,11 +64,17 @@ TEST(ChunkCodecTest, ResidualsOfEverySizeSurviveARoundTrip) {
   }
 }
 
-TEST(ChunkCodecTest, IncompressibleOrUnpairedChunkIsItsOwnEncoding) {
-  for (const std::string& chunk : {generate_content(4096), std::string(24, '\0'), "odd"s}) {
+TEST(ChunkCodecTest, IncompressibleChunkIsItsOwnEncoding) {
+  for (const std::string& chunk : {generate_content(4096), "odd"s}) {
     EXPECT_EQ(encode(chunk), chunk);
     EXPECT_EQ(*decode(chunk, chunk.size()), chunk);
   }
+}
+
+TEST(ChunkCodecTest, BytesAfterTheLastPairAreAppended) {
+  const std::string chunk = std::string(16, '\0') + "tail";
+  EXPECT_EQ(encode(chunk), "\0tail"s);
+  EXPECT_EQ(*decode("\0tail"s, chunk.size()), chunk);
 }
 
 TEST(ChunkCodecTest, MalformedEncodingIsRefused) {

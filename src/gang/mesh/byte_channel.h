@@ -31,6 +31,8 @@ class ByteChannel {
   virtual bool has_input() const = 0;
 
   virtual int get_descriptor() const = 0;
+  // Whether a byte costs more to transfer than to compress.
+  virtual bool needs_compression() const { return false; }
 };
 
 inline Error make_closed_error() {

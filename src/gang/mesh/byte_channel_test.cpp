@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -132,11 +133,27 @@ TEST_P(ByteChannelTest, OpensslErrorOfTheModelIsNoFailure) {
 
 TEST_P(ByteChannelTest, LinkRejectsAnExcessiveFrameSize) {
   expect_transfer(1);
-  const std::vector<std::byte> header(24, std::byte{0xff});
+  const std::vector<std::byte> header(32, std::byte{0xff});
   ASSERT_EQ(*client_->write_bytes({header}), header.size());
   GangLink link;
   link.set_channel(server_);
   EXPECT_THAT(link.read_frame().error().message, HasSubstr("size_bytes=4294967295"));
+}
+
+TEST_P(ByteChannelTest, LinkCompressesSmoothValuesOnlyBetweenNodes) {
+  expect_transfer(1);
+  std::vector<double> values(1001);
+  std::iota(values.begin(), values.end(), 1024.1);
+  const std::span payload = std::as_bytes(std::span(values));
+  GangLink sender;
+  GangLink receiver;
+  sender.set_channel(client_);
+  receiver.set_channel(server_);
+  ASSERT_TRUE(sender.send_frame({FrameKind::kTile, {}, payload}));
+  const auto frame = receiver.read_frame();
+  ASSERT_TRUE(frame && *frame);
+  EXPECT_TRUE(std::ranges::equal((*frame)->payload, payload));
+  EXPECT_EQ(server_->get_received_size() > payload.size(), GetParam());
 }
 
 TEST(TlsChannelTest, PeerWithOtherCredentialsExchangesNoByte) {

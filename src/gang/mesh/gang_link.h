@@ -39,6 +39,7 @@ class GangLink {
     uint32_t payload_size_bytes = 0;
     FrameKind kind = FrameKind::kHeartbeat;
     FrameTag tag;
+    uint64_t encoded_size_bytes = 0;
   };
   struct QueuedFrame {
     std::vector<std::byte> bytes;
@@ -46,13 +47,15 @@ class GangLink {
     bool is_discardable = false;
   };
 
+  Result<std::optional<ReceivedFrame>> decode_input();
+
   std::shared_ptr<ByteChannel> channel_;
   std::deque<QueuedFrame> output_;
   size_t queued_size_bytes_ = 0;
 
   FrameHeader input_header_;
-  std::unique_ptr<std::byte[]> input_payload_;
-  size_t input_size_bytes_ = 0;  // Of the header and the payload, so far.
+  std::unique_ptr<std::byte[]> input_payload_;  // Encoded.
+  size_t input_size_bytes_ = 0;                 // Of the header and the payload, so far.
 };
 
 }  // namespace parareal

@@ -98,6 +98,7 @@ class TlsChannel final : public ByteChannel {
     return has_buffered_input_ || poll(&descriptor, 1, /*timeout=*/0) != 0;
   }
   int get_descriptor() const override { return socket_.get(); }
+  bool needs_compression() const override { return true; }
 
  private:
   bool has_ciphertext() const { return BIO_ctrl_pending(ciphertext_.get()) > 0; }
