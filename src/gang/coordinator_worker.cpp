@@ -240,7 +240,8 @@ class CoordinatorWorker {
     *command.mutable_task() = solve.task;
     command.set_is_probe(is_probe(solve.purpose));
     command.set_has_input(!input.empty());
-    if (layout && !input.empty()) describe_tiles(layout->tiles, command);
+    const bool is_new_layout = std::exchange(commanded_layout_, layout) != layout;
+    if (layout && (is_new_layout || !input.empty())) describe_tiles(layout->tiles, command);
     *command.mutable_hints() = describe_hints(hints_);
     for (int index = 0; index < static_cast<int>(solve.get_member_count()); ++index) {
       links_.send_control(index, tag, control);
@@ -337,6 +338,7 @@ class CoordinatorWorker {
   Coordinator coordinator_;
   std::optional<Attempt> attempt_;
   GangHints hints_;
+  LayoutPointer commanded_layout_;
   LayoutPointer measured_layout_;
 
   std::vector<double> last_output_;

@@ -10,6 +10,7 @@
 #include "gang/tiling_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/task.h"
+#include "scheme/tiling/tile_migration.h"
 #include "scheme/tiling/tile_task_execution.h"
 
 namespace parareal {
@@ -84,6 +85,8 @@ class AttemptSolver final : private GangChannel {
     if (command.description.has_input()) {
       state_ = std::move(command.input);
       RETURN_IF_ERROR(set_layout(command.description));
+    } else if (!command.description.tiles().empty()) {
+      RETURN_IF_ERROR(change_layout(command.description));
     }
     if (gang_) RETURN_IF_ERROR(choose_hints(command.description));
     SessionPacket event;
@@ -126,6 +129,22 @@ class AttemptSolver final : private GangChannel {
     gang_.emplace(static_cast<GangChannel&>(*this), *std::move(tiles), member_index_);
     has_own_core_ = std::cmp_less_equal(std::max(2, attempt_.count_members_on_host()),
                                         std::thread::hardware_concurrency());
+    return {};
+  }
+
+  Result<void> change_layout(const pb::GangControl::Command& command) {
+    const std::vector old_tiles = gang_ ? gang_->get_tiles() : std::vector<PararealTile>();
+    if (command.tiles_size() != std::ssize(old_tiles)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a command without input has tile_count={}; expected {}",
+                        command.tiles_size(), old_tiles.size());
+    }
+    RETURN_IF_ERROR(set_layout(command));
+    meter_.start_task();
+    auto state = migrate_tile(*gang_, model_.get_info().tiling, old_tiles, state_);
+    meter_.finish_task();
+    RETURN_IF_ERROR(state);
+    state_ = *std::move(state);
     return {};
   }
 

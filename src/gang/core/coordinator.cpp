@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "scheme/problem/task.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -67,7 +68,8 @@ GangSolve Coordinator::plan_solve(const QueuedTask& queued_task) const {
     const bool is_last_output =
         attempt_.running_solves.empty() && task.inputs(0).digest() == last_output_digest_;
     solve.input = is_last_output ? GangSolve::Input::kLastOutput : GangSolve::Input::kStored;
-  } else if (solve.purpose != SolvePurpose::kOutput || attempt_.resident_layout != solve.layout) {
+  } else if (solve.purpose != SolvePurpose::kOutput ||
+             attempt_.resident_tile_count != solve.get_member_count()) {
     solve.input = GangSolve::Input::kLastOutput;
   }
   return solve;
@@ -89,13 +91,13 @@ Result<std::optional<GangSolve>> Coordinator::start_next_solve(double time_s) {
   if (!attempt_.running_solves.empty() && !can_overlap(solve)) return {std::nullopt};
 
   if (solve.must_keep_input) checker_.replace_probe_state(solve.task);
-  attempt_.resident_layout.reset();
+  attempt_.resident_tile_count = 0;
   if (solve.purpose == SolvePurpose::kReference) {
     // One tile less moves the boundaries, and also exposes a dependence on the tile count.
     solve.layout = get_tile_count() > 2 ? balancer_->compute_smaller_layout() : nullptr;
     queued_task.must_check_split = false;
   } else if (solve.purpose == SolvePurpose::kOutput) {
-    attempt_.resident_layout = solve.layout;
+    attempt_.resident_tile_count = solve.get_member_count();
     attempt_.has_started_task = true;
     attempt_.queued_tasks.pop_front();
   }
@@ -142,7 +144,11 @@ void Coordinator::balance_tiles(const GangSolve& solve, std::span<const TileTime
   std::vector<double> busy_times_s;
   for (const TileTimes& times : tile_times) busy_times_s.push_back(times.busy_time_s);
   if (solve.purpose == SolvePurpose::kOutput) {
-    return balancer_->record_solve(busy_times_s, scatter_time_s_ + probe_time_s_);
+    // Without a probe, the members exchange their tiles in parallel.
+    const double change_time_s = has_proved_model(problem_)
+                                     ? scatter_time_s_ / std::ssize(tile_times)
+                                     : scatter_time_s_ + probe_time_s_;
+    return balancer_->record_solve(busy_times_s, change_time_s);
   }
   // The costs of an earlier slice's probe may be outdated.
   QueuedTask& queued_task = attempt_.queued_tasks.front();

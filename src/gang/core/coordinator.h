@@ -13,7 +13,7 @@ namespace parareal {
 
 struct GangSolve {
   enum class Input {
-    kResident,    // The members continue from their tiles.
+    kResident,    // The members continue from their tiles, which they move to a new layout.
     kLastOutput,  // Of the last solve for SolvePurpose::kOutput, which may be an earlier attempt's.
     kStored,      // The blob that the task names.
     kProbeState,  // The input of the last solve with `must_keep_input`.
@@ -82,8 +82,8 @@ class Coordinator {
     std::deque<QueuedTask> queued_tasks{};
     std::deque<RunningSolve> running_solves{};
     std::optional<GangSolve> gathered_solve{};  // Until `accept_result`.
-    // In which the members will hold the output of the last task that was started.
-    std::optional<LayoutPointer> resident_layout{};
+    // Of the last solve that was started, or 0 if its output is not the next task's input.
+    size_t resident_tile_count = 0;
     std::optional<std::string> reference_result{};  // Which the next result must equal.
     bool has_started_task = false;
   };

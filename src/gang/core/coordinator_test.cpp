@@ -115,6 +115,15 @@ TEST(CoordinatorTest, TwoSolvesRunAtOnceOnResidentTiles) {
                           IsSolve(kOutput, 8, kResident)));
 }
 
+TEST(CoordinatorTest, ProvedModelIsBalancedWithoutAScatter) {
+  TestGang gang(4, "ocean-heat");
+  gang.costs = make_cost_table(kGridSize, get_corner_cost);
+  for (int index = 0; index < 6; ++index) gang.submit_task(index);
+  const std::vector<GangSolve> solves = gang.finish_solves();
+  EXPECT_NE(solves.back().layout, solves.front().layout);
+  EXPECT_EQ(std::ranges::count(solves, kResident, &GangSolve::input), 5);
+}
+
 TEST(CoordinatorTest, NoSolveStartsBeforeAllMembersAreReadyOrWithoutAnInput) {
   TestGang gang(2);
   gang.coordinator.start_attempt(make_members(2));

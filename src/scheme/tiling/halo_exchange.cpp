@@ -22,11 +22,6 @@ PararealTile shift_tile(const PararealTile& tile, int64_t shift_y, int64_t shift
           {tile.end[0] + shift_y, tile.end[1] + shift_x}};
 }
 
-PararealTile intersect_tiles(const PararealTile& left, const PararealTile& right) {
-  return {{std::max(left.begin[0], right.begin[0]), std::max(left.begin[1], right.begin[1])},
-          {std::min(left.end[0], right.end[0]), std::min(left.end[1], right.end[1])}};
-}
-
 Result<void> validate_halo(const PararealHalo& halo) {
   if (std::ranges::min(halo.depth) < 0 || std::ranges::max(halo.depth) > kMaxDepth) {
     return make_error(ErrorCode::kModelFailure, "the halo has depth=[{}, {}]; expected 0 to {}",
@@ -142,7 +137,7 @@ HaloExchange::Transfer HaloExchange::plan_transfer(const PararealHalo& halo, int
       for (int64_t x = -get_max_shift(1); x <= get_max_shift(1); x += state_extents_[1]) {
         if (sender_index == receiver_index && y == 0 && x == 0) continue;
         const PararealTile region = intersect_tiles(bounds, shift_tile(tiles_[sender_index], y, x));
-        if (get_extent(region, 0) <= 0 || get_extent(region, 1) <= 0) continue;
+        if (is_tile_empty(region)) continue;
         transfer.source_regions.push_back(shift_tile(region, -y, -x));
         transfer.halo_regions.push_back(region);
       }

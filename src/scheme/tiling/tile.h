@@ -3,6 +3,7 @@
 
 #include <parareal/model.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,15 @@ namespace parareal {
 
 inline int64_t get_extent(const PararealTile& tile, int axis) {
   return tile.end[axis] - tile.begin[axis];
+}
+
+inline bool is_tile_empty(const PararealTile& tile) {
+  return get_extent(tile, 0) <= 0 || get_extent(tile, 1) <= 0;
+}
+
+inline PararealTile intersect_tiles(const PararealTile& left, const PararealTile& right) {
+  return {{std::max(left.begin[0], right.begin[0]), std::max(left.begin[1], right.begin[1])},
+          {std::min(left.end[0], right.end[0]), std::min(left.end[1], right.end[1])}};
 }
 
 inline int64_t get_column_count(const PararealTile& tile) {

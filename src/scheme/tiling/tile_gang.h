@@ -28,6 +28,8 @@ class TileGang {
 
   void set_hints(const GangHints& hints);
   const PararealGang& get_interface() const { return interface_; }
+  GangChannel& get_channel() const { return channel_; }
+  const std::vector<PararealTile>& get_tiles() const { return tiles_; }
   const PararealTile& get_tile() const { return tiles_[interface_.member_index]; }
   // The first error of the channel, or the model's first invalid call.
   const Result<void>& get_status() const { return status_; }

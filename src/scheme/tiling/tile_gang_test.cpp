@@ -2,11 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <random>
 
 #include "scheme/oracles/thread_gang.h"
 #include "scheme/tiling/tile.h"
 #include "scheme/tiling/tile_layout.h"
+#include "scheme/tiling/tile_migration.h"
 
 namespace parareal {
 namespace {
@@ -157,6 +159,23 @@ TEST(TileGangTest, InvalidCallFailsWithCause) {
                 return gang.reduce_integers(gang.host, PARAREAL_REDUCE_MAX, nullptr, 0);
               }),
               HasSubstr("called reduce_integers between"));
+}
+
+TEST(TileMigrationTest, EachMemberGetsTheValuesOfItsNewTile) {
+  const PararealTiling tiling{{2, 13, 17, 3}, {}, {}, nullptr, {}};
+  std::vector<double> state(get_tile_value_count(tiling, get_whole_tile(tiling)));
+  std::iota(state.begin(), state.end(), 0);
+  const std::vector old_tiles = make_tiles(13, 17, 5);
+  const std::vector new_tiles =
+      compute_tile_layout(tiling, std::vector{9.0, 1.0, 2.0, 1.0, 4.0}).tiles;
+  EXPECT_TRUE(run_thread_gang(new_tiles, [&](TileGang& gang) -> Result<void> {
+    const int index = gang.get_interface().member_index;
+    const auto values =
+        migrate_tile(gang, tiling, old_tiles, extract_tile(tiling, old_tiles[index], state));
+    RETURN_IF_ERROR(values);
+    EXPECT_EQ(*values, extract_tile(tiling, new_tiles[index], state));
+    return {};
+  }));
 }
 
 }  // namespace
