@@ -2,6 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "protocol/core/task_properties.h"
+
 namespace parareal {
 namespace {
 
@@ -137,6 +139,8 @@ void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved)
 void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest); }
 
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
+  // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
+  if (has_split_chain(*job)) return;
   services_.worker_pool.prepare_worker(job->problem());
   services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }
