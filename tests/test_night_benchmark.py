@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import REPOSITORY, TIMEOUT_S, is_process_running, wait_until
-from night_benchmark.accounting import divide_slot_time_s
+from night_benchmark.accounting import divide_slot_time_s, extrapolate_counted_duration_s
 from night_benchmark.client import TimedRuns
 from night_benchmark.cluster import compute_cost_scales
 from night_benchmark.monitoring import (
@@ -90,6 +90,13 @@ def test_full_night_estimate_counts_the_start_once():
     )
 
 
+def test_counted_work_is_extrapolated_at_its_steady_rate():
+    totals = {"task_work_steps": 100, "gang_task_work_steps": 900}
+    steady = {"task_work_steps": 50, "gang_task_work_steps": 200, "nodes": 3, "clock_seconds": 180}
+    assert extrapolate_counted_duration_s(totals, steady) == 4 * 60
+    assert extrapolate_counted_duration_s(totals, {}) is None
+
+
 def test_stalls_and_faults_that_have_ended_are_reported():
     run, node = {"run_id": "a"}, {"name": "ocean1", "alive": True}
     healthy = Sample(0, {"a": run}, [node])
@@ -129,6 +136,7 @@ def test_nodes_count_all_work_of_a_night(cluster):
     assert report["slot_time_s"]["accepted_work"] == pytest.approx(4, rel=0.01)
     assert report["slot_time_s"]["gang_waits_in_exchanges"] > 0
     assert report["health"]["gang_attempt_count"] > 0
+    assert report["node_costs"]["peak_memory_bytes"] > 2**20
 
 
 def test_speed_spread_keeps_total_capacity():

@@ -1,56 +1,36 @@
-"""Divides a night's slot time into its uses, from the counters in each node's /metrics."""
+"""Divides a night's slot time into its uses, from the nodes' counters."""
 
-import http.client
 import math
-import re
-import urllib.request
-from collections import defaultdict
 
-from parareal._config import read_config
-
-from night_benchmark.client import CommandError, Document, map_in_parallel
-from night_benchmark.cluster import Cluster
+from night_benchmark.client import Document
+from night_benchmark.counters import Counters
 from night_benchmark.monitoring import count_saved_steps
 
-Counters = dict[str, float]  # By metric name, without "parareal_" and "_total".
-
-METRICS_TIMEOUT_S = 20
-METRICS_THREAD_COUNT = 64  # So that the timeouts of lost nodes overlap.
+STEADY_FLOOR_FRACTIONS = (0.3, 0.9)
 
 
-def read_counters(cluster: Cluster) -> list[Counters]:
-    """Returns the counters of each of cluster.nodes, which are empty if it does not answer."""
-    config = read_config(cluster.client.config_path)
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=config.tls_context)
-    )
-    opener.addheaders = [("Authorization", f"Bearer {config.token}")]
-
-    def read_node_counters(node: Document) -> Counters:
-        try:
-            with opener.open(f"{node['api_url']}/metrics", timeout=METRICS_TIMEOUT_S) as response:
-                text = response.read().decode()
-        except (OSError, http.client.HTTPException):
-            return {}
-        samples = re.findall(r"^parareal_(\w+)_total (\S+)$", text, re.MULTILINE)
-        return {name: float(value) for name, value in samples}
-
-    return map_in_parallel(read_node_counters, cluster.nodes, METRICS_THREAD_COUNT)
+def extrapolate_counted_duration_s(totals: Counters, steady_totals: Counters) -> float | None:
+    """The time for all counted work, at its rate in `steady_totals`."""
+    names = ("task_work_steps", "gang_task_work_steps")
+    steady_work = sum(steady_totals.get(name, 0) for name in names)
+    if not steady_work:
+        return None
+    steady_time_s = steady_totals["clock_seconds"] / steady_totals["nodes"]
+    return steady_time_s * sum(totals[name] for name in names) / steady_work
 
 
-def sum_counter_increases(cluster: Cluster, initial_counters: list[Counters]) -> Counters:
-    """Omits the nodes that stopped or restarted. "solve_slots" counts the slots of the others."""
-    totals: Counters = defaultdict(float)
-    for node, initial, final in zip(
-        cluster.nodes, initial_counters, read_counters(cluster), strict=True
-    ):
-        if initial and final and all(final[name] >= initial[name] for name in initial):
-            totals["solve_slots"] += node["solve_slots"]
-            for name in initial:
-                totals[name] += final[name] - initial[name]
-    if not totals:
-        raise CommandError("no node answered GET /metrics both before and after the night")
-    return dict(totals)
+def summarize_node_costs(totals: Counters, final_counters: list[Counters]) -> Document:
+    """The peak is that of any node since its start, and the rates are means over the nodes."""
+    node_time_s = totals["clock_seconds"]
+    return {
+        "peak_memory_bytes": max(
+            node.get("daemon_peak_memory_bytes", 0) + node.get("worker_peak_memory_bytes", 0)
+            for node in final_counters
+        ),
+        "daemon_cpu_share": totals["daemon_cpu_seconds"] / node_time_s,
+        "sent_messages_per_s": totals["sent_messages"] / node_time_s,
+        "opened_connections_per_s": totals["opened_connections"] / node_time_s,
+    }
 
 
 def divide_work(totals: Counters, statuses: list[Document]) -> dict[str, float]:

@@ -11,10 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from night_benchmark.accounting import (
-    Counters,
+    STEADY_FLOOR_FRACTIONS,
     divide_slot_time_s,
-    read_counters,
-    sum_counter_increases,
+    extrapolate_counted_duration_s,
+    summarize_node_costs,
 )
 from night_benchmark.checking import (
     add_trajectory_digests,
@@ -24,6 +24,7 @@ from night_benchmark.checking import (
 )
 from night_benchmark.client import CommandError, Document, TimedRuns, map_in_parallel
 from night_benchmark.cluster import Cluster, get_speed_sum, open_cluster
+from night_benchmark.counters import Counters, read_counters, record_counters, sum_counter_increases
 from night_benchmark.disturbances import Disturbances, disturb_night, signal_nodes
 from night_benchmark.jobs import write_job
 from night_benchmark.monitoring import (
@@ -45,7 +46,7 @@ from night_benchmark.report import (
     summarize_run,
 )
 from night_benchmark.timing import (
-    compute_arrival_times_s,
+    compute_artificial_floor_s,
     find_serial_durations_s,
     time_arrivals,
     time_job,
@@ -107,18 +108,26 @@ def measure_night(
     """Returns the figures, and the final status of every run."""
     jobs = make_night_jobs(options, directory)
     job_paths = [write_job(options, directory, job) for job in jobs]
-    arrival_times_s = compute_arrival_times_s(options, jobs, get_speed_sum(options, cluster))
+    work_time_s = compute_artificial_floor_s(options, jobs, get_speed_sum(options, cluster))
+    arrival_times_s = [job.arrival_fraction * work_time_s for job in jobs]
+    steady_times_s = [fraction * work_time_s for fraction in STEADY_FLOOR_FRACTIONS if work_time_s]
     urgent_path = (
         write_job(options, directory, make_urgent_job(options)) if options.urgent else None
     )
     plan = None if options.no_plan else cluster.client.call("plan", *job_paths)[0]
     initial_counters = read_counters(cluster)
     start_time_s = time.monotonic()
-    with record_samples(cluster.client) as samples:
+    with (
+        record_samples(cluster.client) as samples,
+        record_counters(cluster, steady_times_s) as readings,
+    ):
         night, disturbances = time_night(options, cluster, job_paths, arrival_times_s, urgent_path)
     counted_duration_s = time.monotonic() - start_time_s  # An urgent run may outlast the night.
-    totals = sum_counter_increases(cluster, initial_counters)
     print(f"the night took {night.duration_s:.1f} s", file=sys.stderr)
+    final_counters = read_counters(cluster)
+    totals = sum_counter_increases(cluster, initial_counters, final_counters)
+    if not totals:
+        raise CommandError("no node answered GET /metrics both before and after the night")
 
     figures = trace_night(options, cluster)
     durations_s = find_serial_durations_s(options, jobs, directory)
@@ -127,6 +136,11 @@ def measure_night(
     if not any(arrival_times_s):
         steady_duration_s = compute_steady_duration_s(samples, night)
         figures["full_night"] = estimate_full_night(figures, steady_duration_s)
+        if len(readings) == len(STEADY_FLOOR_FRACTIONS):
+            steady_totals = sum_counter_increases(cluster, *readings)
+            steady_duration_s = extrapolate_counted_duration_s(totals, steady_totals)
+            figures["counted_full_night"] = estimate_full_night(figures, steady_duration_s)
+    figures["node_costs"] = summarize_node_costs(totals, final_counters)
     urgent_run = disturbances.urgent_run if disturbances else None
     statuses = night.statuses + (urgent_run.statuses if urgent_run else [])
     figures["slot_time_s"] = divide_slot_time_s(

@@ -148,6 +148,14 @@ def format_slot_time(times_s: dict[str, float]) -> list[str]:
     ]
 
 
+def format_node_costs(costs: Document) -> str:
+    return (
+        f"nodes        peak memory {costs['peak_memory_bytes'] / 2**20:.0f} MiB; a daemon uses"
+        f" {costs['daemon_cpu_share']:.2%} of a core, sends {costs['sent_messages_per_s']:.1f}"
+        f" messages/s and opens {costs['opened_connections_per_s']:.2f} connections/s"
+    )
+
+
 def format_health(health: Document) -> list[str]:
     return [
         f"gangs        {health['gang_attempt_count']} attempts,"
@@ -161,11 +169,14 @@ def format_report(report: Document) -> str:
     lines = [*format_runs(report["runs"]), ""]
     if "makespan_s" in report:
         lines += format_figures(report)
-    if full_night := report.get("full_night"):
-        lines.append(
-            f"full night   {full_night['estimate_h']:.2f} h, extrapolated at the steady"
-            f" {full_night['steady_floor_ratio']:.3f} x floor"
-        )
+    for key, basis in (("full_night", "saved slices"), ("counted_full_night", "counted work")):
+        if full_night := report.get(key):
+            lines.append(
+                f"full night   {full_night['estimate_h']:.2f} h, extrapolated at the steady"
+                f" {full_night['steady_floor_ratio']:.3f} x floor of the {basis}"
+            )
+    if costs := report.get("node_costs"):
+        lines.append(format_node_costs(costs))
     if times_s := report.get("slot_time_s"):
         lines += format_slot_time(times_s)
     if health := report.get("health"):

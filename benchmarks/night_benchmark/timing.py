@@ -13,11 +13,10 @@ def compute_artificial_duration_s(options: argparse.Namespace, job: Job) -> floa
     return float(job.step_count * options.step_cost_us / 1e6)
 
 
-def compute_arrival_times_s(
+def compute_artificial_floor_s(
     options: argparse.Namespace, jobs: list[Job], speed_sum: float
-) -> list[float]:
-    work_s = sum(compute_artificial_duration_s(options, job) for job in jobs)
-    return [job.arrival_fraction * work_s / speed_sum for job in jobs]
+) -> float:
+    return sum(compute_artificial_duration_s(options, job) for job in jobs) / speed_sum
 
 
 def compute_floor_s(
