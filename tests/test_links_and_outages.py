@@ -6,17 +6,11 @@ import signal
 import time
 
 import pytest
+from execution_benchmark.link_proxies import LINK_DEFECTS, LinkProxies, make_link_rates
 from harness import SLOW_JOB, wait_until
-from link_proxies import LinkProxies
 
 HEARTBEAT_INTERVAL_S = 0.25
 HEARTBEAT_OPTIONS = ("--heartbeat-interval-ms", int(1000 * HEARTBEAT_INTERVAL_S))
-# Of node 4, in bytes per second by (source, destination).
-LINK_RATES = {
-    "slow": {link: 10_000 for peer in range(4) for link in [(4, peer), (peer, 4)]},
-    "send_only": {(peer, 4): 0 for peer in range(4)},
-    "one_peer": {link: 0 for peer in range(1, 4) for link in [(4, peer), (peer, 4)]},
-}
 
 
 def list_excluded_names(client):
@@ -42,13 +36,15 @@ def interrupt_nodes(cluster, killed_indexes, paused_indexes):
     wait_until(lambda: not list_excluded_names(client))
 
 
-@pytest.mark.parametrize("defect", LINK_RATES)
+@pytest.mark.parametrize("defect", LINK_DEFECTS)
 def test_node_with_bad_links_gets_no_work_until_they_are_repaired(start_cluster, make_job, defect):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    with contextlib.closing(LinkProxies(cluster)) as proxies:
+    cluster.stop_nodes()
+    with contextlib.closing(LinkProxies(cluster.directory, 5)) as proxies:
+        proxies.node_pids = [node["pid"] for node in cluster.start_nodes()["nodes"]]
         client = cluster.make_client(0)
         running_id = client.submit(make_job(**SLOW_JOB | {"steps": 300, "slices": 30}))
-        proxies.rates_bytes_s.update(LINK_RATES[defect])
+        proxies.rates_bytes_s.update(make_link_rates(defect, node_index=4, node_count=5))
         clients = [cluster.make_client(index) for index in range(4)]
         wait_until(lambda: list(map(list_excluded_names, clients)) == 4 * [["node-4"]])
         client.run("wait", running_id)

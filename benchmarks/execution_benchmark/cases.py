@@ -1,5 +1,7 @@
 """Each case returns its figures."""
 
+import contextlib
+import json
 import os
 import signal
 import time
@@ -7,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from execution_benchmark.link_proxies import LINK_DEFECTS, LinkProxies, make_link_rates
 from execution_benchmark.testbed import COORDINATOR_NICE_LEVEL, MEMBER_NICE_LEVEL, Testbed
 
 Figures = dict[str, float]
@@ -104,6 +107,67 @@ def measure_hung_node(testbed: Testbed, fault: str, step_index: int, is_split: b
     return {"duration_s": testbed.measure_duration_s(run_id), "floor_s": 24}
 
 
+def measure_link_defect(testbed: Testbed, defect: str, is_leader: bool) -> Figures:
+    """A slice takes 1 s on all nodes. The defect "killed" is the baseline."""
+    node_count = len(testbed.node_pids)
+    testbed.stop_nodes()
+    with contextlib.closing(LinkProxies(testbed.directory, node_count)) as proxies:
+        testbed.restart_stopped_nodes()
+        proxies.node_pids = testbed.node_pids
+        run_id = testbed.submit_job(600, 60, {"step_us": 800_000})
+        testbed.wait_for_slices(run_id, 4)
+        index = [testbed.is_leader(pid) for pid in testbed.node_pids].index(is_leader)
+        if defect == "killed":
+            os.kill(testbed.node_pids[index], signal.SIGKILL)
+        else:
+            proxies.rates_bytes_s.update(make_link_rates(defect, index, node_count))
+        testbed.wait_until(run_id, lambda run: run["state"] != "running")
+        proxies.rates_bytes_s.clear()
+        return {"duration_s": testbed.measure_duration_s(run_id)}
+
+
+def measure_outage(testbed: Testbed, signal_number: int) -> Figures:
+    """Three quarters of the nodes stop for 30 s, with two runs complete and two in progress."""
+    # The runs' slices differ in length, so that they share few states.
+    for is_split in (False, True):
+        testbed.measure_duration_s(
+            testbed.submit_job(528 + 96 * is_split, 48, {}, splitting=is_split)
+        )
+    run_ids = [
+        testbed.submit_job(480, 48, {"step_us": 50_000}, splitting=False),
+        testbed.submit_job(816, 48, {"step_us": 300_000}),
+    ]
+    for run_id in run_ids:
+        testbed.wait_for_slices(run_id, 16)
+    saved_counts = {run["run_id"]: run["accepted_count"] for run in testbed.client.list_runs()}
+    outage_start_us = 1e6 * time.time()
+    stopped_pids = testbed.node_pids[len(testbed.node_pids) // 4 :]
+    for pid in stopped_pids:
+        os.kill(pid, signal_number)
+    time.sleep(30)
+    if signal_number == signal.SIGSTOP:
+        for pid in stopped_pids:
+            os.kill(pid, signal.SIGCONT)
+    testbed.restart_stopped_nodes()
+    duration_s = max(map(testbed.measure_duration_s, run_ids))
+    for run_id in saved_counts:
+        testbed.wait_until(run_id, lambda run: run["degraded_slice_count"] == 0)
+    trace_path = testbed.directory / "trace.json"
+    testbed.client.call("trace", "--output", trace_path)
+    recomputed_slices = {
+        (event["args"]["run_id"], event["args"]["slice_index"])
+        for event in json.loads(trace_path.read_text())["traceEvents"]
+        if event["ph"] == "X"
+        and event["ts"] > outage_start_us
+        and event["args"]["slice_index"] < saved_counts[event["args"]["run_id"]]
+    }
+    return {
+        "duration_s": duration_s,
+        "saved_slices": sum(saved_counts.values()),
+        "recomputed_slices": len(recomputed_slices),
+    }
+
+
 CASES = {
     "costly-corner": Case(measure_costly_corner, 8),
     "uniform-night": Case(partial(measure_night, space_ratio=1, time_ratio=1), 32),
@@ -126,4 +190,13 @@ CASES = {
         for is_split in (False, True)
         for fault, timing, step_index in (("block", "untimed", 10), ("loop", "timed", 110))
     },
+    **{
+        f"{role}-{defect}": Case(
+            partial(measure_link_defect, defect=defect, is_leader=role == "leader"), 8
+        )
+        for role in ("leader", "member")
+        for defect in ("killed", *LINK_DEFECTS)
+    },
+    "outage-paused": Case(partial(measure_outage, signal_number=signal.SIGSTOP), 12),
+    "outage-restarted": Case(partial(measure_outage, signal_number=signal.SIGKILL), 12),
 }

@@ -4,7 +4,7 @@ import argparse
 import fnmatch
 import os
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from execution_benchmark.cases import CASES
@@ -40,7 +40,7 @@ def run_benchmark(arguments: list[str]) -> int:
         options.build_directory.resolve() / "tiled_test_model"
     )
     names = [name for pattern in options.patterns for name in fnmatch.filter(CASES, pattern)]
-    with tempfile.TemporaryDirectory() as temporary, ThreadPoolExecutor(options.jobs) as executor:
+    with tempfile.TemporaryDirectory() as temporary, ProcessPoolExecutor(options.jobs) as executor:
         paths = (
             options.build_directory.resolve(),
             (options.directory or Path(temporary)).resolve(),

@@ -12,6 +12,8 @@ from pathlib import Path
 from night_benchmark.client import Client, Document
 from night_benchmark.jobs import format_table
 
+from execution_benchmark.link_proxies import list_child_pids
+
 TIMEOUT_S = 900
 POLL_INTERVAL_S = 0.25
 # Relative to the daemon's. They tell a node's workers apart.
@@ -50,7 +52,7 @@ class Testbed:
             self.blamed_names |= {
                 node["name"]
                 for node in self.client.list_nodes()
-                if node.get("model_faults") or node.get("relayed_peers")
+                if node.get("model_faults") or node.get("relayed_peers") or node["bad_links"]
             }
             if run_id in runs and "state" in runs[run_id] and predicate(runs[run_id]):
                 return runs[run_id]
@@ -74,10 +76,17 @@ class Testbed:
             raise ValueError(f"{name} of run_id={run_id} differs from the serial solve's")
         return float(run["finished_at_ms"] - run["submitted_at_ms"]) / 1000
 
+    def stop_nodes(self) -> None:
+        Client(self.client.executable).call("cluster", "down", "--directory", self.directory)
+
+    def restart_stopped_nodes(self) -> None:
+        launcher = Client(self.client.executable)
+        (started,) = launcher.call("cluster", "up", "--directory", self.directory)
+        self.node_pids = [node["pid"] for node in started["nodes"]]
+
     def list_workers(self, node_pid: int, nice_level: int) -> list[int]:
         expected_level = os.getpriority(os.PRIO_PROCESS, node_pid) + nice_level
-        paths = Path(f"/proc/{node_pid}/task").glob("*/children")
-        pids = [int(pid) for path in paths for pid in path.read_text().split()]
+        pids = list_child_pids(node_pid)
         return [pid for pid in pids if os.getpriority(os.PRIO_PROCESS, pid) == expected_level]
 
     def is_leader(self, node_pid: int) -> bool:
@@ -88,16 +97,16 @@ class Testbed:
 def open_testbed(
     executable: Path, directory: Path, node_count: int, slot_count: int
 ) -> Iterator[Testbed]:
-    launcher = Client(executable)
-    (started,) = launcher.call(
+    (started,) = Client(executable).call(
         *("cluster", "up", "--directory", directory),
         *("--nodes", node_count, "--solve-slots", slot_count),
     )
     pids = [node["pid"] for node in started["nodes"]]
+    testbed = Testbed(Client(executable, Path(started["client_config"])), directory, pids)
     try:
-        client = Client(executable, Path(started["client_config"]))
-        yield Testbed(client, directory, pids)
+        yield testbed
     finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-        launcher.call("cluster", "down", "--directory", directory)
+        for pid in testbed.node_pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        testbed.stop_nodes()
