@@ -1,10 +1,18 @@
-"""Real nodes that lack memory, and a run that no node can advance."""
+"""Real nodes that lack memory or hang, and a run that no node can advance."""
 
 import resource
 
 import parareal
 import pytest
-from harness import BINARY_DIRECTORY, SLOW_JOB, parametrize_splitting, wait_until
+from harness import (
+    BINARY_DIRECTORY,
+    BUILD_DIRECTORY,
+    SLOW_JOB,
+    TIMEOUT_S,
+    assert_within_bounds,
+    parametrize_splitting,
+    wait_until,
+)
 
 MEMORY_LIMIT_BYTES = 200_000_000
 
@@ -30,6 +38,26 @@ def test_job_is_refused_only_if_it_fits_no_node(start_cluster, make_job):
     restart_with_memory_limit(cluster, 1)
     refusal = cluster.make_client(1).run("submit", make_job(**large_job), exit_code=2)
     assert f"memory_bytes={MEMORY_LIMIT_BYTES}" in refusal.stderr
+
+
+def test_hung_tile_is_solved_again_before_the_run_stalls(start_cluster, make_job, tmp_path):
+    environment = {"PARAREAL_MODEL_DIRECTORY": BUILD_DIRECTORY / "tiled_test_model"}
+    cluster = start_cluster(4, "--heartbeat-interval-ms", 250, environment=environment)
+    # The first tile that reaches the step removes this file, and hangs.
+    (tmp_path / "once").touch()
+    fault = {"fault": "block", "fault_step": 45, "fault_directory": str(tmp_path)}
+    keys = {"steps": 100, "slices": 10, "tolerance": 0, "splitting": True}
+    model = {"name": "uneven"}
+    run_id = cluster.submit(make_job(**keys, model=model | fault | {"step_us": 100_000}))
+
+    def has_ended():
+        status = cluster.read_json("status", run_id)
+        assert "stall_cause" not in status
+        return status["state"] != "running"
+
+    wait_until(has_ended, TIMEOUT_S)
+    assert not (tmp_path / "once").exists()
+    assert_within_bounds(cluster, make_job(**keys, model=model), run_id, tmp_path, 0)
 
 
 @parametrize_splitting

@@ -146,6 +146,58 @@ TEST(RegressionTest, HolderThatCannotRequestAnInputDoesNotFailTheRun) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RegressionTest, HolderWhoseInputRequestsAreLostDoesNotFailTheRun) {
+  Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 5min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return message.source_index != 2 || !parse_envelope(message).has_blob_request();
+  });
+  cluster.execute_request(scenario.get_node(0),
+                          make_submit_request("scenario", scenario.get_job()));
+  scenario.get_loop().run_for(1min);
+  isolate_node(cluster, 2);
+  scenario.get_loop().run_for(20s);
+  cluster.get_network().unblock_all();
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(scenario.get_status().failure().code(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RegressionTest, ReadReportsNoSliceThatItCannotWriteBack) {
+  // One of these slices belongs to the holder that answers, which then learns nothing in the read.
+  for (const int slice_index : {3, 4}) {
+    Scenario scenario;
+    SimulatedNetwork& network = scenario.get_cluster().get_network();
+    const auto is_withheld = [&](const pb::SavedSlice& slice) {
+      return slice.certificate().slice_index() == slice_index;
+    };
+    // Only the slice's owner has its certificate, and passes it on in one reply to the read.
+    int owner_index = -1;
+    bool may_reply = false;
+    network.set_filter([&](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      if (std::ranges::none_of(envelope.record_sync().slices(), is_withheld))
+        return !is_withheld(envelope.record_report().saved_slice());
+      owner_index = message.source_index;
+      return envelope.is_reply() && std::exchange(may_reply, false);
+    });
+    scenario.submit_job();
+    ASSERT_TRUE(scenario.get_loop().run_until([&] { return owner_index >= 0; }, 2min));
+    // The owner's reply is the first.
+    for (int source = 0; source < 5; ++source) {
+      for (int destination = 0; source != owner_index && destination < 5; ++destination)
+        network.set_link_fault(source, destination, {.message_delay = 50ms});
+    }
+    may_reply = true;
+    const pb::ClientResponse response = scenario.get_cluster().execute_request(
+        scenario.get_node(0), make_get_request(scenario.get_run_id()));
+    EXPECT_LE(response.run().accepted_count(), slice_index);
+    network.set_filter({});
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 TEST(RegressionTest, InputsFollowTheRecordToNewHolders) {
   Scenario scenario({.node_count = 3, .has_input = true});
   SimulatedCluster& cluster = scenario.get_cluster();
