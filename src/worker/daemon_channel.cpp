@@ -25,7 +25,9 @@ Result<pb::WorkerInput> DaemonChannel::request_input(const Digest& digest) {
   question.set_needed_input_digest(digest);
   if (write_response(question)) {
     for (pb::WorkerRequest message; read_message(message);) {
-      if (message.has_provided_input()) return message.provided_input();
+      if (message.provided_input().blob().digest() == digest) return message.provided_input();
+      if (message.has_provided_input())
+        return make_error(ErrorCode::kModelFailure, "several processes called read_input at once");
       queued_requests_.push_back(message);
     }
   }

@@ -10,7 +10,7 @@
 
 namespace parareal {
 
-// Every function blocks, and fails once the daemon has closed the channel.
+// Not thread-safe. Every function blocks, and fails once the daemon has closed the channel.
 class DaemonChannel {
  public:
   bool read_request(pb::WorkerRequest& request);

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <exception>
 #include <fstream>
+#include <mutex>
 #include <new>
 #include <set>
 
@@ -102,6 +103,8 @@ InputReader make_file_reader(const WorkerInputs& inputs, DaemonChannel& channel)
   std::ranges::transform(inputs, std::back_inserter(files), get_blob_file);
   return [files = std::move(files), &channel](int input_index,
                                               std::span<double> values) -> Result<void> {
+    static std::mutex mutex;  // A model may read from several threads.
+    const std::lock_guard lock(mutex);
     BlobFile file = files[input_index];
     if (file.path.empty()) {
       const Result<pb::WorkerInput> input = channel.request_input(file.digest);

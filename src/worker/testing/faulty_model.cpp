@@ -4,7 +4,7 @@
 //                     "fork", which hangs together with a child process; "crash-on-create";
 //                     "wait", which creates pid_file and waits until it is removed;
 //                     "leak", which creates the file "leaked" in TMPDIR and hangs;
-//                     "read", which fails unless the input "forcing.part1" is the value 1
+//                     "read", which fails unless two threads read 1 from "forcing.part1"
 //   pid_file = ""     where "fork" writes the child's process ID
 #include <parareal/model.h>
 #include <unistd.h>
@@ -14,6 +14,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <string>
 
 namespace {
@@ -33,6 +34,12 @@ void wait_for_pid_file_removal() {
   constexpr useconds_t kPollIntervalUs = 1000;
   std::ofstream(pid_file) << getpid();
   while (std::filesystem::exists(pid_file)) usleep(kPollIntervalUs);
+}
+
+double read_part() {
+  double value = 0;
+  job_config.read_input(job_config.input_store, "forcing.part1", &value);
+  return value;
 }
 
 int32_t create_model(const PararealConfig* config, PararealModelInfo* info, void** /*instance*/) {
@@ -59,9 +66,8 @@ int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_ind
   if (fault == "wait") wait_for_pid_file_removal();
   if (fault == "leak") std::ofstream(std::filesystem::temp_directory_path() / "leaked") << "state";
   if (fault == "read") {
-    double value = 0;
-    job_config.read_input(job_config.input_store, "forcing.part1", &value);
-    if (value != 1) return 1;
+    std::future<double> other_value = std::async(std::launch::async, read_part);
+    if (read_part() != 1 || other_value.get() != 1) return 1;
   }
   while (fault == "hang" || fault == "fork" || fault == "leak") pause();
   state[0] += static_cast<double>(step_count);
