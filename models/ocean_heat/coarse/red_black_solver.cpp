@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "ocean_heat/coarse/algebra_cost.h"
+#include "ocean_heat/coarse/step_interval.h"
 
 namespace parareal::ocean_heat {
 namespace {
@@ -16,6 +17,10 @@ namespace {
 constexpr double kMaxCourantNumber = 2;
 // The mean of one step, with the repeated updates of fast cells and the Newton iterations.
 constexpr double kUpdatesPerCell = 1.4;
+// Shorter steps converge faster without the balance (journal/segments.md).
+constexpr double kMinBalancedDurationS = 7 * kDayDurationS;
+// Adding a tendency, removing it, and deriving the next one.
+constexpr int kBalancePassCount = 3;
 constexpr double kUpwindSharePerDivergence = 4;
 constexpr std::array<int, 4> kXOffsets = {-1, 1, 0, 0};
 constexpr std::array<int, 4> kYOffsets = {0, 0, -1, 1};
@@ -237,18 +242,26 @@ int64_t RedBlackSolver::advance_steady_interval(std::span<double> state, int64_t
   const std::vector<CellGroup> updates = schedule_updates(duration_s);
   const int64_t cell_count = grid_.count_wet_cells();
   int64_t update_count = 0;
+  const bool is_balanced = split_count > 1 && duration_s > kMinBalancedDurationS;
+  std::vector<double> tendencies(is_balanced ? state.size() : 0);
   for (int64_t index = 0; index < split_count; ++index) {
     const double time_s = static_cast<double>(first_step_index) * fine_duration_s +
                           (static_cast<double>(index) + 0.5) * duration_s;
-    const ForcingSample sample = forcing_->compute_sample(time_s);
+    const int64_t offset = index * step_count / split_count;
+    const ForcingSample sample = compute_mean_forcing(
+        *forcing_, fine_duration_s,
+        {first_step_index + offset, (index + 1) * step_count / split_count - offset});
     write_open_columns(state, time_s);
     // As in an IMEX step, a cell's first horizontal and first vertical update count as one.
-    update_count += advance_horizontally(state, updates, duration_s, sample.current_scale);
-    const int64_t vertical_count = advance_vertically(state, duration_s, sample);
+    update_count +=
+        advance_horizontally(state, updates, duration_s, sample.current_scale, tendencies);
+    const int64_t vertical_count =
+        is_balanced ? replace_vertical_tendencies(state, duration_s, sample, tendencies)
+                    : advance_vertically(state, duration_s, sample);
     update_count += vertical_count - cell_count;
     // One more pass groups the cells by their number of horizontal steps.
     update_count += compute_algebra_cost(kTridiagonalPassCount, vertical_count) +
-                    compute_algebra_cost(1, cell_count);
+                    compute_algebra_cost(1 + (is_balanced ? kBalancePassCount : 0), cell_count);
   }
   return update_count;
 }
@@ -332,12 +345,13 @@ std::vector<RedBlackSolver::CellGroup> RedBlackSolver::schedule_updates(double d
 
 int64_t RedBlackSolver::advance_horizontally(std::span<double> state,
                                              std::span<const CellGroup> updates, double duration_s,
-                                             double current_scale) {
+                                             double current_scale,
+                                             std::span<const double> vertical_tendencies) {
   int64_t update_count = 0;
   for (const CellGroup& group : updates) {
     const double step_duration_s = duration_s / group.step_count;
     for (const Cell& cell : group.cells) {
-      double tendency = 0;
+      double tendency = vertical_tendencies.empty() ? 0 : vertical_tendencies[cell.index];
       double weight_sum = 0;
       for (int face = 0; face < 4; ++face) {
         const double weight = cell.diffusion[face] + current_scale * cell.advection[face];
@@ -349,6 +363,18 @@ int64_t RedBlackSolver::advance_horizontally(std::span<double> state,
     }
     update_count += std::ssize(group.cells);
   }
+  return update_count;
+}
+
+int64_t RedBlackSolver::replace_vertical_tendencies(std::span<double> state, double duration_s,
+                                                    const ForcingSample& sample,
+                                                    std::span<double> tendencies) const {
+  for (size_t index = 0; index < state.size(); ++index)
+    state[index] -= duration_s * tendencies[index];
+  const std::vector<double> start_state(state.begin(), state.end());
+  const int64_t update_count = advance_vertically(state, duration_s, sample);
+  for (size_t index = 0; index < state.size(); ++index)
+    tendencies[index] = (state[index] - start_state[index]) / duration_s;
   return update_count;
 }
 

@@ -16,6 +16,9 @@ namespace parareal::ocean_heat {
 // - Each cell takes only as many horizontal steps as its own faces require. Red and black cells of
 //   a checkerboard update in place at alternate times, which is a staggered leapfrog scheme.
 // - One backward Euler step then applies the vertical flux and the surface terms.
+// - A step sees the mean forcing of its fine steps. One sample would alias the weather.
+// - In a step of over a week, the horizontal updates include the previous vertical tendency, which
+//   is removed again before the vertical step. The splitting then keeps the fine steady state.
 class RedBlackSolver final : public MergedGridSolver {
  public:
   struct Settings {
@@ -68,9 +71,14 @@ class RedBlackSolver final : public MergedGridSolver {
   // The updates of one horizontal step, in order. They are valid until the next call.
   std::vector<CellGroup> schedule_updates(double duration_s);
   static int64_t advance_horizontally(std::span<double> state, std::span<const CellGroup> updates,
-                                      double duration_s, double current_scale);
+                                      double duration_s, double current_scale,
+                                      std::span<const double> vertical_tendencies);
   int64_t advance_vertically(std::span<double> state, double duration_s,
                              const ForcingSample& sample) const;
+  // Replaces `tendencies`, which `state` includes, by those of a vertical step.
+  int64_t replace_vertical_tendencies(std::span<double> state, double duration_s,
+                                      const ForcingSample& sample,
+                                      std::span<double> tendencies) const;
 
   Settings settings_;
   const Grid& grid_;

@@ -74,5 +74,33 @@ TEST(RedBlackSolverTest, EachCostlierVariantTransportsPerturbationsBetter) {
   EXPECT_LT(full_error, merged_error / 10);
 }
 
+// The largest error after 391 steps of half a day, from a state that has settled.
+double measure_long_step_error_k(bool has_weather) {
+  constexpr int64_t kStepCount = 391;
+  Problem problem = *make_problem({.grid = {16, 16, 3},
+                                   .dx_m = 1e5,
+                                   .dt_s = 43200,
+                                   .convection = false,
+                                   .weather = has_weather});
+  problem.basin.forcing.has_seasonal_heating = problem.basin.forcing.has_seasonal_currents = false;
+  Integrator integrator(problem.basin);
+  State state(problem.basin.grid.get_cell_count());
+  problem.write_initial_state(state);
+  state = solve_fine(integrator, state, 0, 20 * kStepCount);
+  const State expected = solve_fine(integrator, state, 20 * kStepCount, kStepCount);
+  RedBlackSolver(problem.basin, RedBlackSolver::choose_short_settings({}))
+      .advance_state(state, 20 * kStepCount, kStepCount);
+  return compute_distance(state, expected);
+}
+
+// The fine steps never see the daily heat flux, which is worth 5 K at the surface.
+TEST(RedBlackSolverTest, LongStepDoesNotAliasDailyForcing) {
+  EXPECT_LT(measure_long_step_error_k(/*has_weather=*/true), 0.3);
+}
+
+TEST(RedBlackSolverTest, LongStepKeepsSteadyState) {
+  EXPECT_LT(measure_long_step_error_k(/*has_weather=*/false), 2e-3);
+}
+
 }  // namespace
 }  // namespace parareal::ocean_heat

@@ -23,6 +23,10 @@ int64_t divide_evenly(int64_t count, double max_count);
 double compute_current_scale(const Basin& basin, double step_index);
 
 // The mean of the forcing that the fine solver samples in `steps`.
-ForcingSample compute_mean_forcing(const Basin& basin, StepInterval steps);
+ForcingSample compute_mean_forcing(const Forcing& forcing, double step_duration_s,
+                                   StepInterval steps);
+inline ForcingSample compute_mean_forcing(const Basin& basin, StepInterval steps) {
+  return compute_mean_forcing(basin.forcing, basin.step_duration_s, steps);
+}
 
 }  // namespace parareal::ocean_heat
