@@ -13,15 +13,16 @@ constexpr int kUnsplitTailCount = 3;
 // Less work does not pay for a gang of its own.
 constexpr Intervals kMinSegmentTime{2};
 
-// A longer solve gains more by moving to fast and idle nodes than by staying with its input.
+// A longer solve gains more by moving to fast and idle nodes than by staying with its input. A
+// coarse chain shares the cluster with solves, which its gang cannot preempt.
 bool should_keep_state_resident(const NodeContext& context, const Run& run, const pb::Task& task) {
-  constexpr double kMaxSolveTimePerHop = 5;
+  const double max_solve_time_per_hop = task.kind() == pb::TASK_KIND_FINE ? 5 : 1;
   const double ratio =
       task.kind() == pb::TASK_KIND_FINE ? 1 : run.get_problem().scheme().predicted_chain_ratio();
   const double solve_us = ratio * run.estimate_fine_solve_us();
   return solve_us > 0 && run.get_problem().slots_per_solve() <= 1 &&
          solve_us <
-             kMaxSolveTimePerHop * estimate_delegation_cost(context, run.get_problem()).count();
+             max_solve_time_per_hop * estimate_delegation_cost(context, run.get_problem()).count();
 }
 
 pb::GangRole get_gang_role(const TaskSequence& sequence) {
@@ -130,6 +131,7 @@ void TaskExecution::submit_plain_task(const TaskConditions& conditions, bool is_
   task.is_stealable = !conditions.is_repair && !is_hedge;
   task.can_be_hedged = true;
   task.sequential_work = conditions.sequential_work;
+  task.earlier_solve_count = conditions.earlier_solve_count;
   // The destructor cancels the task.
   task.handler = [this](const TaskOutcome& outcome) {
     task_id_ = 0;

@@ -23,10 +23,11 @@ struct TaskRequest {
 };
 
 struct TaskConditions {
-  bool may_start = false;      // Without it, a plain task in progress continues.
-  bool may_run_here = false;   // Its inputs are here, and it has not just failed.
-  bool is_repair = false;      // It uses only slots that nothing else needs.
-  double sequential_work = 0;  // As in ScheduledTask.
+  bool may_start = false;       // Without it, a plain task in progress continues.
+  bool may_run_here = false;    // Its inputs are here, and it has not just failed.
+  bool is_repair = false;       // It uses only slots that nothing else needs.
+  double sequential_work = 0;   // As in ScheduledTask.
+  int earlier_solve_count = 0;  // Likewise.
   std::optional<TaskSequence> sequence{};
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/scheduling/scheduled_task.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "scheme/problem/segments.h"
 
@@ -14,6 +15,31 @@ bool is_parallel_coarse_solve(const pb::Problem& problem, const pb::Task& task) 
   return task.solver_index() == latency.relaxation_solver_index() ||
          (latency.has_middle_solver_index() &&
           task.solver_index() == latency.middle_solver_index());
+}
+
+// The fine solves that a slice needs after its current one. If it has exceeded the prediction, it
+// is expected to need the excess again.
+double estimate_later_sweep_count(const pb::SchemeParameters& scheme, int earlier_solve_count) {
+  const double predicted_count =
+      scheme.has_first_visit_solver_index()
+          ? 1
+          : std::max(scheme.predicted_work_ratio() / (1 + scheme.predicted_chain_ratio()), 1.0);
+  return std::abs(predicted_count - 1 - earlier_solve_count);
+}
+
+// In fine solves: the rest of the task's segment, that segment's later sweeps, and the chain.
+double estimate_critical_work(const ScheduledTask& task) {
+  // A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine
+  // one. The former therefore counts this fraction of the run more (journal/scheduling.md).
+  constexpr double kNonFineOffset = 0.05;
+  const pb::Problem& problem = task.job->problem();
+  const int slice_index = task.task.slice_index();
+  const Segment segment = get_segment(problem, slice_index);
+  return (task.task.kind() == pb::TASK_KIND_FINE ? 0 : kNonFineOffset * problem.slice_count()) +
+         (segment.end_index - slice_index - 1) +
+         (segment.end_index - segment.begin_index - 1) *
+             estimate_later_sweep_count(problem.scheme(), task.earlier_solve_count) +
+         (problem.slice_count() - segment.end_index + 1) * task.get_chain_cost_ratio();
 }
 
 }  // namespace
@@ -60,8 +86,7 @@ double ScheduledTask::estimate_remaining_chain_us() const {
   // A run without a timing goes first, so that it gets one.
   constexpr double kUnmeasuredSolveUs = 1e10;
   const double solve_us = run->estimate_fine_solve_us();
-  return estimate_critical_work(job->problem(), task, get_chain_cost_ratio()) *
-         (solve_us > 0 ? solve_us : kUnmeasuredSolveUs);
+  return estimate_critical_work(*this) * (solve_us > 0 ? solve_us : kUnmeasuredSolveUs);
 }
 
 }  // namespace parareal

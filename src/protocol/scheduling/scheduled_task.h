@@ -42,6 +42,7 @@ struct ScheduledTask {
   bool is_repair = false;
   // The work per slice that the run does sequentially, in fine steps; 0 if it is the fine solve.
   double sequential_work = 0;
+  int earlier_solve_count = 0;     // The slice's finished fine solves, if it is on this node.
   Duration earlier_queued_time{};  // On the node from which it was stolen.
 
   // Set by the Scheduler.
@@ -79,7 +80,7 @@ struct ScheduledTask {
   // On a fast node. 0 if the run has no timing yet.
   Duration estimate_time() const;
   TaskDeadline get_deadline(const Runtime& runtime, double solve_time_ratio) const;
-  // The time that the run's chain needs on one slot after this slice.
+  // The time of the solves that must run in sequence from this task's start to the run's end.
   double estimate_remaining_chain_us() const;
 
   bool has_started() const { return state == State::kRunning || state == State::kSuspended; }

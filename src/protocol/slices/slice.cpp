@@ -110,9 +110,7 @@ pb::SliceActivity Slice::get_activity() const {
   if (computation_) computation_->describe_phase(activity);
   if (computation_)
     activity.set_consumed_input_count(computation_->get_output().consumed_input_count);
-  activity.set_fine_solve_count(
-      std::ranges::count(log_.get_stored().results(), pb::TASK_KIND_FINE,
-                         [](const pb::TaskRecord& record) { return record.task().kind(); }));
+  activity.set_fine_solve_count(log_.count_fine_solves());
   return activity;
 }
 

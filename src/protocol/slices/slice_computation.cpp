@@ -159,7 +159,8 @@ void SliceComputation::require_task(const pb::Task& task) {
       .may_start = may_start_,
       .may_run_here = services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod),
       .is_repair = is_repair_,
-      .sequential_work = log_.find_chain_work()};
+      .sequential_work = log_.find_chain_work(),
+      .earlier_solve_count = log_.count_fine_solves()};
   if (const auto sequence = sequences_.find(key); sequence != sequences_.end())
     conditions.sequence = sequence->second;
   if (!entry->second.has_plain_task()) {

@@ -39,6 +39,11 @@ double SliceLog::find_chain_work() const {
   return 0;
 }
 
+int SliceLog::count_fine_solves() const {
+  return std::ranges::count(stored_.results(), pb::TASK_KIND_FINE,
+                            [](const pb::TaskRecord& record) { return record.task().kind(); });
+}
+
 void SliceLog::add_input(size_t index, const pb::SliceMessage& message) {
   const size_t count = stored_.inputs_size();
   if (index < count) {

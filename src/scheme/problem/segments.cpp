@@ -36,19 +36,4 @@ StepRange get_step_range(const pb::Problem& problem, int slice_index, int slice_
           get_step_range(problem, slice_index + slice_count).first_step_index - first_step_index};
 }
 
-double estimate_critical_work(const pb::Problem& problem, const pb::Task& task,
-                              double chain_cost_ratio) {
-  // A chain waits for a middle-level solve, whereas usually only the acceptance waits for a fine
-  // one. The former therefore counts as this fraction of the run further left
-  // (journal/scheduling.md).
-  constexpr double kNonFineOffset = 0.05;
-  const double offset =
-      task.kind() == pb::TASK_KIND_FINE ? 0 : kNonFineOffset * problem.slice_count();
-  const int later_solve_count =
-      get_segment(problem, task.slice_index()).end_index - task.slice_index() - 1;
-  return later_solve_count +
-         (problem.slice_count() - task.slice_index() - later_solve_count + offset) *
-             chain_cost_ratio;
-}
-
 }  // namespace parareal
