@@ -142,10 +142,13 @@ Result<Json> measure_job(const Options& options, cli::LoadedJob& job) {
                    .jump() > 0;
       });
   const double serial_time_s = static_cast<double>(problem.step_count()) * options.timing.step_s;
+  Json solvers;
+  for (const SolverDescription& solver : describe_solvers(problem))
+    solvers[solver.role] = solver.name;
   return Json{
       {"job", job.source},
       {"method", get_method_name(get_method(problem))},
-      {"chain_solver", describe_solvers(problem).front().name},
+      {"solvers", solvers},
       {"segment_count", get_segment_count(problem)},
       {"predicted_work_ratio", problem.scheme().predicted_work_ratio()},
       {"predicted_parallel_work_ratio", problem.scheme().predicted_parallel_work_ratio()},

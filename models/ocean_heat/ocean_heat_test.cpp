@@ -337,5 +337,14 @@ TEST_F(OceanHeatTest, RefusesADescendingAxis) {
   EXPECT_THAT(create_instance().error().message, HasSubstr("latitude is 0 at index 1"));
 }
 
+// The request ID of a stored run is compared with the table as it was written.
+TEST_F(OceanHeatTest, TableThatNamesRemovedSolverStaysValidAndUnchanged) {
+  *problem_.add_scheme_options() = make_text_parameter("coarse_solver", "coarsened");
+  ASSERT_TRUE(complete_problem(**create_instance(), problem_));
+  EXPECT_EQ(problem_.scheme_options(0).text(), "coarsened");
+  EXPECT_EQ(problem_.scheme().solver_names(problem_.scheme().coarse_solver_index()),
+            "red-black-short");
+}
+
 }  // namespace
 }  // namespace parareal::ocean_heat

@@ -59,6 +59,11 @@ TestProblemOptions draw_segmented_problem_options(Random& random, bool is_single
     options.tolerance = random.draw_element(kSingleSweepTolerances);
     options.scheme_options.push_back(make_text_parameter("method", "single-sweep"));
     options.scheme_options.push_back(make_number_parameter("max_work_ratio", 3));
+  } else if (options.schedule == pb::SCHEDULE_THROUGHPUT &&
+             std::ranges::count(options.model_parameters, "middle_solver",
+                                &pb::ModelParameter::key) > 0) {
+    options.scheme_options.push_back(make_text_parameter("method", "multilevel"));
+    options.scheme_options.push_back(make_text_parameter("middle_solver", "small-step"));
   }
   return options;
 }

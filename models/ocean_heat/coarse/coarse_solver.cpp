@@ -11,7 +11,7 @@ namespace parareal::ocean_heat {
 
 SolveEstimate estimate_first_order_solve(const Basin& basin, double relative_cost,
                                          double fine_steps_per_step, int64_t step_count) {
-  constexpr double kFirstOrderDefectK = 1e-3;
+  constexpr double kFirstOrderDefectK = 8e-3;
   // A step of several days misses the switches of convection, and the corrections converge slowly.
   const double days =
       basin.mixing.has_convection()

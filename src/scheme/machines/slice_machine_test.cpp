@@ -144,15 +144,21 @@ Value generate_element(std::vector<Value> values) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::elementOf(std::move(values)));
 }
 
-std::vector<pb::ModelParameter> generate_scheme_options() {
+std::vector<pb::ModelParameter> generate_scheme_options(bool can_use_middle_solver) {
   const auto method = generate_element<std::string>({"windowed", "multilevel", "single-sweep"});
-  return {make_text_parameter("method", method),
-          make_number_parameter("segment_slices", generate_element<int>({1, 2, 3, 8})),
-          make_number_parameter("window", generate_element<int>({1, 2, 5, 64})),
-          method == "single-sweep"
-              ? make_number_parameter("max_work_ratio", 100)
-              : make_text_parameter("coarse_solver",
-                                    generate_element<std::string>({"large-step", "paired"}))};
+  std::vector<pb::ModelParameter> options = {
+      make_text_parameter("method", method),
+      make_number_parameter("segment_slices", generate_element<int>({1, 2, 3, 8})),
+      make_number_parameter("window", generate_element<int>({1, 2, 5, 64})),
+      method == "single-sweep"
+          ? make_number_parameter("max_work_ratio", 100)
+          : make_text_parameter("coarse_solver",
+                                generate_element<std::string>({"large-step", "paired"}))};
+  if (method == "multilevel" && can_use_middle_solver) {
+    options.push_back(make_text_parameter("middle_solver",
+                                          generate_element<std::string>({"fine", "small-step"})));
+  }
+  return options;
 }
 
 class SliceMachineTest : public testing::TestWithParam<pb::Schedule> {
@@ -164,16 +170,18 @@ class SliceMachineTest : public testing::TestWithParam<pb::Schedule> {
 
   static pb::Problem generate_problem() {
     const int slice_count = generate_element<int>({1, 2, 3, 9, 20, 33});
+    const bool has_middle_solver = *rc::gen::arbitrary<bool>();
     return make_problem({
         .step_count = slice_count * generate_element<int>({1, 30}) + *rc::gen::inRange(0, 30),
         .slice_count = slice_count,
         .tolerance = generate_element<double>({0, 3e-11, 1e-8, 1e-5, 1e-3, 0.1, 100}),
         .model_parameters = {make_number_parameter("seed", *rc::gen::inRange(0, 1000)),
                              make_number_parameter("rate", generate_element<double>({1e-5, 2e-3})),
-                             make_boolean_parameter("middle_solver", *rc::gen::arbitrary<bool>()),
+                             make_boolean_parameter("middle_solver", has_middle_solver),
                              make_coarse_behavior(generate_element<std::string>(
                                  {"accurate", "accurate", "wrong", "noise", "nan", "error"}))},
-        .scheme_options = generate_scheme_options(),
+        .scheme_options =
+            generate_scheme_options(has_middle_solver && GetParam() == pb::SCHEDULE_THROUGHPUT),
     });
   }
 };

@@ -10,9 +10,10 @@
 namespace parareal {
 
 // On a start state V, with U the previous one, a segment either reuses F(U) or sends the correction
-// S(U) + (G(V) - G(U)) and starts S(V). The parallel solver S is the fine solver F, except on a
-// first visit beyond the frontier if the scheme has a middle solver.
-// A segment's first slice decides, each of its slices advances G, and its last one corrects.
+// S(U) + (G(V) - G(U)) and starts S(V). The parallel solver S is the fine solver F, or beyond the
+// frontier the scheme's middle solver, until the segment's start state is expected to stay.
+// A segment's first slice decides and runs the middle solver, each of its slices advances G, and
+// its last one corrects.
 class WindowedSlice : public CertifiedSlice {
  public:
   WindowedSlice(const pb::Problem& problem, int slice_index)
@@ -34,6 +35,10 @@ class WindowedSlice : public CertifiedSlice {
     std::optional<PendingTask> middle;
     std::optional<PendingTask> coarse;
     bool uses_fallback_solver = false;
+    // With a middle solve: its input, and the distance of that from the previous visit's.
+    pb::Blob start_state{};
+    std::optional<double> change{};
+    double expected_jump = 0;  // Of the first fine solve after middle solves.
 
     void append_live_blobs(std::vector<pb::Blob>& blobs) const;
   };
@@ -41,6 +46,9 @@ class WindowedSlice : public CertifiedSlice {
   bool poll_background_tasks(TaskContext& context) override;
 
   bool should_use_fallback_solver(const pb::SliceMessage& message) const;
+  // Starts the visit of a segment's first slice, unless it must first wait for a distance.
+  bool start_segment_visit(const pb::SliceMessage& message, double jump,
+                           const pb::SliceMessage& outgoing, TaskContext& context);
   // Whether F(U) may stand for the state in `message`, which lies `jump` from U.
   bool can_reuse(const pb::SliceMessage& message, double jump) const;
   double project_error_bound(const pb::SliceMessage& message, double jump) const;
@@ -48,17 +56,21 @@ class WindowedSlice : public CertifiedSlice {
   // Makes `start_state`, which is null for a failed value, the current visit.
   void start_visit(const pb::Blob* start_state, bool has_fine_solve, bool needs_coarse_solve,
                    const pb::SliceMessage& outgoing);
-  const pb::Blob* get_parallel_output(const Visit& visit) const;
-  // Sends the current visit's correction in `outgoing` if its window includes the successor.
-  bool finish_visit(pb::SliceMessage outgoing, TaskContext& context);
-  bool send_correction(const pb::SliceMessage& outgoing, TaskContext& context);
-  void send_state(const pb::Blob* state, pb::SliceMessage outgoing);
+  const pb::Blob* get_fine_output(const Visit& visit) const;
+  // Sends the correction for `message` in `outgoing` if its window includes the successor.
+  bool finish_visit(const pb::SliceMessage& message, pb::SliceMessage outgoing,
+                    TaskContext& context);
+  bool send_correction(const pb::Blob* previous_parallel, const pb::SliceMessage& outgoing,
+                       TaskContext& context);
+  void send_state(const pb::Blob* state, pb::SliceMessage outgoing,
+                  const pb::Blob* middle_output = nullptr);
 
   Visit visit_;
   size_t fine_visit_count_ = 0;
   bool is_segment_serial_ = false;  // The frontier is in this segment, and has started no sweep.
   std::optional<Visit> previous_visit_;  // From start_visit to the end of finish_visit.
   std::optional<PendingTask> correction_;
+  std::optional<PendingTask> start_distance_;  // From the input of the latest middle solve.
 };
 
 }  // namespace parareal

@@ -56,14 +56,18 @@ TEST(MultilevelTest, JumpsSlightlyAboveBudgetRepeatOnlySomeFineSolves) {
   EXPECT_LT(count, 1.5);
 }
 
-InProcessRun run_segments(std::vector<pb::ModelParameter> options, pb::Problem& problem) {
+pb::Problem make_segmented_problem(std::vector<pb::ModelParameter> options, double tolerance) {
   options.push_back(make_text_parameter("method", "multilevel"));
   options.push_back(make_number_parameter("segment_slices", 8));
-  problem = make_test_problem({.step_count = int64_t{kSliceCount} * kSliceStepCount,
-                               .slice_count = kSliceCount,
-                               .tolerance = 1e-4,
-                               .model_parameters = {make_boolean_parameter("middle_solver", true)},
-                               .scheme_options = options});
+  return make_test_problem({.step_count = int64_t{kSliceCount} * kSliceStepCount,
+                            .slice_count = kSliceCount,
+                            .tolerance = tolerance,
+                            .model_parameters = {make_boolean_parameter("middle_solver", true)},
+                            .scheme_options = options});
+}
+
+InProcessRun run_segments(std::vector<pb::ModelParameter> options, pb::Problem& problem) {
+  problem = make_segmented_problem(std::move(options), /*tolerance=*/1e-4);
   return *run_in_process(get_test_model(), problem);
 }
 
@@ -77,6 +81,33 @@ TEST(MultilevelTest, SegmentsAreCorrectedAndSolvedConcurrently) {
   EXPECT_GT(compute_mean_fine_solve_count(run), 1.5);
   EXPECT_LT(compute_mean_fine_solve_count(run), 3.5);
   EXPECT_LT(compute_latency_s(problem, run), (0.1 * kSliceCount + 3 * 8) * kSliceStepCount);
+}
+
+// The middle solver is as accurate as the fine one, so only the corrections leave jumps.
+TEST(MultilevelTest, MeasuredChangesDecideTheNumberOfMiddleSolves) {
+  PararealModel model = get_test_model();
+  model.advance_coarse = [](void* instance, int32_t solver_index, double* state,
+                            int64_t first_step_index, int64_t step_count, double* work) {
+    const PararealModel& base = get_test_model();
+    return solver_index == 2 ? base.advance_fine(instance, state, first_step_index, step_count)
+                             : base.advance_coarse(instance, solver_index, state, first_step_index,
+                                                   step_count, work);
+  };
+  for (const auto& [tolerance, expected_middle_count] :
+       {std::pair(1e-1, 1), std::pair(1e-4, 2), std::pair(1e-7, 3)}) {
+    const pb::Problem problem =
+        make_segmented_problem({make_text_parameter("middle_solver", "small-step")}, tolerance);
+    const InProcessRun run = *run_in_process(model, problem);
+    double middle_slice_count = 0;
+    for (const auto& [key, result] : run.task_results) {
+      pb::Task task;
+      ASSERT_TRUE(task.ParseFromString(key));
+      if (task.solver_index() == 2) middle_slice_count += 1 + task.extra_slice_count();
+    }
+    EXPECT_NEAR(middle_slice_count / kSliceCount, expected_middle_count, 0.4)
+        << "tolerance=" << tolerance;
+    EXPECT_LT(compute_mean_fine_solve_count(run), 1.1) << "tolerance=" << tolerance;
+  }
 }
 
 TEST(MultilevelTest, CountedCostAboveTheLimitSelectsTheFallbackSolver) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/scheme_parameters.h"
 #include "scheme/selection/segment_layout.h"
+#include "scheme/selection/single_sweep_parameters.h"
 
 namespace parareal {
 namespace {
@@ -20,6 +22,14 @@ namespace {
 constexpr double kMaxTimeRatio = 0.8;
 // Later solvers in a model's order of preference are used only on request.
 constexpr int kMaxCandidateSolverCount = 3;
+// A busy cluster fills more slowly behind a slow sweep, so a shorter one is worth this
+// many times as much work.
+constexpr double kSweepTimePrice = 3;
+// A middle solve is one task, and a lost task may cost this many fine solves.
+constexpr double kMaxMiddleSolveCost = 2;
+// The level whose predicted defect fits uses a fifth of the tolerance in the median job, so that
+// prediction may exceed a segment's share of the tolerance by this factor.
+constexpr double kMiddleDefectMargin = 2;
 // A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
 // coarse solver, which computes less between its exchanges.
 constexpr double kFineHalfEfficiencySlotCount = 220;
@@ -73,11 +83,9 @@ class MethodChooser {
   }
 
   Result<pb::SchemeParameters> choose_by_work() {
-    const PararealModelInfo& info = model_.get_info();
     // Without an accurate solver, each slice needs a second fine solve.
-    Result<pb::SchemeParameters> parallel = make_scheme(
-        info.accuracy_level_count > 0 || info.middle_solver_index > 0 ? Method::kSingleSweep
-                                                                      : Method::kWindowed);
+    Result<pb::SchemeParameters> parallel =
+        make_scheme(has_accurate_solver() ? Method::kSingleSweep : Method::kWindowed);
     RETURN_IF_ERROR(parallel);
     if (parallel->predicted_work_ratio() <= kMaxWorkRatio &&
         std::ranges::count(problem_.split_solver_indexes(), parallel->coarse_solver_index()) > 0)
@@ -113,24 +121,57 @@ class MethodChooser {
     const bool has_long_segments = max_slice_count >= 4;
     for (const int solver_index : solver_indexes) {
       std::vector<pb::ModelParameter> options = make_solver_options(solver_index, solver_indexes);
-      for (const int slice_count : {max_slice_count, max_slice_count / 2}) {
-        if (slice_count < 2) continue;
-        options.push_back(make_number_parameter("segment_slices", slice_count));
-        candidates.push_back(make_scheme(Method::kMultilevel, options));
-        options.pop_back();
+      for (const int slice_count : {max_slice_count, max_slice_count / 2, max_slice_count / 4}) {
+        if (slice_count > 1) add_segment_candidates(options, slice_count, candidates);
       }
       // With many more jumps, the corrections converge more slowly than a later solver's defect
       // suggests.
       if (solver_index > 0 && has_long_segments) continue;
-      if (solver_index == 0 && info.middle_solver_index > 0) {
-        // Against segments, the middle solver pays only if it saves the second fine solve.
-        Result<pb::SchemeParameters> scheme = make_scheme(Method::kMultilevel, options);
-        if (!scheme || !has_long_segments || scheme->predicted_work_ratio() < 2)
-          candidates.push_back(std::move(scheme));
-      }
+      if (solver_index == 0 && info.middle_solver_index > 0 && !has_long_segments)
+        candidates.push_back(make_scheme(Method::kMultilevel, options));
       candidates.push_back(make_scheme(Method::kWindowed, options));
     }
     return candidates;
+  }
+
+  // Adds a scheme without a middle solver, and one with the cheapest that is accurate enough.
+  void add_segment_candidates(std::vector<pb::ModelParameter> options, int slice_count,
+                              std::vector<Result<pb::SchemeParameters>>& candidates) {
+    options.push_back(make_number_parameter("segment_slices", slice_count));
+    const Result<pb::SchemeParameters> scheme =
+        candidates.emplace_back(make_scheme(Method::kMultilevel, options));
+    const Result<std::vector<SolverEstimate>>& estimates = get_segment_estimates(slice_count);
+    if (!scheme || !estimates || !has_accurate_solver()) return;
+    const double tolerance =
+        kMiddleDefectMargin * problem_.tolerance() / count_scheme_segments(problem_, *scheme);
+    const std::vector<SweepLevel> levels = list_levels(model_.get_info(), *estimates, tolerance);
+    const std::optional<int> index =
+        choose_level(levels, tolerance, kMaxMiddleSolveCost / slice_count);
+    if (!index) return;
+    options.push_back(
+        make_text_parameter("middle_solver", scheme->solver_names(levels[*index].solver_index())));
+    candidates.push_back(make_scheme(Method::kMultilevel, options));
+  }
+
+  bool has_accurate_solver() const {
+    return model_.get_info().accuracy_level_count > 0 || model_.get_info().middle_solver_index > 0;
+  }
+
+  const Result<std::vector<SolverEstimate>>& get_segment_estimates(int slice_count) {
+    if (!segment_estimates_.contains(slice_count))
+      segment_estimates_.emplace(slice_count, estimate_solvers(model_, problem_, slice_count));
+    return segment_estimates_.at(slice_count);
+  }
+
+  // The chain's solver covers one slice, and the middle solver a segment.
+  MethodPrediction predict_scheme(const pb::SchemeParameters& scheme) {
+    std::vector<SolverEstimate> estimates = estimates_;
+    if (scheme.has_first_visit_solver_index()) {
+      const int solver_index = scheme.first_visit_solver_index();
+      if (const auto& segment = get_segment_estimates(get_max_segment_slice_count(scheme)))
+        estimates[solver_index] = (*segment)[solver_index];
+    }
+    return predict_method(problem_, scheme, estimates);
   }
 
   std::vector<int> list_chain_solvers() const {
@@ -159,14 +200,24 @@ class MethodChooser {
             make_number_parameter("max_chain_cost", is_cheaper ? kMaxCriticalPathRatio : 0)};
   }
 
-  // Lower is better.
-  std::pair<double, double> compute_rank(const pb::SchemeParameters& scheme) const {
-    return {std::max(predict_time_ratio(scheme), is_latency() ? 0 : kMaxCriticalPathRatio),
-            scheme.predicted_work_ratio()};
+  // Lower is better. Without predicted defects, the further work of shorter segments is unknown.
+  std::pair<double, double> compute_rank(const pb::SchemeParameters& scheme) {
+    double time_ratio = predict_time_ratio(scheme);
+    // The segments must also suit the solver that replaces a chain whose cost was underestimated.
+    if (scheme.max_chain_cost() > 0 && !is_latency()) {
+      pb::SchemeParameters fallback = scheme;
+      fallback.set_coarse_solver_index(scheme.fallback_solver_index());
+      time_ratio = std::max(time_ratio, predict_time_ratio(fallback));
+    }
+    const double sweep_ratio =
+        scheme.predicted_chain_ratio() + 1.0 / count_scheme_segments(problem_, scheme);
+    return {std::max(time_ratio, is_latency() ? 0 : kMaxCriticalPathRatio),
+            scheme.predicted_work_ratio() +
+                (estimates_.front().defect ? kSweepTimePrice * sweep_ratio : 0)};
   }
 
-  double predict_time_ratio(const pb::SchemeParameters& scheme) const {
-    const MethodPrediction prediction = predict_method(problem_, scheme, estimates_);
+  double predict_time_ratio(const pb::SchemeParameters& scheme) {
+    const MethodPrediction prediction = predict_scheme(scheme);
     if (!is_latency() || !scheme.has_single_sweep()) return prediction.critical_path_ratio;
     // The last segment has a gang too, and all work shares one core per slice.
     const double sequential_share =
@@ -195,7 +246,7 @@ class MethodChooser {
     Result<pb::SchemeParameters> scheme =
         read_scheme_parameters(model_, problem_, estimates_, schedule, options);
     RETURN_IF_ERROR(scheme);
-    const MethodPrediction prediction = predict_method(problem_, *scheme, estimates_);
+    const MethodPrediction prediction = predict_scheme(*scheme);
     scheme->set_predicted_work_ratio(prediction.work_ratio);
     scheme->set_predicted_chain_ratio(prediction.chain_ratio);
     if (scheme->coarse_solver_index() < 0) return scheme;
@@ -207,6 +258,7 @@ class MethodChooser {
   ModelInstance& model_;
   const pb::Problem& problem_;
   std::vector<SolverEstimate> estimates_;
+  std::map<int, Result<std::vector<SolverEstimate>>> segment_estimates_;  // By slice count.
 };
 
 }  // namespace

@@ -69,21 +69,31 @@ MethodPrediction predict_windowed(const pb::Problem& problem, const pb::SchemePa
   const double segment_count = count_scheme_segments(problem, scheme);
   const double segment_tolerance = problem.tolerance() / segment_count;
   SolverEstimate chain = estimates[scheme.coarse_solver_index()];
-  if (chain.defect && !chain.has_reduced_state && !scheme.has_first_visit_solver_index()) {
+  const bool has_segments = segment_count < problem.slice_count();
+  chain.has_reduced_state &= !has_segments;
+  if (chain.defect && !chain.has_reduced_state &&
+      (has_segments || !scheme.has_first_visit_solver_index())) {
     *chain.defect *= kPeakDefectFactor;
   }
-  double sweep_count = 1 + count_corrections(segment_tolerance, chain, kDefaultCorrectionCount);
+  const double correction_count =
+      count_corrections(segment_tolerance, chain, kDefaultCorrectionCount);
+  double sweep_count = 1 + correction_count;
+  // A segment damps most of what the first correction leaves, which saves up to one sweep.
+  if (has_segments) sweep_count -= std::clamp((correction_count - 1) / 2, 0.0, 1.0);
   double parallel_cost = sweep_count;
   if (scheme.has_first_visit_solver_index()) {
     const SolverEstimate& middle = estimates[scheme.first_visit_solver_index()];
-    sweep_count = std::max(sweep_count, 2 + count_corrections(segment_tolerance, middle, 0));
-    parallel_cost = middle.relative_cost + sweep_count - 1;
+    const double middle_count = std::max(1.0, std::round(correction_count));
+    const double fine_count = 1 + count_corrections(segment_tolerance, middle, 0);
+    sweep_count = middle_count + fine_count;
+    parallel_cost = middle_count * middle.relative_cost + fine_count;
   }
   // A window narrower than the run stalls the chain until its parallel solves have finished.
   const double window_ratio =
       scheme.max_window() < segment_count ? parallel_cost / scheme.max_window() : 0;
   return {parallel_cost + sweep_count * chain.relative_cost, chain.relative_cost,
-          std::max(chain.relative_cost, window_ratio) + parallel_cost / segment_count};
+          std::max(chain.relative_cost, window_ratio) + 1 / segment_count +
+              (parallel_cost - 1) * get_max_segment_slice_count(scheme) / problem.slice_count()};
 }
 
 MethodPrediction predict_reduced_chain(const pb::Problem& problem,

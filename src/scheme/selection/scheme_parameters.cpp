@@ -20,7 +20,7 @@ struct Defaults {
   int initial_window = 8;
   int max_window = 64;
   double upfront_budget = 0.1;
-  bool is_multilevel = false;  // Uses the model's middle solver, and reuses within the budget.
+  bool reuses_within_budget = false;
 };
 
 std::span<const PararealCoarseSolver> get_solvers(const PararealModelInfo& info) {
@@ -34,7 +34,7 @@ Defaults get_multilevel_defaults(int segment_count) {
   return {.initial_window = std::min(3 * segment_count, kMaxSliceCount),
           .max_window = kMaxSliceCount,
           .upfront_budget = 0.4,
-          .is_multilevel = true};
+          .reuses_within_budget = true};
 }
 
 // The two-level settings of the latency schedule, for a run that cannot use three levels.
@@ -94,10 +94,23 @@ void read_single_sweep_window(const pb::Problem& problem, ParameterReader& reade
   scheme.set_upfront_budget(1);
 }
 
+// The model's own middle solver is accurate enough for single slices.
+void read_middle_solver(const PararealModelInfo& info, int segment_slice_count,
+                        ParameterReader& reader, pb::SchemeParameters& scheme) {
+  std::vector<std::string> names = list_solver_names(info);
+  const auto fine_index = static_cast<int>(names.size());
+  names.emplace_back("fine");
+  const bool has_default = info.middle_solver_index > 0 && segment_slice_count == 1;
+  const int index = reader.get_choice("middle_solver",
+                                      has_default ? info.middle_solver_index : fine_index, names);
+  if (index != fine_index) scheme.set_first_visit_solver_index(index);
+}
+
 void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem& problem,
                                Method method, ParameterReader& reader,
                                pb::SchemeParameters& scheme) {
   const int segment_slice_count = read_segment_slice_count(problem, reader, 1);
+  if (method == Method::kMultilevel) read_middle_solver(info, segment_slice_count, reader, scheme);
   const int segment_count = set_segments(problem, segment_slice_count, /*opening_index=*/0, scheme);
   const Defaults defaults = get_method_defaults(method, segment_count);
   scheme.set_coarse_solver_index(reader.get_choice(
@@ -114,12 +127,20 @@ void read_iteration_parameters(const PararealModelInfo& info, const pb::Problem&
       reader.get_number("reuse_factor", method == Method::kTextbook ? 0 : 1, 0, 100) *
       problem.tolerance() / segment_count);
   scheme.set_upfront_budget(reader.get_number("upfront_budget", defaults.upfront_budget, 0, 1));
-  scheme.set_reuses_within_budget(defaults.is_multilevel);
-  if (defaults.is_multilevel && info.middle_solver_index > 0 && segment_slice_count == 1) {
-    scheme.set_first_visit_solver_index(info.middle_solver_index);
-  }
+  scheme.set_reuses_within_budget(defaults.reuses_within_budget);
   if (method == Method::kReducedChain && segment_slice_count == 1)
     read_latency_parameters(info, reader, scheme);
+}
+
+// A submission is validated before its request ID is looked up, so a stored job's table must stay
+// valid.
+ParameterList replace_removed_solver(const pb::Problem& problem, ParameterList options) {
+  for (pb::ModelParameter& option : options) {
+    if (problem.model().name() == "ocean-heat" && option.key().ends_with("_solver") &&
+        option.text() == "coarsened")
+      option.set_text(option.key() == "reduced_solver" ? "red-black" : "red-black-short");
+  }
+  return options;
 }
 
 }  // namespace
@@ -130,7 +151,8 @@ Result<pb::SchemeParameters> read_scheme_parameters(ModelInstance& model,
                                                     pb::Schedule schedule,
                                                     const ParameterList& options) {
   const PararealModelInfo& info = model.get_info();
-  ParameterReader reader("scheme", options);
+  const ParameterList current_options = replace_removed_solver(problem, options);
+  ParameterReader reader("scheme", current_options);
   const Method method = read_method(info, schedule, reader);
   pb::SchemeParameters scheme;
   scheme.set_version(kSchemeVersion);

@@ -1,6 +1,7 @@
 #include "scheme/selection/segment_layout.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace parareal {
 namespace {
@@ -11,8 +12,8 @@ constexpr int kMinSegmentCount = 32;
 constexpr int kMaxSegmentSliceCount = 16;
 // The first and last segments are shorter by this factor.
 constexpr int kTaperFactor = 4;
-// An unsplit chain covers about this many slices during one fine solve.
-constexpr int kUnsplitTaperFactor = 8;
+// An unsplit chain covers about this many slices during one fine solve on a busy cluster.
+constexpr int kUnsplitTaperFactor = 16;
 
 }  // namespace
 
@@ -33,15 +34,24 @@ int set_segments(const pb::Problem& problem, int max_slice_count, int opening_in
       !scheme.has_single_sweep() && max_slice_count <= get_default_segment_slice_count(problem);
   const int min_slice_count =
       is_latency || has_tail ? std::max(max_slice_count / kTaperFactor, 1) : max_slice_count;
+  // Each sweep starts when one more segment has accepted, which takes longer than a middle solve.
+  const bool has_head = is_latency || scheme.has_first_visit_solver_index();
   const int end_taper_factor = scheme.has_single_sweep() ? kTaperFactor : kUnsplitTaperFactor;
   for (int index = opening_index; index < problem.slice_count();) {
     const int remaining_count = problem.slice_count() - index;
-    const int tapered_count = std::min(is_latency ? index - opening_index : max_slice_count,
+    const int tapered_count = std::min(has_head ? index - opening_index : max_slice_count,
                                        remaining_count / end_taper_factor);
     index += std::min(remaining_count, std::clamp(tapered_count, min_slice_count, max_slice_count));
     scheme.add_segment_end_indexes(index);
   }
   return scheme.segment_end_indexes_size();
+}
+
+int get_max_segment_slice_count(const pb::SchemeParameters& scheme) {
+  int max_count = 1;
+  for (int begin_index = 0; const int end_index : scheme.segment_end_indexes())
+    max_count = std::max(max_count, end_index - std::exchange(begin_index, end_index));
+  return max_count;
 }
 
 int count_scheme_segments(const pb::Problem& problem, const pb::SchemeParameters& scheme) {

@@ -20,6 +20,13 @@ constexpr double kCostLimitFactor = 1.15;
 // part of the tolerance.
 constexpr double kMinDefectShare = 1e-6;
 
+bool is_worthwhile(const SweepLevel& cheaper, const SweepLevel& level, double max_defect) {
+  return level.relative_cost() - cheaper.relative_cost() >=
+         kMinSaving + kBudgetPrice * std::max(0.0, cheaper.defect() - level.defect()) / max_defect;
+}
+
+}  // namespace
+
 std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
                                     std::span<const SolverEstimate> estimates,
                                     double segment_tolerance) {
@@ -36,13 +43,6 @@ std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
   }
   return levels;
 }
-
-bool is_worthwhile(const SweepLevel& cheaper, const SweepLevel& level, double max_defect) {
-  return level.relative_cost() - cheaper.relative_cost() >=
-         kMinSaving + kBudgetPrice * std::max(0.0, cheaper.defect() - level.defect()) / max_defect;
-}
-
-}  // namespace
 
 std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
                                 double max_relative_cost) {

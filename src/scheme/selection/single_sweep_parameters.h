@@ -11,6 +11,11 @@ namespace parareal {
 
 using SweepLevel = pb::SingleSweepParameters::Level;
 
+// The model's accuracy levels or, if it has none, its middle solver or else its first.
+std::vector<SweepLevel> list_levels(const PararealModelInfo& info,
+                                    std::span<const SolverEstimate> estimates,
+                                    double segment_tolerance);
+
 // The cheapest of the `levels` within both limits. A saving must be worth the budget that it uses.
 std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_defect,
                                 double max_relative_cost = std::numeric_limits<double>::infinity());
@@ -20,8 +25,7 @@ std::optional<int> choose_level(std::span<const SweepLevel> levels, double max_d
 std::optional<int> find_cheaper_level(std::span<const SweepLevel> levels, int level_index,
                                       double max_defect);
 
-// Sets the segments, scheme.single_sweep and scheme.coarse_solver_index. The levels are those of
-// the model or, if it has none, its middle solver or else its first.
+// Sets the segments, scheme.single_sweep and scheme.coarse_solver_index.
 Result<void> set_single_sweep_parameters(ModelInstance& model, const pb::Problem& problem,
                                          int segment_slice_count, double max_work_ratio,
                                          pb::SchemeParameters& scheme);
