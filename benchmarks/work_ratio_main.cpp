@@ -75,7 +75,7 @@ void apply_scheme_options(const Options& options, pb::Problem& problem) {
   if (options.schedule == "latency") problem.set_schedule(pb::SCHEDULE_LATENCY);
   if (options.is_splitting_disabled) problem.set_is_splitting_disabled(true);
   for (const std::string& option : options.scheme_options) {
-    *problem.add_scheme_options() = parse_scheme_option(option);
+    *problem.add_scheme_options() = parse_parameter(option);
   }
 }
 

@@ -20,6 +20,7 @@ struct NightOptions {
   std::string case_name;
   std::string schedule = "throughput";
   std::vector<std::string> scheme_options;  // Each is KEY=VALUE of a job's [scheme] table.
+  std::vector<std::string> model_options;  // Likewise of its [model] table.
   std::array<int64_t, 3> grid{32, 32, 8};
   int64_t step_count = 200000;
   int slice_count = 512;

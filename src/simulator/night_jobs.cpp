@@ -18,6 +18,12 @@ constexpr std::array kStandardCases{"AN",  "DN", "ANW", "AN",  "DNW", "DN",  "AN
                                     "ANW", "DN", "AN",  "DN",  "DNW", "ANW", "AN",
                                     "DN",  "AN", "DNW", "ANW", "DN",  "AN"};
 
+void set_parameter(const pb::ModelParameter& parameter, pb::ModelSpecification& model) {
+  auto& parameters = *model.mutable_parameters();
+  const auto entry = std::ranges::find(parameters, parameter.key(), &pb::ModelParameter::key);
+  (entry == parameters.end() ? *parameters.Add() : *entry) = parameter;
+}
+
 Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
   const bool is_added = run_index == options.run_count;
   std::string case_name = is_added ? "AN" : options.case_name;
@@ -38,9 +44,11 @@ Result<pb::Job> make_night_job(const NightOptions& options, int run_index) {
   problem.set_tolerance(options.tolerance);
   problem.set_schedule(schedule == "latency" ? pb::SCHEDULE_LATENCY : pb::SCHEDULE_THROUGHPUT);
   for (const std::string& option : options.scheme_options) {
-    *problem.add_scheme_options() = parse_scheme_option(option);
+    *problem.add_scheme_options() = parse_parameter(option);
   }
   *problem.mutable_model() = make_standard_model(case_name, options.grid, model_seed);
+  for (const std::string& option : options.model_options)
+    set_parameter(parse_parameter(option), *problem.mutable_model());
   const auto model = ModelInstance::create(ocean_heat::get_model(), problem, {});
   RETURN_IF_ERROR(model);
   RETURN_IF_ERROR(complete_problem(**model, problem));

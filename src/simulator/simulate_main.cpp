@@ -102,6 +102,7 @@ void add_night_job_options(CLI::App& command, NightOptions& options) {
       ->check(CLI::IsMember({"DN", "AN", "DNW", "ANW"}));
   command.add_option("--schedule", options.schedule)->check(is_schedule);
   command.add_option("--scheme", options.scheme_options, "KEY=VALUE of the [scheme] table");
+  command.add_option("--model", options.model_options, "KEY=VALUE of the [model] table");
   command.add_option("--grid", options.grid, "NX NY NZ of the recorded runs");
   command.add_option("--steps", options.step_count);
   command.add_option("--slices", options.slice_count);

@@ -21,7 +21,7 @@ pb::ModelSpecification make_standard_model(const std::string& case_name,
   return model;
 }
 
-pb::ModelParameter parse_scheme_option(const std::string& option) {
+pb::ModelParameter parse_parameter(const std::string& option) {
   const size_t separator_index = option.find('=');
   const std::string key = option.substr(0, separator_index);
   const std::string text = option.substr(separator_index + 1);

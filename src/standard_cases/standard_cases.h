@@ -13,7 +13,7 @@ namespace parareal {
 pb::ModelSpecification make_standard_model(const std::string& case_name,
                                            std::span<const int64_t> grid, int64_t seed);
 
-// Parses KEY=VALUE, an entry of a job's [scheme] table whose text value has no quotes.
-pb::ModelParameter parse_scheme_option(const std::string& option);
+// Parses KEY=VALUE, an entry of a job's table whose text value has no quotes.
+pb::ModelParameter parse_parameter(const std::string& option);
 
 }  // namespace parareal
