@@ -71,11 +71,50 @@ arithmetic had no limit on its workers, and a tile that hung on every node was r
 On 24 real one-core machines, a member of a gang of 12 computed for 84 to 88% of the time. The tunnels took 3 to
 5%, the hypervisor up to 4%, the daemon under 1%, and 1 to 11% was idle.
 
+## Tasks in parts
+
+In the reference night at b7f26ef, Parareal runs lost 7.5% of their slot time to resizes. A slot that joined a gang of
+one waited for up to half of a 240 s task, or discarded it. We simulated four Parareal runs of 128 slices on 51 nodes,
+with the prices of that night. Sequential gangs take 0.742 h there.
+
+| Design | Attempts | Busy share | Hours |
+|---|---|---|---|
+| As at b7f26ef | 334 | 0.970 | 0.800 |
+| A running gang keeps its slots; freed ones go to a waiting gang as a block, or else to the last to end | 273 | 0.961 | 0.805 |
+| The same with 30 or 80% of the open segments running | 268; 291 | 0.963; 0.954 | 0.804; 0.806 |
+| **Fine solves in parts of 13 to 26 s** | 406 | 0.990 | **0.764** |
+| Both | 330 | 0.988 | 0.773 |
+
+We expected fewer resizes to be the cure. They are not: a gang that doubles loses about a third of a task whatever
+its size, and the tail needs those doublings. The last two rows had a 1 s heartbeat interval instead of 2 s, at which
+the first gives 0.798 h. With parts, the share of running segments no longer matters (0.725 to 0.727 h for 50 to 100%).
+
+A part is an ordinary task to the coordinator, so the data plane did not change. Its gather costs the leader about
+0.25 s, which is why a part lasts at least 150 transfers. Stopping the members on demand would avoid that, but needs
+an agreement on the step. A slice with `[output]` samples is not divided, because its sums would have to move too.
+
+A run's first parts have 16 steps, so that a slice of an hour does not hold its slots untimed. The independent
+reading found that they could make a gang shrink, since they include the opening of its links.
+
+## One run on 512 nodes
+
+Simulated AN run with the latency schedule. Each row includes the earlier ones that are in bold.
+
+| Change | Seconds |
+|---|---|
+| Parts once a run is timed | 443 |
+| **Short first parts** | 418 |
+| All open segments run, and the chain is at least as large as they | 404 |
+| That, and **a first size of one slot per 8 ms of a step** instead of 16 | 375 |
+| **The measured prices of moving tiles, where a coarse solve waits three times as long** | 446 |
+| A chain of at least a segment's size, which costs the night 0.4% | 428 |
+
+A sequential run stopped growing at 128 to 256 slots and took 29 minutes, because the sizer assumed that exchanges
+cost in proportion to the size. Their cost is nearly constant, so it now goes on while a doubling gains 25%. A quarter
+of a run then took 256 s.
+
 ## What is left
 
-- **A task cannot change its layout midway.** A slot that joins a gang of one waits for up to half of a 211 s
-  task, or discards it. Solving a task in parts of a few seconds would remove most abandoned work and waits between
-  tasks, and would balance a first task.
 - Each segment's gang learns an undeclared cost map again. Only the nodes' speeds carry over.
 - With speeds spread 2x, a simulated split run on 64 nodes takes 2.5% longer than with equal speeds. Its test
   allows 5%; the unsplit chain's allows 1%.

@@ -100,7 +100,7 @@ class Night {
                .blob_byte_cost_s =
                    options_.state_cpu_cost_ms * 1e-3 / jobs_[0].problem().state_size_bytes(),
                .gang_costs = {from_seconds(options_.exchange_ms * 1e-3), options_.wait_share,
-                              from_seconds(options_.link_ms * 1e-3)}}});
+                              from_seconds(options_.link_ms * 1e-3), options_.coarse_factor}}});
     }
   }
 

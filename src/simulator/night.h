@@ -20,7 +20,7 @@ struct NightOptions {
   std::string case_name;
   std::string schedule = "throughput";
   std::vector<std::string> scheme_options;  // Each is KEY=VALUE of a job's [scheme] table.
-  std::vector<std::string> model_options;  // Likewise of its [model] table.
+  std::vector<std::string> model_options;   // Likewise of its [model] table.
   std::array<int64_t, 3> grid{32, 32, 8};
   int64_t step_count = 200000;
   int slice_count = 512;
@@ -52,9 +52,10 @@ struct NightOptions {
   // For each state that is sent, received or written by a task.
   double state_cpu_cost_ms = 15;
   // See GangCosts. The defaults fit gangs of one-core machines (journal/gang-coordinator.md).
-  double exchange_ms = 3.5;
+  double exchange_ms = 3;
   double wait_share = 0.06;
   double link_ms = 23;
+  double coarse_factor = 3;
   // Of every model: its costliest column and slice over the cheapest, at equal total work.
   double space_cost_ratio = 1;
   double time_cost_ratio = 1;

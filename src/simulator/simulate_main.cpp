@@ -144,6 +144,7 @@ void add_night_cluster_options(CLI::App& command, NightOptions& options) {
   add_quantity("--state-cpu-ms", options.state_cpu_cost_ms, "Per state sent, received or written");
   add_quantity("--exchange-ms", options.exchange_ms, "Per step of a gang, beyond the latency");
   add_quantity("--wait-share", options.wait_share, "A gang's further waits over its computation");
+  add_quantity("--coarse-factor", options.coarse_factor, "Multiplies those two in a coarse solve");
   add_quantity("--link-ms", options.link_ms, "Per member that joins a gang from another node");
   add_quantity("--space-cost-ratio", options.space_cost_ratio, "Costliest / cheapest column");
   add_quantity("--time-cost-ratio", options.time_cost_ratio, "Costliest / cheapest slice");

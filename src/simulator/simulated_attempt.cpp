@@ -205,8 +205,9 @@ void SimulatedAttempt::plan_solve(const Command& command) {
   solve_duration_s_ = std::ranges::max(members_, {}, &Member::busy_time_s).busy_time_s;
   if (solve.layout) {
     solve_duration_s_ +=
-        costs.wait_share * solve_duration_s_ +
-        work * to_seconds(costs.exchange_duration + network.latency + network.jitter);
+        (solve.task.kind() == pb::TASK_KIND_COARSE ? costs.coarse_factor : 1) *
+        (costs.wait_share * solve_duration_s_ +
+         work * to_seconds(costs.exchange_duration + network.latency + network.jitter));
   }
   const int64_t scattered_size_bytes =
       solve.input == GangSolve::Input::kResident ? 0 : job.problem().state_size_bytes();

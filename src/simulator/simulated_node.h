@@ -51,6 +51,7 @@ struct GangCosts {
   // The share of the slowest tile's time that the members also wait, because their speeds jitter.
   double wait_share = 0;
   Duration link_duration{};  // A coordinator opens its links to other nodes one by one.
+  double coarse_factor = 1;  // Multiplies the first two for a coarse solve.
 };
 
 struct MachineProperties {

@@ -23,7 +23,7 @@ constexpr int kMaxFreeResizeCount = 4;
 // A part of a task is long enough that its gather and its call of the model cost little.
 constexpr Intervals kMinPartTime{15};
 constexpr double kMinPartStepCount = 16;
-constexpr double kMinPartTimePerTransfer = 100;
+constexpr double kMinPartTimePerTransfer = 150;
 constexpr int kSplitCheckCount = 3;
 // A task whose members keep exchanging halos is hedged only at this many times its deadline.
 constexpr int kEndlessTaskExpiryCount = 7;

@@ -9,12 +9,13 @@ namespace {
 
 // If exchanges cost in proportion to the size, a gang is fastest at a busy share of one half.
 constexpr double kFastestBusyShare = 0.5;
-constexpr double kMinBusyShare = 0.3;
 // From this share on, one task is enough to grow, and the size is quadrupled.
 constexpr double kHighBusyShare = 0.8;
 // Otherwise two are needed, since the first task of a size also opens its links.
 constexpr int kSampleTaskCount = 2;
 constexpr double kMinGain = 1.1;
+// If exchanges cost the same at every size, the doubling after one with this gain has kMinGain.
+constexpr double kPromisingGain = 1.25;
 // A task that is this much slower than the one before a resize has become more costly.
 constexpr double kCostJumpFactor = 2;
 constexpr int kFirstRetryDelayTaskCount = 16;
@@ -42,11 +43,13 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
   const bool is_efficient = sample_.busy_share >= kHighBusyShare && !has_grown_in_vain();
   if (++sample_.task_count < kSampleTaskCount && !is_efficient) return;
 
+  const double gain = compute_growth_gain();
+  if (gain >= kMinGain) min_busy_share_ = std::min(kMinBusyShare, sample_.busy_share / 2);
   if (has_grown_in_vain()) {
     shrink_to(previous_sample_.size);
-  } else if (sample_.busy_share < kMinBusyShare || (size > 1 && sample_.busy_share * size < 1)) {
+  } else if (sample_.busy_share < min_busy_share_ || (size > 1 && sample_.busy_share * size < 1)) {
     shrink_to(static_cast<int>(size * sample_.busy_share / kFastestBusyShare));
-  } else if (sample_.busy_share > kFastestBusyShare) {
+  } else if (sample_.busy_share > kFastestBusyShare || gain >= kPromisingGain) {
     const int next_size = size * (is_efficient ? 4 : 2);
     max_size_ = std::max(
         max_size_, excessive_size_ > 0 ? std::min(next_size, excessive_size_ / 2) : next_size);
@@ -54,11 +57,15 @@ void GangSizer::record_task(const GangTiming& timing, double work) {
   previous_sample_ = std::exchange(sample_, {});
 }
 
+double GangSizer::compute_growth_gain() const {
+  const bool has_grown = previous_sample_.size > 0 && 2 * sample_.size >= 3 * previous_sample_.size;
+  return has_grown ? previous_sample_.time_per_work_us / sample_.time_per_work_us : 0;
+}
+
 // Redundant cells and cache misses count as busy time, so the share alone would not show this.
 bool GangSizer::has_grown_in_vain() const {
-  const double gain = previous_sample_.time_per_work_us / sample_.time_per_work_us;
-  return 2 * sample_.size >= 3 * previous_sample_.size && gain < kMinGain &&
-         gain > 1 / kCostJumpFactor;
+  const double gain = compute_growth_gain();
+  return gain < kMinGain && gain > 1 / kCostJumpFactor;
 }
 
 void GangSizer::shrink_to(int size) {

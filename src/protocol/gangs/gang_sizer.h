@@ -29,10 +29,16 @@ class GangSizer {
     int task_count = 0;
   };
 
+  static constexpr double kMinBusyShare = 0.3;
+
+  // The speed-up over the previous sample; 0 unless the gang has grown considerably.
+  double compute_growth_gain() const;
   bool has_grown_in_vain() const;
   void shrink_to(int size);
 
   int max_size_;
+  // Below this, the gang shrinks. It is lower for a size that was measured to gain.
+  double min_busy_share_ = kMinBusyShare;
   Sample sample_;
   Sample previous_sample_;
   // A size that was too large, and the number of tasks after which it is tried again.

@@ -10,12 +10,12 @@ namespace {
 constexpr int64_t kSlotTimeUs = 1'000'000;
 
 // Each member beyond the first adds `overhead_us` to a task.
-int find_size(int64_t overhead_us) {
+int find_size(int64_t overhead_us, int64_t latency_us = 0) {
   GangSizer sizer;
   for (int task_index = 0; task_index < 20; ++task_index) {
     const int size = std::min(sizer.get_max_size(), 1000);
     GangTiming timing;
-    timing.solve_time = std::chrono::microseconds(kSlotTimeUs / size + (size - 1) * overhead_us);
+    timing.solve_time = std::chrono::microseconds(kSlotTimeUs / size + (size - 1) * overhead_us + latency_us);
     timing.members.assign(size, {1.0 / size, std::chrono::microseconds(kSlotTimeUs / size)});
     sizer.record_task(timing, /*work=*/100);
   }
@@ -26,6 +26,10 @@ TEST(GangSizerTest, FindsASizeNearTheFastest) {
   EXPECT_GE(find_size(/*overhead_us=*/0), 1000);
   EXPECT_NEAR(find_size(/*overhead_us=*/100), 100, 40);
   EXPECT_NEAR(find_size(/*overhead_us=*/40'000), 5, 3);
+}
+
+TEST(GangSizerTest, GangThatMostlyWaitsGrowsWhileThatGains) {
+  EXPECT_EQ(find_size(/*overhead_us=*/0, /*latency_us=*/6000), 512);
 }
 
 TEST(GangSizerTest, CostThatVariesInSpaceAndTimeDoesNotShrinkTheGang) {
