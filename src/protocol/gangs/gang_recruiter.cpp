@@ -222,6 +222,9 @@ void GangRecruiter::recruit_member(const std::string& node_name) {
   request.set_max_queue_delay_us(
       limit_estimate(refusal_count_ * kQueueDelayPerRefusal * solve_us).count());
   const auto handle_reply = [this, member_id](const pb::Envelope* reply) {
+    // A report may have overtaken the reply, and then the lease has its own timeout.
+    const auto member = std::ranges::find(members_, member_id, &Member::member_id);
+    if (!reply && member != members_.end() && member->state != Report::STATE_QUEUED) return;
     Report report = reply ? reply->member_report() : Report();
     report.set_member_id(member_id);
     handle_report(report);

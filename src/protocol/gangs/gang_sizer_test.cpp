@@ -15,7 +15,8 @@ int find_size(int64_t overhead_us, int64_t latency_us = 0) {
   for (int task_index = 0; task_index < 20; ++task_index) {
     const int size = std::min(sizer.get_max_size(), 1000);
     GangTiming timing;
-    timing.solve_time = std::chrono::microseconds(kSlotTimeUs / size + (size - 1) * overhead_us + latency_us);
+    timing.solve_time =
+        std::chrono::microseconds(kSlotTimeUs / size + (size - 1) * overhead_us + latency_us);
     timing.members.assign(size, {1.0 / size, std::chrono::microseconds(kSlotTimeUs / size)});
     sizer.record_task(timing, /*work=*/100);
   }
