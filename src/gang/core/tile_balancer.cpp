@@ -22,6 +22,8 @@ constexpr double kGainHorizon = 3;
 constexpr double kMinProbeTimeS = 0.02;
 // Probes go on after a change without improvement only for this gain.
 constexpr double kMinRetryGain = 0.3;
+// A solve this much longer than the previous one is less noisy, and replaces the measurements.
+constexpr double kMaxSolveTimeRatio = 4;
 constexpr double kMaxLastingLoad = 1.15;
 // Limits the growth of a tile that took almost no time.
 constexpr double kMinLoad = 0.02;
@@ -92,6 +94,12 @@ void TileBalancer::record_solve(std::span<const double> busy_times_s, double cha
   const std::vector<double> loads = compute_loads(busy_times_s);
   if (loads.empty()) return;
   Measurements& measured = measurements_;
+  const double solve_time_s = std::reduce(busy_times_s.begin(), busy_times_s.end());
+  if (solve_time_s > kMaxSolveTimeRatio * std::exchange(last_solve_time_s_, solve_time_s)) {
+    measured.solve_count = 0;
+    measured.missed_gain = noise_ = 0;
+    previous_load_ = HUGE_VAL;
+  }
   const double break_even_gain = change_time_s / (kGainHorizon * std::ranges::max(busy_times_s));
   if (++measured.solve_count == 1) {
     measured.loads = measured.last_loads = loads;

@@ -64,7 +64,8 @@ class TileBalancer {
   Measurements measurements_;
   // The mean of the largest rise of a load from one solve to the next.
   double noise_ = 0;
-  double previous_load_ = 0;  // The largest on the previous layout.
+  double last_solve_time_s_ = 0;  // Summed over the members.
+  double previous_load_ = 0;      // The largest on the previous layout.
   // After this many solves on one unbalanced layout, the earlier layouts are forgotten.
   int reset_solve_count_ = 8;
   bool is_converging_ = false;

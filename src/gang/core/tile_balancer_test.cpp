@@ -123,6 +123,16 @@ TEST(TileBalancerTest, NoiseCausesFewChanges) {
   }
 }
 
+TEST(TileBalancerTest, NoiseOfShortSolvesDoesNotHideASlowMemberInALongOne) {
+  BalancedGang gang(64, make_speeds(3));
+  const LayoutPointer layout = gang.balancer.get_layout();
+  gang.balancer.record_solve(std::vector{0.6, 0.6, 0.6}, 0);
+  gang.balancer.record_solve(std::vector{1.0, 0.6, 0.6}, 0);
+  ASSERT_EQ(gang.balancer.get_layout(), layout);
+  gang.balancer.record_solve(std::vector{10.0, 10.0, 13.0}, 0);
+  EXPECT_LT(gang.balancer.get_layout()->cost_shares[2], 0.3);
+}
+
 TEST(TileBalancerTest, KeepsALayoutWhoseChangeCostsMoreThanItGains) {
   BalancedGang gang(64, make_speeds(8, /*spread=*/1.3));
   gang.change_time_s = 10;
