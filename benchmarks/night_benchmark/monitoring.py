@@ -52,7 +52,7 @@ def select_runs(sample: Sample, night: TimedRuns) -> list[Document]:
 
 
 def evaluate_forecast(samples: list[Sample], night: TimedRuns) -> Document | None:
-    """Compares the first forecast after a quarter of the night with the end of the runs in it."""
+    """Compares the first forecast after a quarter of the night and its last arrival with its end."""
     start_ms = min(status["submitted_at_ms"] for status in night.statuses)
     for sample in samples:
         finish_times_ms = [
@@ -60,7 +60,7 @@ def evaluate_forecast(samples: list[Sample], night: TimedRuns) -> Document | Non
             for run, status in zip(select_runs(sample, night), night.statuses, strict=True)
             if (finish_ms := run.get("finished_at_ms", run.get("expected_finish_at_ms")))
         ]
-        if sample.time_s < night.duration_s / 4 or not finish_times_ms:
+        if sample.time_s < night.duration_s / 4 or len(finish_times_ms) < len(night.statuses):
             continue
         predicted_ms = max(predicted for predicted, _ in finish_times_ms) - start_ms
         actual_ms = max(actual for _, actual in finish_times_ms) - start_ms
