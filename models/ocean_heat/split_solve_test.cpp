@@ -219,6 +219,17 @@ TEST(MovingTilesTest, CostlyTilesShareMessagesAmongStepsAndHideTheirLatency) {
   EXPECT_LT(moving.modeled_time_s / 9, 1.1 * kFineStepCount);
 }
 
+// These tiles move by 4 columns, like those of a full-size run. Those of kTestGrids are too small.
+TEST(MovingTilesTest, LongLegsKeepTheMultirateSolversBitsAndCost) {
+  const Problem problem = *make_problem({.grid = {72, 66, 8}, .weather = true});
+  const Tiles tiles = {
+      {{0, 0}, {31, 40}}, {{0, 40}, {31, 72}}, {{31, 0}, {66, 37}}, {{31, 37}, {66, 72}}};
+  State start(problem.basin.grid.get_cell_count());
+  problem.write_initial_state(start);
+  for (const auto solve : {advance_chain, advance_with_short_steps})
+    check_split_solve(problem.basin, solve, start, tiles);
+}
+
 TEST_F(TwoTileTest, AbandonedSolveReturnsAndLeavesSolverUsable) {
   Integrator integrator(problem_.basin);
   const State expected = solve_fine(integrator, start_, 0, 9);

@@ -113,6 +113,29 @@ TEST(TileGangTest, OverlappingExchangesFillHalosOfAnyDepth) {
   }
 }
 
+TEST(TileGangTest, PollReportsTheHaloOnlyAfterItsLatency) {
+  PararealHalo shape{};
+  shape.depth[0] = shape.depth[1] = 1;
+  const auto poll_halo = [&](TileGang& member) -> Result<void> {
+    const PararealGang& gang = member.get_interface();
+    PaddedTile padded = make_padded_tile(6, 6, member.get_tile(), shape, false);
+    const PararealHalo halo = attach_array(shape, padded);
+    gang.start_halo_exchange(gang.host, &halo);
+    std::vector<int32_t> arrivals(4, -1);
+    for (int32_t& has_arrived : arrivals) {
+      gang.poll_halo_exchange(gang.host, &halo, &has_arrived);
+      gang.report_work(gang.host, 1);
+    }
+    EXPECT_THAT(arrivals, testing::ElementsAre(0, 0, 1, 1));
+    gang.finish_halo_exchange(gang.host, &halo);
+    EXPECT_EQ(padded.values, make_padded_tile(6, 6, member.get_tile(), shape, true).values);
+    return {};
+  };
+  const auto result = run_thread_gang(make_tiles(6, 6, 4), poll_halo,
+                                      {.step_time_s = 1, .exchange_latency_s = 1.5});
+  ASSERT_TRUE(result) << result.error().message;
+}
+
 TEST(TileGangTest, ReductionCountsEachMemberOnceInLogarithmicTime) {
   for (const auto& [member_count, round_count] :
        {std::pair(1, 0), {2, 1}, {3, 1}, {8, 1}, {9, 2}, {13, 2}, {64, 2}, {67, 3}}) {
