@@ -135,6 +135,10 @@ std::vector<std::string> SliceReplicator::list_candidates(
   }
   std::ranges::copy_if(preferred_names, std::back_inserter(names),
                        [&](const auto& name) { return membership.is_eligible(name); });
+  // Ranking a large roster is costly, and a first attempt rarely needs another node.
+  std::set<std::string_view> domains;
+  for (const std::string& name : names) domains.insert(membership.get_failure_domain(name));
+  if (domains.size() >= kRequiredCopyCount && progress_[role].failure_count == 0) return names;
 
   // With output and start state in three failure domains, a double loss costs one fine solve.
   const std::string key =
