@@ -157,11 +157,32 @@ their results are bitwise equal.
 
 `ocean_heat_benchmark 24 24 50` under callgrind executes 11.930e9 instructions before and 11.935e9 after.
 
+## Fetching only a slice's parts
+
+Every node of a run fetched all parts before its first task: 1.8 GB for three years of monthly currents at full size.
+
+| Option | Assessment |
+|---|---|
+| The model names the parts of a range of steps, and the node fetches them before the task | Not built. No slot would wait, but it needs a new model function, a table in the job that stored jobs lack, and a message to each gang member per slice. A wrong prediction fails the solve. |
+| A worker asks its node for a part when it reads it (kept) | It serves any model, solver and stored job, and gangs do not change. The slot waits for the transfer, 48 MB per record of currents. |
+
+After 30 s the worker is ended as for a full disk, and the node starts no task of that run until the part is there,
+so unreachable holders block no other run. The wait extends a plain task's `solve_timeout_s`. In a gang it counts as
+busy time, and a timeout there only repeats the task unsplit. Up to 16 record holders still store every part, so a
+cluster of at most 16 failure domains with one node each gains nothing.
+
+Copying the inputs to the holders had one timeout of 10 s for all of them, in which a link of 1 Gbit/s carries 1.25 GB.
+The timeout now applies to a window of 24 MiB.
+
+## A tie at the coast
+
+The mixed night's North Pacific job was refused at full size, for a missing value above a present one. Levitus has
+none. The grid had a row at exactly 60°N, midway between a wet and a dry row of the file, so half of a point's weight
+was valid, and the rounding of the vertical weights decided each level separately. A margin of 1e-12 makes such points
+wet. The 84 jobs with real input of seeds 702 to 722 are accepted at full size.
+
 ## Not built
 
-- **Fetching only a slice's parts.** A node still fetches every part to its disk. The model would have to name the
-  parts of a range of steps, tasks and gang attempts would pin and fetch only those and the first ones, and the
-  worker would get the files per task instead of per job. A gang's members would fetch ahead of their slice.
-- **Daily currents at full size.** Three years are 53 GB with the potential. They need that fetching, a client that
-  converts and uploads part by part, and higher limits on parts.
+- **Daily currents at full size.** Three years are 53 GB with the potential. They need a client that converts and
+  uploads part by part, higher limits on parts, and fewer than 16 copies of each.
 - **A summary for `coarsened`.** That solver still reads all currents at its first use, for the merged grid's rates.
