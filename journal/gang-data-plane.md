@@ -7,6 +7,8 @@ not stop the members, and any member may die, pause or lose one link.
 Unless stated otherwise, figures are from `gang_benchmark` at 200x200x50, one run each, on a 32-core
 virtual machine with a load of 20 to 120 from other work. Only the last section has figures from an idle host.
 
+[moving-tiles.md](moving-tiles.md) has the prices on real machines, compression, and new layouts without a scatter.
+
 ## The first design
 
 The last section replaces its heartbeats, its links per attempt and its socket pairs.

@@ -16,10 +16,13 @@ on threads. The speed-ups below are modeled from its reported work and messages,
 
 | Members | 4 | 16 | 64 | 256 | 512 |
 |---|---|---|---|---|---|
-| `fine` | 4.0 | 15.8 | 63 | 166 | 221 |
-| `imex1` | 3.9 | 15.5 | 61 | | |
-| `multirate` | 3.9 | 14.9 | 41 | | |
-| `multirate-middle` | 3.9 | 14.9 | 40 | | |
+| `fine` | 4.0 | 15.9 | 61 (63) | 140 (166) | 221 |
+| `imex1` | 3.9 | 15.7 | 60 (61) | | |
+| `multirate` | 3.7 (3.9) | 14.7 (14.9) | 42 (41) | | |
+| `multirate-middle` | 3.8 (3.9) | 14.5 (14.9) | 43 (40) | | |
+
+Values in parentheses precede [moving tiles](moving-tiles.md), whose gain is the CPU time that this model omits. They
+have replaced the rings and the staggered levels below. We did not compare them with deep halos on 256 real machines.
 
 ## The fine solver
 

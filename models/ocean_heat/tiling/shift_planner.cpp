@@ -11,7 +11,7 @@ namespace parareal::ocean_heat {
 namespace {
 
 // The largest shift over the square root of a tile's side. Longer legs need fewer messages, but
-// leave less computation to overlap them; see journal/ocean-heat-tiles.md.
+// leave less computation to overlap them; see journal/moving-tiles.md.
 constexpr double kShiftFactor = 0.75;
 // Of a leg's steps. The first two rounds share them, so that both tolerate a late message.
 constexpr double kFirstRoundFraction = 0.6;

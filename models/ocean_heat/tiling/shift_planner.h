@@ -2,7 +2,7 @@
 //
 // A moving tile needs values only from the tiles ahead of it, and those can compute most of them
 // without any message. A leg therefore takes about two rounds of messages, whatever its length, and
-// no cell is computed twice. journal/ocean-heat-tiles.md has the measurements.
+// no cell is computed twice. journal/moving-tiles.md has the measurements.
 #pragma once
 
 #include <cstdint>
