@@ -98,6 +98,41 @@ TEST(PowerLossTest, CallsToNodesThatStartLaterDoNotAwaitTheirTimeout) {
   EXPECT_LT(scenario.get_loop().get_time() - start_time, 1500ms);
 }
 
+// The parameters are the tolerance, whether solves are split, and the time between two nodes'
+// starts.
+using RestartTest = testing::TestWithParam<std::tuple<double, bool, Duration>>;
+
+// Slices retire out of order, so a log may outlive those of both its neighbours.
+TEST_P(RestartTest, RestoredSliceRecreatesNoRetiredSlice) {
+  const auto [tolerance, is_split, start_interval] = GetParam();
+  for (int accepted_count = 8; accepted_count < 32; accepted_count += 3) {
+    Scenario scenario({.node_count = 12,
+                       .problem = make_options(tolerance).problem,
+                       .max_tile_count = is_split ? 64 : 0,
+                       .seed = static_cast<uint64_t>(accepted_count)});
+    scenario.submit_job();
+    scenario.wait_until_accepted(accepted_count);
+    int repeated_count = 0;
+    scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
+      repeated_count += start.task.slice_index() < accepted_count;
+    });
+    auto& nodes = scenario.get_cluster().get_nodes();
+    for (SimulatedNode& node : nodes) node.crash(CrashKind::kPowerLoss);
+    for (SimulatedNode& node : nodes) {
+      node.start();
+      scenario.get_loop().run_for(start_interval);
+    }
+    scenario.wait_until_complete();
+    EXPECT_EQ(repeated_count, 0) << "accepted_count=" << accepted_count;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+// All nodes start within 30 s. After that, a node computes without knowing the progress.
+INSTANTIATE_TEST_SUITE_P(AllNodes, RestartTest,
+                         testing::Combine(testing::Values(0, 1e-3), testing::Bool(),
+                                          testing::Values(30ms, 1s, 2500ms)));
+
 TEST(LastingOutageTest, LostStatesAreRecomputedAfterTheWait) {
   Scenario scenario({.node_count = 7, .problem = {.step_count = 2400, .slice_count = 24}});
   scenario.submit_job();

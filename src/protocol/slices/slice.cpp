@@ -42,6 +42,7 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
       slice_index_(stored.slice_index()),
       log_(std::move(stored)),
       stored_log_size_(log_.get_size()),
+      is_dormant_(stored_log_size_ > 0),
       advance_call_(context_.runtime, [this] { advance(); }),
       predecessor_link_(context_, *run_, log_),
       successor_link_(context_, *run_, log_),
@@ -51,6 +52,7 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
 void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = context_.runtime.get_time();
   job_source_name_ = message.sender().name();
+  if (message.has_slice_push() || is_demand(message, *run_)) is_dormant_ = false;
   const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair();
   if (is_demand(message, *run_) && is_repair) {
     repair_demanded_at_ = now;
@@ -118,14 +120,12 @@ void Slice::advance() {
   if (!context_.is_ready || (run_->is_slice_retired(slice_index_) && !is_demanded())) return;
   const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
   if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
+  if (is_dormant_ && is_progress_unknown()) return run_->poll_progress(kRetryPeriod);
   if (!computation_) {
     // This node's slice machine would misread a log or message of another version.
     const std::vector<std::string>& model_ids = context_.runtime.get_config().models;
     if (std::ranges::count(model_ids, get_model_id(run_->get_problem())) == 0) return;
-    // After a restart of all nodes, nothing is known to be saved until most holders are back.
-    const bool may_be_saved = is_saved() || (run_->get_progress().saved_count() == 0 &&
-                                             context_.membership.has_just_restarted());
-    if (may_be_saved &&
+    if ((is_saved() || is_progress_unknown()) &&
         context_.membership.is_expected_to_return(run_->get_placed_name(slice_index_)))
       return;
     computation_.emplace(services_, run_, log_, advance_call_);
@@ -194,6 +194,10 @@ bool Slice::is_awaited() const {
 
 bool Slice::is_saved() const {
   return run_->is_slice_saved(slice_index_) || recorded_at_ != kDistantPast;
+}
+
+bool Slice::is_progress_unknown() const {
+  return run_->get_progress().saved_count() == 0 && context_.membership.has_just_restarted();
 }
 
 void Slice::detect_stall() {

@@ -44,6 +44,8 @@ class Slice {
   // Whether a client or the run's progress waits for this slice.
   bool is_awaited() const;
   bool is_saved() const;
+  // After a restart of all nodes, nothing is known to be saved until most holders are back.
+  bool is_progress_unknown() const;
   void detect_stall();
   void serve_blob_requests();
   void retain_blobs();
@@ -60,6 +62,9 @@ class Slice {
   const int slice_index_;
   SliceLog log_;
   int stored_log_size_;
+  // Restored from the disk, and not needed since. It may have retired, and its messages would then
+  // recreate its retired neighbours on nodes that do not know the run's progress either.
+  bool is_dormant_;
   DeferredCall advance_call_;
   // Absent until the run's definition is here.
   std::optional<SliceComputation> computation_;
