@@ -52,7 +52,7 @@ def select_runs(sample: Sample, night: TimedRuns) -> list[Document]:
 
 
 def evaluate_forecast(samples: list[Sample], night: TimedRuns) -> Document | None:
-    """Compares the first forecast after a quarter of the night and its last arrival with its end."""
+    """Checks the first forecast after both a quarter of the night and its last arrival."""
     start_ms = min(status["submitted_at_ms"] for status in night.statuses)
     for sample in samples:
         finish_times_ms = [
