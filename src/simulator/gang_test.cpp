@@ -150,6 +150,21 @@ TEST(GangTest, RunCompletesAlthoughEverySplitSolveFails) {
   }
 }
 
+TEST(GangTest, ThreeFailuresInARowCostLessThanAnUnsplitSolve) {
+  Scenario scenario(make_sequential_options());
+  int failure_count = 0;
+  scenario.get_cluster().set_split_fault_injector(
+      [&](int, const pb::Task& task, bool) -> std::optional<GangFailure> {
+        if (task.slice_index() != 5 || failure_count == 3) return std::nullopt;
+        ++failure_count;
+        return GangFailure{GangFailure::Cause::kLeader, -1, "injected"};
+      });
+  scenario.submit_job();
+  EXPECT_LT(get_duration(scenario.wait_until_complete()), time_model({}) + kSolveDuration / 4);
+  EXPECT_EQ(failure_count, 3);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // Only one pair of layouts differs: that of the second check.
 void inject_split_mismatch(Scenario& scenario, int& leader_index) {
   scenario.get_cluster().set_split_fault_injector(

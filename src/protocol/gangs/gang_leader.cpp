@@ -51,12 +51,21 @@ int GangLeader::get_end_index() const {
   return key_.is_chain() ? run_->get_problem().slice_count() : key_.end_index;
 }
 
-// It may come from an earlier leader.
+// Both counts may come from an earlier leader.
 int GangLeader::get_failure_count() const {
   return std::clamp(demand_.failure_count(), 0, kMaxFailureCount);
 }
 
+int GangLeader::get_fallback_count() const {
+  return std::clamp(demand_.fallback_count(), 0, kMaxFallbackCount);
+}
+
 bool GangLeader::is_declined(const pb::Task& task) const {
+  // A short outage also fails several attempts, and must not cost a whole unsplit solve.
+  const int fallback_count = get_fallback_count();
+  if (fallback_count > 0 && context_.runtime.has_elapsed(
+                                declined_at_, {std::ldexp(kFailureTimeout.count, fallback_count)}))
+    return false;
   return task.slice_index() >= demand_.unsplit_begin_index() &&
          task.slice_index() < demand_.unsplit_end_index();
 }
@@ -97,13 +106,14 @@ bool GangLeader::handle_member_report(const pb::Envelope& message) {
 void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& timing) {
   const double work = result.work() / run_->get_steps_per_slice();
   gang_.record_task(result, timing);
+  last_size_ = gang_.get_size();
   meter_.record_gang_task(work, timing, context_.runtime.get_time());
   const pb::Task task = *queue_.get_current_task();
   queue_.add_result(result, context_.runtime.get_time());
   demand_.clear_failure_count();
-  demand_.clear_fallback_count();
   advance_call_.request();
   if (task.omitted_step_count() > 0) return;
+  demand_.clear_fallback_count();
   next_slice_index_ = get_task_end_index(task);
   if (task.kind() == pb::TASK_KIND_COARSE) {
     double& ratio = progress_.coarse_solve_ratio;
@@ -142,13 +152,14 @@ void GangLeader::handle_failure(const GangFailure& failure) {
     decline_slices(*task, 1);
   } else if (demand_.failure_count() >= kMaxFailureCount) {
     // The job itself may kill coordinators or members, so the attempts back off exponentially.
-    const int count = std::clamp(demand_.fallback_count(), 0, kMaxFallbackCount);
+    const int count = get_fallback_count();
     demand_.set_fallback_count(count + 1);
     decline_slices(*task, 1 << count);
   }
 }
 
 void GangLeader::decline_slices(const pb::Task& task, int slice_count) {
+  declined_at_ = context_.runtime.get_time();
   demand_.set_unsplit_begin_index(task.slice_index());
   demand_.set_unsplit_end_index(task.slice_index() + slice_count);
   queue_.remove_sweeps([&](const auto& sweep) { return is_declined(sweep.task); });
@@ -245,7 +256,9 @@ Reply::State GangLeader::get_state() const {
   const Duration start_timeout = std::max(
       kUntimedDeadline,
       TaskDeadline(context_.runtime, *run_, get_recent_solve_time(*run_)).get_expiry_time());
-  if (gang_.should_hedge() || context_.runtime.get_time() - unblocked_at_ > start_timeout)
+  // After a fallback, the owner keeps its own solve until the gang has finished one.
+  if (gang_.should_hedge() || get_fallback_count() > 0 ||
+      context_.runtime.get_time() - unblocked_at_ > start_timeout)
     return Reply::STATE_LATE;
   return recruiter_.has_started_member() ? Reply::STATE_SOLVING : Reply::STATE_QUEUED;
 }
@@ -329,8 +342,11 @@ void GangLeader::update_demand() {
   demand_.set_fine_solve_us(run_->estimate_fine_solve_us());
   if (is_busy)
     demand_.set_useful_gang_size(gang_.get_max_size(latest_task_, find_unmeasured_size()));
-  demand_.set_max_gang_size(is_busy ? demand_.useful_gang_size() : 0);
   const std::vector<uint32_t> hashes = recruiter_.get_node_hashes();
+  const int growth_limit = std::max<int>(
+      hashes.size(),
+      compute_growth_limit(demand_.gang_work() * demand_.fine_solve_us(), last_size_));
+  demand_.set_max_gang_size(is_busy ? std::min(demand_.useful_gang_size(), growth_limit) : 0);
   demand_.mutable_member_node_hashes()->Assign(hashes.begin(), hashes.end());
   meter_.write_demand(demand_);
   publisher_.publish_changes();

@@ -51,6 +51,7 @@ class GangLeader {
 
   int get_end_index() const;
   int get_failure_count() const;
+  int get_fallback_count() const;
   bool is_declined(const pb::Task& task) const;
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();
@@ -79,11 +80,13 @@ class GangLeader {
   pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;
   ChainProgress progress_;
   pb::Task latest_task_;
+  int last_size_ = 0;               // Of the gang, at the latest result.
   int next_slice_index_;            // After the latest result.
   Instant busy_at_ = kDistantPast;  // When the gang last had a task to do.
   const Instant claimed_at_ = context_.runtime.get_time();
   // When the gang last had a running task, no task or no grant.
   Instant unblocked_at_ = claimed_at_;
+  Instant declined_at_ = claimed_at_;
   Instant failure_reported_at_ = kDistantPast;
 };
 

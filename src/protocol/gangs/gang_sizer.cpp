@@ -22,13 +22,25 @@ constexpr int kFirstRetryDelayTaskCount = 16;
 constexpr int kMaxRetryDelayDoublingCount = 4;
 // A tile's step of this length outweighs an exchange on a slow network.
 constexpr double kSafeTileStepUs = 8000;
-constexpr int kMaxFirstSize = 128;
+// The gang waits this long for each new member's links, on a slow network.
+constexpr double kJoinTimeUs = 100000;
+// A leader that opens over a hundred links at once can lose its heartbeats and leases.
+constexpr int kMaxFirstSize = 64;
+constexpr int kMaxAddedCount = 32;
 
 }  // namespace
 
 int choose_first_gang_size(double fine_step_us) {
   return static_cast<int>(std::clamp<double>(fine_step_us / kSafeTileStepUs,
                                              GangSizer::kUnmeasuredSize, kMaxFirstSize));
+}
+
+int compute_growth_limit(double work_us, int last_size) {
+  // In coarse steps, because each change of the limit is published.
+  constexpr int kStep = GangSizer::kUnmeasuredSize;
+  const double step_count = std::ceil(std::sqrt(std::max(0.0, work_us) / kJoinTimeUs) / kStep);
+  return std::max(kMaxFirstSize, static_cast<int>(std::min<double>(kStep * step_count,
+                                                                   last_size + kMaxAddedCount)));
 }
 
 void GangSizer::record_task(const GangTiming& timing, double work) {

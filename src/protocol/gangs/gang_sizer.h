@@ -50,4 +50,8 @@ class GangSizer {
 // The limit for a solver without a measured task. `fine_step_us` is 0 if the run has no timing.
 int choose_first_gang_size(double fine_step_us);
 
+// The size up to which a gang may grow before its next task. `work_us` is its remaining time on one
+// slot, and `last_size` its size in the last finished task.
+int compute_growth_limit(double work_us, int last_size);
+
 }  // namespace parareal

@@ -48,10 +48,17 @@ TEST(GangSizerTest, UsesOneSlotIfExchangesCostMoreThanTheyGain) {
   EXPECT_EQ(find_size(/*overhead_us=*/600'000), 1);
 }
 
+TEST(GrowthLimitTest, GangGrowsInStepsAndOnlyWithEnoughWork) {
+  EXPECT_EQ(compute_growth_limit(1e12, 0), 64);
+  EXPECT_EQ(compute_growth_limit(1e12, 64), 96);
+  EXPECT_EQ(compute_growth_limit(211e6, 64), 64);
+  EXPECT_EQ(compute_growth_limit(16 * 211e6, 192), 192);
+}
+
 TEST(FirstGangSizeTest, FollowsTheMeasuredStepTime) {
   EXPECT_EQ(choose_first_gang_size(0), 16);
-  EXPECT_EQ(choose_first_gang_size(540e3), 67);
-  EXPECT_EQ(choose_first_gang_size(1e15), 128);
+  EXPECT_EQ(choose_first_gang_size(240e3), 30);
+  EXPECT_EQ(choose_first_gang_size(1e15), 64);
 }
 
 }  // namespace
