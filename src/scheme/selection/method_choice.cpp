@@ -32,8 +32,8 @@ constexpr double kMaxMiddleSolveCost = 2;
 constexpr double kMiddleDefectMargin = 2;
 // A gang of this many slots has half the efficiency of one slot: in the fine solver, and in a
 // coarse solver, which computes less between its exchanges.
-constexpr double kFineHalfEfficiencySlotCount = 220;
-constexpr double kCoarseHalfEfficiencySlotCount = 35;
+constexpr double kFineHalfEfficiencySlotCount = 155;
+constexpr double kCoarseHalfEfficiencySlotCount = 50;
 
 std::optional<pb::SchemeReason> find_sequential_reason(const ModelInstance& model,
                                                        const pb::Problem& problem) {
