@@ -271,6 +271,34 @@ TEST(FaultyNodeTest, GangFinishesItsTasksWhileItsGrantKeepsChanging) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(FaultyNodeTest, OscillatingGrantRecruitsAtMostOncePerTick) {
+  Scenario scenario({.node_count = 2, .problem = {.tolerance = 0}, .max_tile_count = 64});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.set_model_costs(scenario.get_job().name(), {.create_duration = 20s});
+  scenario.submit_job();
+  scenario.get_loop().run_for(25s);  // The members are starting, so they are released at once.
+  SimulatedNode& leader = scenario.get_node(find_frontier_node_index(scenario));
+  const std::string name = scenario.get_node(1 - leader.get_index()).get_name();
+  int recruit_count = 0;
+  pb::Envelope notice;
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    recruit_count += envelope.has_recruit_request();
+    notice.set_protocol_version(envelope.protocol_version());
+  });
+  scenario.get_loop().run_for(1s);
+  notice.mutable_slot_demands()->set_is_release_notice(true);
+  for (int index = 0; index < 200; ++index) {
+    cluster.execute_request(leader, make_mode_request(name, index % 2 == 0 ? pb::NODE_MODE_DRAINING
+                                                                           : pb::NODE_MODE_ACTIVE));
+    // A release notice makes the leader read its grant again.
+    leader.receive_message(notice.SerializeAsString());
+    scenario.get_loop().run_for(10ms);
+  }
+  EXPECT_GT(recruit_count, 0);
+  EXPECT_LE(recruit_count, 10);
+}
+
 // No run has timed a solve, so each hung task costs the stall timeout of 8 minutes.
 TEST(FaultyNodeTest, HungNodeDoesNotStealTheSolveOfASliceThatItDeclined) {
   Scenario scenario(

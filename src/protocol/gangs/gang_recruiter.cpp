@@ -147,6 +147,10 @@ void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_
     const bool is_hedge =
         missing_count > 0 && !member.is_reclaimed && is_usable(member.node_name, size);
     missing_count -= is_hedge;
+    // The grant depends on the members, so it may rise again at once. On the leader's own node,
+    // recruiting and releasing would then alternate within one event.
+    if (!is_hedge && !runtime.has_elapsed(member.state_changed_at, kTickPeriod))
+      exhausted_at_ = runtime.get_time();
     return !is_hedge;
   });
 
