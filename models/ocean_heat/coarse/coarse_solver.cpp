@@ -40,7 +40,9 @@ CoarseSolverSet make_coarse_solvers(Integrator& integrator, double tolerance_k,
   add_multirate_solver(get_chain_settings(basin));
   solvers.push_back(std::make_unique<ImexSolver>(integrator));
   solvers.push_back(std::make_unique<RedBlackSolver>(
-      basin, RedBlackSolver::choose_short_settings(integrator.get_level_rates().front())));
+      basin, RedBlackSolver::choose_short_settings(
+                 integrator.get_level_rates().front(),
+                 basin.mixing.has_convection() ? basin.step_duration_s : 0)));
   solvers.push_back(std::make_unique<RedBlackSolver>(basin));
   const int relaxation_index = add_multirate_solver(get_relaxation_settings(basin));
   const int middle_index = add_multirate_solver(get_middle_settings(basin, tolerance_k));

@@ -174,11 +174,15 @@ class ColumnSolver {
 }  // namespace
 
 // Diffusion that mixes neighbouring cells within one step removes the errors that a merged grid
-// cannot represent. From the same rate on, it forces the full grid to repeat its updates.
-RedBlackSolver::Settings RedBlackSolver::choose_short_settings(
-    const HorizontalRates& surface_rates) {
+// cannot represent. From the same rate on, it forces the full grid to repeat its updates. Under
+// convection, a merged step of days converges so slowly that the full grid is worth a second
+// update.
+RedBlackSolver::Settings RedBlackSolver::choose_short_settings(const HorizontalRates& surface_rates,
+                                                               double convection_step_s) {
   constexpr int64_t kFullGridStepCount = 16;
-  const bool merges_cells = kFullGridStepCount * surface_rates.diffusion >= 1;
+  const bool has_long_steps = kFullGridStepCount * convection_step_s > kDayDurationS;
+  const bool merges_cells =
+      kFullGridStepCount * surface_rates.diffusion >= (has_long_steps ? 2 * kMaxCourantNumber : 1);
   return {"red-black-short", merges_cells,
           merges_cells ? kFullGridStepCount / 2 : kFullGridStepCount};
 }

@@ -30,8 +30,10 @@ class RedBlackSolver final : public MergedGridSolver {
 
   // For the reduced chain: about 1.2 updates per merged cell for 400 steps of the default basin.
   static constexpr Settings kCheapestSettings = {"red-black", true, 512};
-  // For the chain of the multilevel method.
-  static Settings choose_short_settings(const HorizontalRates& surface_rates);
+  // For the chain of the multilevel method. `convection_step_s` is the fine step, or 0 without
+  // convection.
+  static Settings choose_short_settings(const HorizontalRates& surface_rates,
+                                        double convection_step_s = 0);
 
   explicit RedBlackSolver(const Basin& fine_basin, const Settings& settings = kCheapestSettings)
       : MergedGridSolver(fine_basin),

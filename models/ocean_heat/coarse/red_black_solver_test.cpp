@@ -74,6 +74,17 @@ TEST(RedBlackSolverTest, EachCostlierVariantTransportsPerturbationsBetter) {
   EXPECT_LT(full_error, merged_error / 10);
 }
 
+TEST(RedBlackSolverTest, LongConvectiveStepsMergeCellsOnlyUnderStrongerDiffusion) {
+  const auto merges_cells = [](double diffusion_rate, double convection_step_s) {
+    HorizontalRates rates{};
+    rates.diffusion = diffusion_rate;
+    return RedBlackSolver::choose_short_settings(rates, convection_step_s).merges_cells;
+  };
+  EXPECT_TRUE(merges_cells(0.1, 600));
+  EXPECT_FALSE(merges_cells(0.1, 50000));
+  EXPECT_TRUE(merges_cells(0.4, 50000));
+}
+
 // The largest error after 391 steps of half a day, from a state that has settled.
 double measure_long_step_error_k(bool has_weather) {
   constexpr int64_t kStepCount = 391;
