@@ -42,6 +42,18 @@ time of all node processes over that of the fine kernel, from `perf record`, for
 
 The worst single pair, in float64, differs by 14%.
 
+Wall times on 10 reserved cores of that host, with the default tolerance, 4 nodes and alternating runs:
+
+| Run | Rounds | Without means, s | Whole grid, float64 | 0 to 700 m, float32 |
+|---|---|---|---|---|
+| Small, 64 slices | 7 | 2.0 | +3% | +1% |
+| Full size, 24 slices of 390 steps, W = 1.10 | 6 | 12.9 | -2% | -5% |
+| Full size, 8 such slices on one gang | 12 | 6.4 | +11% ± 4% | +11% ± 5% |
+
+The first two rows compare medians, and the last gives the mean ratio of pairs and its standard error. So short a run
+is at the target or slightly above it. A profile spreads that cost over hashing and sending the second blob, layout
+conversions, and planning the tiles' moves for each call.
+
 **A wrong guess.** `ocean-heat` converts its layout in every `advance_fine`, and a slice now takes 3.7 calls instead
 of one. A model callback for samples looked necessary. In a serial profile, all conversions take 2.8% and the sums
 0.7%, against the kernel's 88%, so the interface stays. The rest is hashing, encrypting and copying the second blob.
