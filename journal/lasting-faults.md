@@ -151,7 +151,7 @@ now spread as rumors, and reach over 99% of 512 nodes within six.
 Of 40,000 further seeds at f097313, two fail liveness: 9014512 and 9022225. In both, the first fine solve hangs
 on one node, and no other task has timed the run. Every defence but the 15-minute stall timeout scales with a
 measured solve time, and in 9022225 that timeout moves the slice onto the hung node. Seed 7200190 is the same
-gap in the replay of an ended run. None is fixed.
+gap in the replay of an ended run. The deadline of 60 s before any timing, below, closed that gap.
 
 ## With the slot ledger and the deadline
 
@@ -163,5 +163,81 @@ All figures are simulated, with segments.
   --faulty-node-share 0.01`, seeds 0 to 3 took 2.1, 1.6, 1.9 and 2.1% longer.
 - Of 30,000 new seeds, six found two livelocks. In five, a grant changed every second and restarted a task that had just
   begun. In one, a task could not return from a hung node to its owner. 567c61b fixes both, and 30,000 further seeds found
-  no stuck run. Two seeds fail other checks. In one, a node hears a single peer that is not its neighbour, and never learns
-  of a deletion. In seed 30908412 of 567c61b, 5 of 14 seed nodes are left, and they refuse `cluster remove`.
+  no stuck run. Two failed other checks; they are the first two below.
+
+## Further seeds
+
+- **A node that reached one non-neighbour stayed dead**, since only neighbours contacted dead nodes. Each heartbeat now also
+  visits the next member of the roster. A random dead member was rejected untried: all nodes would contact a single one.
+- **Seed 30908412:** nine of 14 seeds were added to the configuration later and destroyed before they joined, so the other five
+  refused every client. The majority guards only against a second founding, so a node now stores the count with which it joined.
+- **Two of 80,000 new seeds never ended an event** (40066698 and 40071409). A leader recruited and released a member on its own
+  node in turn; the probable cause is that a grant depends on the members held. It now waits a tick after such a release. The
+  grant itself can still oscillate.
+
+## Status against the processors
+
+`StatusTest` compares the status with the simulated processors, for three methods, split and unsplit. It found four defects:
+
+| Case | Cause |
+|---|---|
+| A split run that waits for slots is stalled | Its hedge was pushed and refused each second, and always sampled in between |
+| No stall while workers cannot start anywhere | The slice left each node after 6 s, with its timer |
+| No stall while every fsync fails | Each moment in a queue reset the timer; it now pauses it |
+| The same with a gang | Recomputing one slice for ever counted as progress |
+
+With real processes, 160 of 160 samples behind an urgent gang said "queued", and a solve that hung on every node was stalled
+after 61 s, or 88 s on a gang.
+
+## What a power loss waited for
+
+It was not the torn states: killing the nodes without tearing anything cost as much. The traces showed three causes.
+
+1. Calls to a node that started a moment later waited for their 3 s timeout. They now end at the callee's new boot ID.
+2. A saved slice's log could be a second older than its output, so the slice was solved again. It is now written first.
+3. A restored slice's messages recreated its retired neighbours, and a gang swept on from there beside the frontier. Withholding
+   only its pushes left the same replay through its predecessor, so it is now dormant until it is needed or the progress is known.
+
+Seconds for 48 slices on 12 processes that all stop after slice 8, with every unsaved state torn; three or four runs each:
+
+| Job | No fault | Before | With 1 and 2 | With 3 too |
+|---|---|---|---|---|
+| Unsplit, 1 s solves | 9.6 to 10.3 | 11.4 to 11.8 | 10.6 to 11.1 | not run |
+| Unsplit, 4 s solves | 36.3 to 38.5 | 37.2 to 43.2 | 36.7 to 37.4 | not run |
+| A gang, 1 s solves | 6 to 9, twice 12 and 20 | 13 to 17 | 14 to 28 | 8.6 to 9.1 |
+
+The last figure is of the version that withheld only pushes. The rest is the restart (0.4 to 0.6 s), the gang's start and its split
+check. That gang exchanges halos every 0.4 ms, so the host's load decides its time. At a load of 40 or more, the final version took
+1.0 to 1.5 times as long as the next run without the fault, and the old one 1.4 to 2.1 times.
+
+Two wider rules failed the test that a computation finishes without a majority: waiting whenever no slice is known to be saved,
+and waiting until most nodes are back. If nodes start more than 30 s apart, saved slices can therefore still be solved again.
+
+## The original cases, again
+
+Real processes, one run each unless stated:
+
+| Case | At first | Now |
+|---|---|---|
+| One broken link, seven kinds | stalls | 4 to 12 s; 5 s without |
+| One node of six short of memory | every run fails | 6 of 6 complete |
+| 10 of 40 machines lost | 4 or 5 of 40 runs unavailable | 40 complete in 11 s |
+| Two of 12 machines lost in four domains | request IDs blocked | 0 of 200 |
+| A new run during the repair of 160 others | 7 times its time | 2.6 s; 2.8 s afterwards |
+| Four of 12 nodes lost during a run, four runs each | minutes | 18 to 25 s more with 80 old runs, 19 to 25 s with none; no slice took over 8 s |
+
+`benchmarks/execution` has the rows of a gang of eight. Its proxies first leaked: the nodes' stored rosters had direct addresses.
+
+| Seconds | Killed | 10 kB/s | Only sends | One peer |
+|---|---|---|---|---|
+| A member | 78 | 85 | 85 | 85 |
+| The leader | 87 | 89 | 87 | 97 |
+
+With 9 of 12 nodes paused or killed for 30 s, 0 to 2 of about 133 saved slices were solved again in six runs. The survivors cannot
+learn that a slice was saved just before the outage.
+
+## Planted bugs
+
+3,000 seeds no longer found the read without write-back, and the scenario of the lost input requests no longer reached its fault.
+Both have new scripted tests. Accepting before a slice's segment states is an equivalent mutation, and is not listed: every push
+carries those states with the accepted message.
