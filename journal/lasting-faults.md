@@ -241,3 +241,16 @@ learn that a slice was saved just before the outage.
 3,000 seeds no longer found the read without write-back, and the scenario of the lost input requests no longer reached its fault.
 Both have new scripted tests. Accepting before a slice's segment states is an equivalent mutation, and is not listed: every push
 carries those states with the accepted message.
+
+## 512 nodes
+
+Simulated: `night --heartbeat-s 10 --seed S`, and with `--broken-link-share 0.01 --faulty-node-share 0.01`.
+
+| Seed | No faults | Faults | Longer |
+|---|---|---|---|
+| 101 | 2.788 h | 2.896 h | 3.9% |
+| 102 | 2.790 h | 2.842 h | 1.9% |
+| 103 | 2.788 h | 2.891 h | 3.7% |
+
+The sick nodes' slots are 1% of that. In seed 101, 36 runs had ended at 2.5%, and gangs then still failed on broken
+links. Each such failure takes 60 s to detect here, and 6 s by default.
