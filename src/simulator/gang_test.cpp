@@ -165,6 +165,25 @@ TEST(GangTest, ThreeFailuresInARowCostLessThanAnUnsplitSolve) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// With its split check, the first task of a gang of 2 takes longer than an unsplit solve.
+TEST(GangTest, GangResumesAfterAFallbackAlthoughItsFirstTaskIsSlow) {
+  ScenarioOptions options = make_sequential_options();
+  options.max_tile_count = 2;
+  Scenario scenario(options);
+  int failure_count = 0;
+  scenario.get_cluster().set_split_fault_injector(
+      [&](int, const pb::Task&, bool) -> std::optional<GangFailure> {
+        if (failure_count == 3) return std::nullopt;
+        ++failure_count;
+        return GangFailure{GangFailure::Cause::kLeader, -1, "injected"};
+      });
+  scenario.submit_job();
+  EXPECT_LT(to_seconds(get_duration(scenario.wait_until_complete())),
+            0.75 * kSliceCount * to_seconds(kSolveDuration));
+  EXPECT_EQ(failure_count, 3);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // Only one pair of layouts differs: that of the second check.
 void inject_split_mismatch(Scenario& scenario, int& leader_index) {
   scenario.get_cluster().set_split_fault_injector(

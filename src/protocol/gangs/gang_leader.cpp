@@ -256,8 +256,11 @@ Reply::State GangLeader::get_state() const {
   const Duration start_timeout = std::max(
       kUntimedDeadline,
       TaskDeadline(context_.runtime, *run_, get_recent_solve_time(*run_)).get_expiry_time());
-  // After a fallback, the owner keeps its own solve until the gang has finished one.
-  if (gang_.should_hedge() || get_fallback_count() > 0 ||
+  // The owner of a declined slice keeps its own solve. Later owners get none, because each could
+  // overtake the gang's first task, which includes its start and its split check.
+  const bool is_retry =
+      get_fallback_count() > 0 && latest_task_.slice_index() < demand_.unsplit_end_index();
+  if (gang_.should_hedge() || is_retry ||
       context_.runtime.get_time() - unblocked_at_ > start_timeout)
     return Reply::STATE_LATE;
   return recruiter_.has_started_member() ? Reply::STATE_SOLVING : Reply::STATE_QUEUED;
