@@ -46,7 +46,7 @@ second, but that night took 0.739 h instead of 0.726 h, with 19 more suspicions.
 
 ## 512 processes on 10 cores
 
-`benchmarks/night --night mixed --kill-fraction 0.01` in `sleep` mode, one run each. The runs of the last row all
+`benchmarks/night --night mixed --kill-fraction 0.01` in `sleep` mode, one run each. The runs of the fourth row all
 chose sequential gangs, because they are short.
 
 | Heartbeat | Grid, steps, slices, step cost | Result |
@@ -55,8 +55,9 @@ chose sequential gangs, because they are short.
 | 2 s | 48x48x8, 6,400, 32, 0.3 s | All cores busy; stopped at 1,275 of 1,280 slices after about 400 s |
 | 2 s | 64x64x4, 2,400, 16, 0.8 s | Collapsed: nothing saved in 150 s, and hundreds of nodes reported bad links |
 | 4 s | 48x48x4, 9,600, 32, 0.25 s | 1.35 x the floor; 40 of 40 checked; no stall, and only the killed nodes blamed |
+| 4 s | 48x48x4, 6,400, 32, 0.2 s, forced to `single-sweep` with `max_work_ratio=2` | Likewise, but 3.3 x the floor at W = 1.71, with all cores busy for half of the time |
 
-In the last row a daemon used 0.63% of a core, transfers included, at 14.6 messages per second.
+In the last two, a daemon used 0.63 and 0.97% of a core, transfers included, at 14.6 and 19.5 messages per second.
 
 In both failures, 60% of the daemons' time went to TLS handshakes with P-384, which this host's OpenSSL configuration
 prefers. Overload makes probes fail, and relay searches and fast bulk probes then open further connections. That
