@@ -43,6 +43,9 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [execution](execution.md) | When does work move, and who gets which slots? |
 | [gang-data-plane](gang-data-plane.md) | How do a gang's tiles and halos travel, and how are its tiles balanced? |
 | [gang-coordinator](gang-coordinator.md) | What does a gang's coordinator check, and how is it simulated? |
+| [moving-tiles](moving-tiles.md) | Where does a gang's time go on one-core machines, and how do steps share messages? |
+| [protocol-cost](protocol-cost.md) | What does the protocol cost on 512 nodes? |
+| [one-run](one-run.md) | What limits one run on 512 real machines? |
 
 ## Interfaces
 
@@ -55,6 +58,7 @@ figures are those of the time; [docs/](../docs/) describes today's product.
 | [dated-forcing](dated-forcing.md) | How do dated currents and open boundaries fit the kernels and the proof? |
 | [in-cluster-output](in-cluster-output.md) | How are time means computed without a second solve? |
 | [ensembles](ensembles.md) | Where are the members of an ensemble expanded and perturbed? |
+| [study-timings](study-timings.md) | How long do a study's steps take through each client? |
 | [own-models](own-models.md) | How do models get several variables, and run in Python? |
 | [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |

@@ -117,3 +117,16 @@ the accounting. The seed differs from that above, so this is no like-for-like co
 One AN run alone took 712 s against a floor of 422 s. Its chain stayed only one or two segments ahead, and ended after
 673 s. Late in the run, a coarse task of four slices took 18 s on 14 slots, which is 0.3 of its fine solves' slot time.
 Waits between tasks took 8.4% of the slot time, and waits in exchanges 8.0%.
+
+## The reference night at 4da02e0
+
+With [tasks in parts](execution.md#tasks-in-parts) and [moving tiles](moving-tiles.md), three new seeds took 2.82, 2.73 and
+2.74 h. The first took 2.72 h with `--sequential`, although that cluster lost a machine, so the default is 3.8% slower.
+Its full-night estimate from saved slices is 3.02 h, which **misses** 3.0 h. From counted work it is 2.80 h.
+
+**Part of the gain over 3.19 h is not the product's.** The tunnels of a mesh of up to 256 machines send two packets per
+second to every peer, and b7f26ef's clusters shared a mesh of 197. These four shared one of 773, in which only recent peers
+cost anything. Task overhead fell from 12.3 to 7.5%, and we did not separate the two causes. The seeds differ too.
+Abandoned work and waits between tasks, which parts address, fell from 5.2% with three Parareal runs to 1.6% with two.
+
+The urgent run, and the loss of a machine under one run on 64 (728 s against 712), were last measured at b7f26ef.
