@@ -30,7 +30,8 @@ night without them.
   kills a responsive task once, so a second retry needs a standstill. We did not build the alternative.
 - **One coordinator still gathers a gang's tiles, and one leader renews its leases.** With a gang per segment,
   gangs are smaller and each has its own. A sequential run on hundreds of slots keeps the bottleneck.
-- Repairs and self-tests state no request. They use idle slots or reclaim one.
+- Repairs and self-tests state no request. They use idle slots, which is what a request below every priority would be
+  granted, or reclaim one if a client or a run waits.
 
 ## Dividing a run's slots
 

@@ -100,7 +100,7 @@ All five passed `verify --serial`.
 ## The reference night at b7f26ef
 
 With the [slot ledger](execution.md) and [segments](segments.md), seed 2401 took 2,874 s (3.19 h), and 2,652 s with
-`--sequential`. Both ran at the same time as a third cluster of 64 machines. [Performance](../docs/performance.md) has
+`--sequential`. Both ran at the same time as a third cluster of 64 machines. docs/performance.md at aac231d has
 the accounting. The seed differs from that above, so this is no like-for-like comparison with a42b4bd.
 
 - **The tail is gone:** 0.5% of the slot time was idle, and the runs ended within 50 s of each other.
@@ -129,4 +129,5 @@ second to every peer, and b7f26ef's clusters shared a mesh of 197. These four sh
 cost anything. Task overhead fell from 12.3 to 7.5%, and we did not separate the two causes. The seeds differ too.
 Abandoned work and waits between tasks, which parts address, fell from 5.2% with three Parareal runs to 1.6% with two.
 
-The urgent run, and the loss of a machine under one run on 64 (728 s against 712), were last measured at b7f26ef.
+Two figures were last measured at b7f26ef. With `--seed 2402 --steps 7800 --slices 20 --urgent`, an urgent run took 1.09
+times its idle time, and 1.13 times if a machine was destroyed. One run on 64 machines took 728 s instead of 712 s if one was.
