@@ -51,50 +51,105 @@ within 0.05, but up to three times too low for convection in real input. A count
 solver during the first sweep.
 
 **Wrong guess: that shorter vertical steps cure the last class.** With 8 and 4 fine steps instead of 16, P was 0.24
-and 0.34 for 702/24, and 0.56 and 0.66 for 707/24. With 8 steps and 128 segments it was 0.21 and 0.50. These jobs
-still end their nights.
+and 0.34 for 702/24, and 0.56 and 0.66 for 707/24. With 8 steps and 128 segments it was 0.21 and 0.50.
 
-| Tuning night, before the last segments were shortened | 701 | 702 | 706 | 707 |
-|---|---|---|---|---|
-| Mean W; largest P | 1.99; 0.21 | 2.17; 0.26 | 2.30; 0.31 | 2.26; 0.27 |
+| Mixed night, counted at first | 701 | 702 | 706 | 707 | 801 | 802 | 803 | 804 | 805 |
+|---|---|---|---|---|---|---|---|---|---|
+| Mean W | 1.99 | 2.17 | 2.30 | 2.26 | 2.10 | 2.12 | 2.09 | 1.92 | 2.31 |
+| Largest P | 0.21 | 0.26 | 0.31 | 0.27 | 0.19 | 0.21 | 0.18 | 0.17 | 0.45 |
 
-In those runs, the middle solver on single slices also competed where it does not save the second fine solve. It
-reached W = 10.7, and no longer competes there. On 200x200x50, job 701/2 has W = 2.21 and
-P = 0.14. The rule uses no measured defect, and its solvers' predicted defects are rough fits.
+### Steps of many days
 
-## Nights on other seeds
+**Wrong guess: that job 805/2 had too long segments.** Its `dt_s` is 86,600, and a step of 16 days took one sample of
+the weather and of the daily heat flux. A *balanced* step keeps the vertical tendency in the horizontal updates.
 
-| Mixed night, counted | 801 | 802 | 803 | 804 | 805 |
+| W / P of `red-black-short`, segments of 16 | 805/2 | 702/24 | 801/13 | 707/24 | 801/9, `dt_s` 691 |
 |---|---|---|---|---|---|
-| Mean W; largest P | 2.10; 0.19 | 2.12; 0.21 | 2.09; 0.18 | 1.92; 0.17 | 2.31; 0.45 |
-| Lower bound, h | 5.7 | 6.3 | 5.4 | 5.2 | 13.6 |
+| One sample | 8.0 / 0.45 | | | | 3.2 / 0.16 |
+| The mean forcing | 4.1 / 0.24 | 6.2 / 0.30 | 3.8 / 0.18 | 9.5 / 0.54 | 3.2 / 0.16 |
+| And balanced | 3.5 / 0.19 | 5.0 / 0.25 | 3.3 / 0.17 | 9.4 / 0.54 | 3.7 / 0.19 |
+| And segments of 8 | 4.2 / 0.14 | 6.7 / 0.20 | | | |
 
-Job 805/2, a North Atlantic with convection and `dt_s` 86,600, has W = 8.0 against a predicted 4.8, so its segments
-are too long. With `segment_slices = 8` it has W = 10.8 and P = 0.37. The rule was not refitted to it.
+The balance also cost 0.6 in W at a step of 1.4 days, so it starts at a week. 707/24 gets `multirate`, and P = 0.26.
 
-Measured once each with `benchmarks/night --grid 32x32x10 --no-splitting --no-zero-tolerance`: 512 processes on 32
-cores, at 5 ms per step in `sleep` mode. Every run passed the check against the serial solve.
+Of five new nights, **814 was stopped after 700 s, or about 20 h.** Its job 13 had convection and a merged step of 4.7
+days: W = 9.9 and P = 0.83, against 4.3 and 0.15 on the full grid. Such jobs now merge only under four times the diffusion.
+That raised P of jobs 812/2, 813/13 and 815/13 from at most 0.13 to 0.19, 0.18 and 0.22. Nights 901 to 920 have 19 jobs
+with real input, convection, `dt_s` above 10,000 and at most 1e-3 K. Their P is 0.11 to 0.27, with a median of 0.16.
 
-| Night | Host | Hours | W | Task overhead, of the slot time |
-|---|---|---|---|---|
-| Mixed 801, with 6 nodes killed | Otherwise idle | 8.12 | 2.10 | 7.3% |
-| Mixed 801; 802 | Shared, at a load above 120 | 11.03; 11.04 | 2.10; 2.12 | 16.0%; 13.5% |
-| Standard 801 | Otherwise idle | 4.96 | 1.26 | 1.7% |
-| Plug-in 801, whose coarse solver allows 15 h | Shared | 18.35 | 2.19 | 2.3% |
+### The standard night
 
-The standard night is slower than the 3.45 h measured earlier, and its second last run ended at 4.1 h. The cause is
-not known: the former scheme was not run on that host, and the simulator gives 3.39 h against the former scheme's
-3.44 h, for 10 runs on 128 nodes. One such night uses about 20 cores; two at once made the clusters unreachable.
+It took 4.96 h on 512 processes and 4.07 h when repeated, against 3.68 h on 256 and 3.43 h on 128 at 25 ms per step.
 
-The earlier 3.45 h came from another command: `benchmarks/night --runs 10 --step-cost-us 25000 --heartbeat-interval-ms 2000
---no-splitting`. With segments, at 9cbc3ef, it gives 3.43 and 3.44 h for seeds 1 and 801, with W = 1.23 and 15 to 16% of
-the slot time idle. The loss on 512 processes at 5 ms per step remains unexplained.
+- DNW's `multirate` chain is at its stability limit, and alone takes 3.2 h. It has no slack for the delays of a host
+  that the daemons fill to 80%.
+- Gangs of one slot formed and dissolved along the chains, because each node applied its own transfer estimate. They
+  discarded 2.8% of the slot time.
+- The last run queued for 16% of its critical path. Solves inside a segment outranked the middle solves that a chain awaited.
+
+| W / P on 32x32x10 | DNW | DN |
+|---|---|---|
+| `multirate`: with `multirate-middle` on single slices; alone on segments of 16 | 1.58 / 0.113 | 1.10 / 0.107 |
+| Accuracy level 8 alone, on segments | 1.21 / 0.22 | 1.16 / 0.17 |
+| `red-black-short` and `multirate-middle`, on single slices | 3.63 / 0.047 | |
+| `red-black-short` alone, on segments | 2.64 / 0.12 | |
+| `red-black-short` and two solves of level 7, on segments | 1.45 / 0.051 | 1.31 / 0.064 |
+
+One sweep reduced the change of a start state 70 to 2,000 times, depending on the job, so each segment decides from its
+measured changes when to turn from the middle solver to the fine one.
+
+| Change, cumulative; 512 processes | Night, h |
+|---|---|
+| Middle solves on segments, shorter last segments and priorities by later sweeps; a chain keeps its gang of one | 3.53 |
+| No such gang, which had stalled AN's first slices for 6 s each time | 3.41 |
+| A gang only for solves under one delegation; unused budget spares a lone segment its further middle solve | 3.30 |
+
+The first row's changes were not measured apart. The goal of 3.0 h is missed: W = 1.22 takes 2.85 h, the cluster fills
+only after a fifth of the night, and DN's chain takes 2.95 h.
+
+### Nights
+
+Measured once each with `benchmarks/night --night NIGHT --seed SEED --grid 32x32x10 --no-splitting --no-zero-tolerance`:
+512 processes on 32 idle cores, at 5 ms per step in `sleep` mode. Every run passed the check against the serial solve.
+
+| Night | Commit | Hours | W |
+|---|---|---|---|
+| Mixed 811, 812, 813, 815, before the change for 814 | 473b526 | 5.92, 6.15, 6.15, 6.37 | 1.95, 1.94, 2.05, 1.96 |
+| Mixed 811, with 6 nodes killed | 473b526 | 5.88 | 1.95 |
+| Mixed 816; 814, which is now a tuning night | 388522b | 6.85; 5.57 | 2.03; 1.93 |
+| Standard 801, a tuning night | 388522b | 3.29 | 1.22 |
+| Plug-in 801, whose coarse solver allows 15 h | 388522b | 16.66 | 2.22 |
+
+### What remains
+
+- **The first choice of solvers and segments still rests on fitted defects.** Only the number of middle solves and the
+  change to the fallback solver use measurements. That change can be wrong: 706/13 has W = 8.9 and P = 0.37 with it, and
+  3.6 and 0.30 without.
+- **Real input makes the middle solver much costlier than predicted.** On 200x200x50, 805/2 has W = 3.61 against a
+  predicted 2.11, and P = 0.145. 707/24 has 5.12 against 2.31, and P = 0.10; without a middle solver, 4.03 and 0.19. A lost
+  middle solve can then cost more than two fine solves.
+
+## Against XBraid
+
+XBraid 3.1.0 (2b7a348) ran as [before](benchmarks.md#xbraid), in one process with a virtual clock for each rank, so its times
+are computed. It got our solvers and segment lengths, in blocks of one interval per rank, and for each job the best of two
+levels and of three with FMG and one or two V-cycles. Its 512 ranks are divided so that the runs end together. Communication,
+repeated solves and the last correction are free. The standard night uses one run of each case.
+
+| Night | XBraid: hours, W | Ranks per run | Its largest error at a block's end, of the tolerance | Ours, measured | Ratio |
+|---|---|---|---|---|---|
+| Standard 801 | 5.09, 1.32 | 11 to 17 | 1% | 3.29 | 1.55 |
+| Mixed 811 | 10.6, 2.03 | 4 to 99 | 8% | 5.92 | 1.79 |
+
+The goal of 2 is missed. The new solvers and intervals also shorten XBraid's night, which was 6.5 h on 32x32x8, and
+[overlap alone gains at most twice the utilization](middle-level-skipping.md#why-the-ratio-stays-near-2), here 87% and 77%.
 
 ## Deletions
 
 | Candidate | Outcome |
 |---|---|
-| `coarsened` | Deleted; cd7f66f is its last commit. `red-black-short` takes its role. |
-| `reduced-chain`, `red-black` | Kept: one unsplit run takes P = 0.008, against at least 0.07 on segments. |
-| `imex1` | Kept: the rule chose it for 7 of 160 jobs. |
+| `coarsened` | Deleted; cd7f66f is its last commit. Its name selects `red-black-short`, so that a stored request can be repeated. |
+| The middle solver on single slices, as a candidate from 128 slices on | Deleted; aac231d has it. |
+| `reduced-chain`, `red-black` | Kept: AN alone takes 21.5 minutes on 200x200x50, or P = 0.012, against at least 0.04 on segments. |
+| `imex1`, `windowed` | Kept: the rule chose them for 11 and 5 of the 80 jobs of nights 805 and 811. |
 | `textbook` | Kept as three lines: without the name, repeating a stored request is refused. |
