@@ -12,7 +12,7 @@ InputStore::InputStore(const pb::Problem& problem, InputReader reader)
   for (int index = 0; const pb::ModelInput& input : problem.model().inputs()) {
     int64_t value_count = 1;
     for (const int64_t extent : input.shape()) value_count *= extent;
-    entries_.emplace(input.name(), Entry{index++, value_count});
+    entries_.try_emplace(input.name(), index++, value_count);
   }
 }
 
@@ -21,7 +21,7 @@ int64_t InputStore::read_input(const std::string& name, double* values) {
   if (position == entries_.end()) return 0;
   Entry& entry = position->second;
   // A model counts the parts in `create`, and loads each when a solve needs it.
-  entry.was_read |= values != nullptr || is_later_part(name);
+  if (values != nullptr || is_later_part(name)) entry.was_read = true;
   if (values == nullptr) return entry.value_count;
   if (const auto status = reader_(entry.input_index, std::span(values, entry.value_count));
       !status) {

@@ -1,6 +1,7 @@
 // Implements PararealConfig::read_input, which reads a job's inputs during and after `create`.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <span>
@@ -30,7 +31,7 @@ class InputStore {
   struct Entry {
     int input_index;
     int64_t value_count;
-    bool was_read = false;
+    std::atomic<bool> was_read = false;  // A model may read from several threads.
   };
 
   std::map<std::string, Entry> entries_;
