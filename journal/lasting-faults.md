@@ -158,7 +158,8 @@ gap in the replay of an ended run. The deadline of 60 s before any timing, below
 All figures are simulated, with segments.
 
 - `parareal-simulate losses --domains D` lost 10% of 512 machines: 100 of 100 nights finished for each of 3, 4, 16 and
-  512 domains. So did 100 of 100 with `--domains 4 --lost-share 0 --lost-domains 1`.
+  512 domains. So did 100 of 100 with `--domains 4 --lost-share 0 --lost-domains 1`. With `--first 7000` at de3b045,
+  one night of 3 domains failed, and the other 499 finished. In seed 7020 no node answered for one run; we did not trace why.
 - `night --nodes 128 --runs 10 --heartbeat-s 5 --seed S` took 2.80 to 2.81 h. With `--broken-link-share 0.01
   --faulty-node-share 0.01`, seeds 0 to 3 took 2.1, 1.6, 1.9 and 2.1% longer.
 - Of 30,000 new seeds, six found two livelocks. In five, a grant changed every second and restarted a task that had just
