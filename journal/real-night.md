@@ -131,3 +131,10 @@ Abandoned work and waits between tasks, which parts address, fell from 5.2% with
 
 Two figures were last measured at b7f26ef. With `--seed 2402 --steps 7800 --slices 20 --urgent`, an urgent run took 1.09
 times its idle time, and 1.13 times if a machine was destroyed. One run on 64 machines took 728 s instead of 712 s if one was.
+
+## A small local night became slower
+
+`benchmarks/night --night mixed --runs 5 --grid 64x64x16 --steps 6400 --slices 64 --step-cost-us 200000 --seed 13466` took
+105.7 s at aac231d and 111.8 s at 25b9736, once each on an idle 32-core host. Waits in exchanges rose from 3.0 to 6.7% of
+the slot time, and idle slots from 0.9 to 2.0%. Beside a second such night, aac231d took 113.0 s, so the figure is
+sensitive to the host. We suspect moving tiles on a small grid, and have not isolated the cause.
