@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import shutil
+import sys
 
 import pytest
 from harness import Client, Cluster, write_job
@@ -15,7 +16,8 @@ def open_cluster(directory, node_count, *options, environment=None):
     try:
         yield cluster
     finally:
-        cluster.stop_nodes()
+        with cluster.exit_stack:
+            cluster.stop_nodes()
         (directory / "cluster.json").unlink()  # Releases the ports.
         for data_directory in directory.glob("*/data"):  # The logs stay.
             shutil.rmtree(data_directory)
@@ -41,6 +43,20 @@ def start_cluster(tmp_path_factory):
         yield lambda *arguments, **options: stack.enter_context(
             open_cluster(tmp_path_factory.mktemp("cluster"), *arguments, **options)
         )
+
+
+@pytest.fixture
+def model_directory(tmp_path):
+    """An empty directory for the models of model_builders.py."""
+    directory = tmp_path / "models"
+    directory.mkdir()
+    return directory
+
+
+@pytest.fixture
+def model_environment(model_directory):
+    """The `environment` of a Client or Cluster that uses the models in model_directory."""
+    return {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
 
 
 @pytest.fixture

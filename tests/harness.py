@@ -3,14 +3,16 @@
 import array
 import contextlib
 import hashlib
+import http.client
 import json
 import os
 import signal
 import subprocess
 import time
-import urllib.request
+import tomllib
 import uuid
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -52,12 +54,18 @@ def write_job(path, **keys):
     return path
 
 
+def poll_until(predicate, timeout_s):
+    """Returns the first true value of `predicate`, or its last value after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return value
+
+
 def wait_until(predicate, timeout_s=60):
     """Returns the first true value of `predicate`."""
-    deadline = time.monotonic() + timeout_s
-    while not (value := predicate()):
-        assert time.monotonic() < deadline, f"the condition is false after {timeout_s} s"
-        time.sleep(0.05)
+    value = poll_until(predicate, timeout_s)
+    assert value, f"the condition is false after {timeout_s} s"
     return value
 
 
@@ -86,6 +94,10 @@ def assert_within_bounds(client, job_path, run_id, directory, tolerance):
         name = f"slice_{event['slice_index']:05}.f64"
         true_error = compute_distance(directory / "cluster" / name, directory / "serial" / name)
         assert true_error <= event["error_bound"] <= tolerance
+
+
+def parse_node_indexes(node_names):
+    return [int(name.removeprefix("node-")) for name in node_names]
 
 
 def is_process_running(pid):
@@ -161,6 +173,11 @@ class Client:
         return events
 
 
+class HttpResponse(NamedTuple):
+    status: int  # 0 after a transport error or a timeout.
+    body: Any  # Parsed if it is JSON, and otherwise bytes.
+
+
 class Cluster(Client):
     """A local cluster, and a client of it. `nodes` is the list that `cluster up` printed."""
 
@@ -168,12 +185,65 @@ class Cluster(Client):
         super().__init__(directory / "client.toml", environment)
         self.directory = directory
         self.nodes = []
+        self.link_proxies = None  # See faults.install_link_proxies.
+        self.exit_stack = contextlib.ExitStack()  # Closed after the nodes have stopped.
 
     def start_nodes(self, *options):
         """Also restarts the nodes that are down."""
         document = self.read_json("cluster", "up", "--directory", self.directory, *options)
         self.nodes = document["nodes"]
+        self._update_proxy_pids()
         return document
+
+    def start_node(self, node_index, environment=None, command_prefix=()):
+        """Starts one stopped node, and returns its Popen without waiting for it to join."""
+        config_path = self.get_node_directory(node_index) / "node.toml"
+        variables = os.environ | self.environment | (environment or {})
+        with config_path.with_name("node.log").open("a") as log_file:
+            process = subprocess.Popen(
+                [*command_prefix, BINARY_DIRECTORY / "parareald", "--config", config_path],
+                env={key: str(value) for key, value in variables.items()},
+                stdout=log_file,
+                stderr=log_file,
+            )
+        self.exit_stack.enter_context(process)
+        self.exit_stack.callback(process.kill)
+        config_path.with_name("node.pid").write_text(f"{process.pid}\n")
+        self.nodes[node_index]["pid"] = process.pid
+        self._update_proxy_pids()
+        return process
+
+    def _update_proxy_pids(self):
+        if self.link_proxies:
+            self.link_proxies.node_pids = [node["pid"] for node in self.nodes]
+
+    def wait_until_connected(self, node_indexes=None):
+        """Waits until these nodes, by default all, have joined and count only themselves alive."""
+        indexes = list(node_indexes or range(len(self.nodes)))
+
+        def is_connected(index):
+            status, health = self.send_request(index, "GET", "/v1/health")
+            return status == 200 and health["alive_node_count"] == len(indexes)
+
+        wait_until(lambda: all(map(is_connected, indexes)))
+
+    def get_node_directory(self, node_index):
+        return self.directory.resolve() / f"node-{node_index}"
+
+    def read_node_config(self, node_index):
+        return tomllib.loads((self.get_node_directory(node_index) / "node.toml").read_text())
+
+    def configure_node(self, node_index, **keys):
+        """Replaces keys of node.toml, for the node's next start."""
+        config = self.read_node_config(node_index) | keys
+        (self.get_node_directory(node_index) / "node.toml").write_text(format_toml(config))
+
+    def get_data_directory(self, node_index):
+        config = self.read_node_config(node_index)
+        return self.get_node_directory(node_index) / config["data_directory"]
+
+    def read_log(self, node_index):
+        return (self.get_node_directory(node_index) / "node.log").read_text(errors="replace")
 
     def stop_nodes(self):
         self.run("cluster", "down", "--directory", self.directory)
@@ -181,13 +251,59 @@ class Cluster(Client):
     def get_token(self):
         return (self.directory / "token").read_text().strip()
 
-    def submit_by_http(self, job, request_id=None):
-        """Posts the job to node 0, and returns the run ID."""
-        body = json.dumps({"request_id": request_id or str(uuid.uuid4()), "job": job}).encode()
+    def send_request(self, node_index, method, path, body=None, timeout_s=60):
+        """Makes one attempt at one node. `body` is bytes, or a dict to be sent as JSON."""
+        address = self.nodes[node_index]["api_url"].removeprefix("http://")
+        content = json.dumps(body) if isinstance(body, dict) else body
         headers = {"Authorization": f"Bearer {self.get_token()}"}
-        request = urllib.request.Request(f"{self.nodes[0]['api_url']}/v1/runs", body, headers)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-            return json.load(response)["run_id"]
+        connection = http.client.HTTPConnection(address, timeout=timeout_s)
+        try:
+            connection.request(method, path, content, headers)
+            response = connection.getresponse()
+            is_json = "json" in response.getheader("Content-Type", "")
+            return HttpResponse(
+                response.status, json.load(response) if is_json else response.read()
+            )
+        except (OSError, http.client.HTTPException) as error:
+            return HttpResponse(0, {"transport_error": repr(error)})
+        finally:
+            connection.close()
+
+    def post_job(self, job, request_id=None, node_index=0, **request_options):
+        body = {"request_id": request_id or str(uuid.uuid4()), "job": job}
+        return self.send_request(node_index, "POST", "/v1/runs", body, **request_options)
+
+    def submit_by_http(self, job, request_id=None, node_index=0):
+        """Asserts that the node acknowledges the job, and returns the run ID."""
+        response = self.post_job(job, request_id, node_index, timeout_s=TIMEOUT_S)
+        assert response.status == 200, response
+        return response.body["run_id"]
+
+    def upload_array(self, values, node_index=0):
+        """Uploads float64 values, and returns the table that names them in `model.inputs`."""
+        content = array.array("d", values).tobytes()
+        digest = hashlib.sha256(content).hexdigest()
+        response = self.send_request(node_index, "PUT", f"/v1/blobs/{digest}", content)
+        assert response.status == 200, response
+        return {"shape": [len(values)], "sha256": digest}
+
+    def get_status(self, run_id, node_index=0):
+        """Returns the node's response body, which has no "state" after an error."""
+        return self.send_request(node_index, "GET", f"/v1/runs/{run_id}").body
+
+    def wait_for_state(self, run_id, *states, node_index=0):
+        """Returns the run's first status with one of `states`."""
+
+        def find_status():
+            status = self.get_status(run_id, node_index)
+            return status.get("state") in states and status
+
+        return wait_until(find_status)
+
+    def list_slices(self, run_id, node_index=0):
+        response = self.send_request(node_index, "GET", f"/v1/runs/{run_id}/slices")
+        assert response.status == 200, response
+        return response.body["slices"]
 
     def signal_node(self, node_index, signal_number):
         os.kill(self.nodes[node_index]["pid"], signal_number)

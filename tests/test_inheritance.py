@@ -4,7 +4,6 @@ import json
 import shutil
 import sys
 import tomllib
-import urllib.error
 
 import numpy as np
 import parareal
@@ -74,9 +73,9 @@ def test_predecessor_without_a_final_bound_is_refused(cluster, make_job):
     cancelled_id = cluster.submit(make_job(**SLOW_JOB))
     cluster.run("cancel", cancelled_id)
     for predecessor_id in (first_id, cancelled_id):
-        with pytest.raises(urllib.error.HTTPError, match="400") as refusal:
-            cluster.submit_by_http(job | {"predecessor_run_id": predecessor_id})
-        assert b"inherited_error_bound" in refusal.value.read()
+        response = cluster.post_job(job | {"predecessor_run_id": predecessor_id})
+        assert response.status == 400
+        assert "inherited_error_bound" in response.body["error"]["message"]
 
 
 @pytest.mark.parametrize(

@@ -1,11 +1,11 @@
 """A run uses one build of a compiled model, and of each program that a model starts."""
 
 import shutil
-import subprocess
 import sys
 
 import pytest
-from harness import REPOSITORY, read_state, write_job
+from harness import read_state, write_job
+from model_builders import compile_library, write_script
 
 PLUGIN = r"""
 #include <parareal/model.h>
@@ -62,17 +62,6 @@ class Model:
         rate = float(subprocess.check_output([DIRECTORY / "launch.sh"], cwd=DIRECTORY))
         return {"mass": state["mass"] + step_count * rate}
 """
-
-
-def compile_library(path, source, *options):
-    command = ["cc", "-shared", "-fPIC", f"-I{REPOSITORY}/include", "-xc", "-", "-o", path]
-    subprocess.run([*command, *options], input=source, text=True, check=True)
-
-
-def write_script(path, command):
-    path.parent.mkdir(exist_ok=True)
-    path.write_text(f"#!/bin/sh\n{command}\n")
-    path.chmod(0o755)
 
 
 def install_plugin(directory, rate, *options):
