@@ -15,6 +15,7 @@ from stored_cluster import (
 )
 
 FINAL_STATES = ("complete", "failed", "cancelled")
+RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03",)
 
 
 @dataclass
@@ -49,8 +50,11 @@ def upgrade(request, tmp_path_factory):
         wait_until(
             lambda: all(r["state"] in FINAL_STATES for r in cluster.read_json("list")["runs"])
         )
+        # The plug-in is this build's, so its digest depends on the compiler.
+        is_resumable = request.param.stem in RELEASES_WITH_CURRENT_SCHEME
+        name_suffix = "plugin-unfinished" if is_resumable else "-unfinished"
         for run in upgrade.runs:
-            if run["status"]["name"].endswith("-unfinished"):
+            if run["status"]["name"].endswith(name_suffix):
                 expect_version_failure(cluster, run)
         yield upgrade
 

@@ -143,9 +143,16 @@ def create_unfinished_runs(cluster, job_directory):
     run_ids.append(submit_job(cluster, job_directory, "plugin-unfinished", keys))
     keys = PYTHON_JOB | SLOW_COST | {"tolerance": 0, "tolerances": {}}
     run_ids.append(submit_job(cluster, job_directory, "python-unfinished", keys))
+    keys = {"tolerance": 1e-3, "model": REAL_INPUT_MODEL} | SLOW_COST | MEANS
+    run_ids.append(submit_job(cluster, job_directory, "real-input-means-unfinished", keys))
+    queued_run_ids = []
+    for name, run_id in {"python": run_ids[-2], "means": run_ids[-1]}.items():
+        keys = {"tolerance": 0, "continue_from": run_id, "model": {}}
+        queued_run_ids.append(submit_job(cluster, job_directory, f"continued-{name}-queued", keys))
     for run_id in run_ids:
         cluster.wait_for_slices(run_id, 1)
     runs = {run["run_id"]: run for run in cluster.read_json("list")["runs"]}
+    assert all(runs[run_id]["state"] == "queued" for run_id in queued_run_ids)
     for run_id in run_ids:
         assert runs[run_id]["accepted_count"] < BASE_JOB["slices"] // 2, runs[run_id]
 
