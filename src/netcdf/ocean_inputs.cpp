@@ -62,11 +62,22 @@ TargetGrid get_existing_grid(const InputArrays& arrays) {
   return grid;
 }
 
+// Whether `grid` has every axis of `axes` that is not empty.
+bool is_part_of_grid(const TargetGrid& axes, const TargetGrid& grid) {
+  return std::ranges::equal(axes, grid, [](const auto& axis, const auto& grid_axis) {
+    return axis.empty() || axis == grid_axis;
+  });
+}
+
 BasinInputs get_existing_basin(const InputArrays& arrays) {
   BasinInputs basin{};
   if (arrays.contains("bathymetry")) basin.bathymetry.values = arrays.at("bathymetry").values;
-  for (const double depth_m : basin.bathymetry.values) {
-    basin.bathymetry.valid_fractions.push_back(depth_m > 0 ? 1 : 0);
+  std::vector<float>& fractions = basin.bathymetry.valid_fractions;
+  if (const auto entry = arrays.find(kWetFractionName); entry != arrays.end()) {
+    fractions.assign(entry->second.values.begin(), entry->second.values.end());
+  } else {
+    for (const double depth_m : basin.bathymetry.values) fractions.push_back(depth_m > 0 ? 1 : 0);
+    basin.lacks_wet_fractions = !fractions.empty();
   }
   if (arrays.contains("initial_temperature")) {
     basin.initial_temperature = arrays.at("initial_temperature").values;
@@ -85,14 +96,22 @@ Result<std::string> read_initial_date(const OceanField& field) {
 }
 
 Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
-                                      const Region& region, const InputArrays& existing_arrays) {
+                                      const Region& region, bool is_region_given,
+                                      const InputArrays& existing_arrays) {
   Result<std::vector<OceanField>> fields = open_ocean_fields(options);
   RETURN_IF_ERROR(fields);
   ModelInputs inputs;
-  const Result<TargetGrid> grid = existing_arrays.empty()
-                                      ? define_grid(fields->front(), region, inputs)
-                                      : get_existing_grid(existing_arrays);
-  RETURN_IF_ERROR(grid);
+  Result<TargetGrid> grid = get_existing_grid(existing_arrays);
+  const bool has_initial_temperature = fields->front().type.name == "initial_temperature";
+  if (existing_arrays.empty() || is_region_given || has_initial_temperature) {
+    Result<TargetGrid> defined_grid = define_grid(fields->front(), region, inputs);
+    RETURN_IF_ERROR(defined_grid);
+    if (existing_arrays.empty()) {
+      grid = std::move(defined_grid);
+    } else if (!is_part_of_grid(*defined_grid, *grid)) {
+      return inputs;
+    }
+  }
 
   // The bathymetry and the initial temperature show which values of the other fields lie on land.
   const auto is_bathymetry = [](const OceanField& field) {
@@ -100,10 +119,17 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
   };
   std::ranges::stable_partition(*fields, is_bathymetry);
   BasinInputs basin = get_existing_basin(existing_arrays);
+  if (has_initial_temperature) basin.initial_temperature = {};
   for (const OceanField& field : *fields) {
-    Result<OceanRecords> records = read_ocean_field(field, *grid, basin);
+    Result<OceanRecords> records =
+        read_ocean_field(field, *grid, is_bathymetry(field) ? BasinInputs() : basin);
     if (!records) return add_input_context(field.options, records.error());
-    if (is_bathymetry(field)) basin.bathymetry = records->field;
+    if (is_bathymetry(field)) {
+      basin = {records->field, basin.initial_temperature};
+      const std::vector<float>& fractions = basin.bathymetry.valid_fractions;
+      inputs.arrays[kWetFractionName] = {get_array_shape(field.type, records->field.shape),
+                                         {fractions.begin(), fractions.end()}};
+    }
     if (field.type.has_time_axis(records->times.size())) {
       inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
     }
@@ -192,8 +218,8 @@ Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
   }
   const Result<Region> region = parse_region(model_table.value("region", nlohmann::json::object()));
   RETURN_IF_ERROR(region);
-  model_table.erase("region");
-  return read_ocean_inputs(*inputs, *region, grid);
+  const bool is_region_given = model_table.erase("region") > 0;
+  return read_ocean_inputs(*inputs, *region, is_region_given, grid);
 }
 
 }  // namespace parareal::netcdf

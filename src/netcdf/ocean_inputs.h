@@ -20,6 +20,9 @@ struct InputArray {
 
 using InputArrays = std::map<std::string, InputArray>;
 
+// The array that accompanies `bathymetry`: the share of each column's area that lies in the water.
+inline constexpr const char* kWetFractionName = "wet_fraction";
+
 struct ModelInputs {
   InputArrays arrays;
   // Of the record of initial_temperature, as a model.start_date; empty if it has none. An error
@@ -35,8 +38,9 @@ struct ModelInputs {
 // variable unpacked, in the file's axis order and units.
 //
 // If `grid` is not empty, it holds an earlier run's longitude, latitude and optionally depth,
-// bathymetry and initial temperature. The fields are then converted to that grid, and the result
-// holds only them.
+// bathymetry, wet fraction and initial temperature. The fields are then converted as in that run.
+// The result holds coordinates only if the table has a region or an initial temperature, and
+// nothing else if they differ from those of `grid`.
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
                                       const InputArrays& grid = {});

@@ -54,7 +54,8 @@ WaterMask make_water_mask(const OceanFieldType& type, const TargetGrid& grid,
     for (const size_t column : columns) {
       const float fraction = has_bathymetry ? basin.bathymetry.valid_fractions[column] : 1;
       mask.push_back({level < level_counts[column] ? fraction : 0,
-                      is_known && std::min(level + 2, nz) <= minima[column]});
+                      is_known && std::min(level + 2, nz) <= minima[column],
+                      basin.lacks_wet_fractions && level < level_counts[column]});
     }
   }
   return mask;

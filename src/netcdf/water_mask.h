@@ -11,12 +11,14 @@ namespace parareal::netcdf {
 struct BasinInputs {
   RegriddedField bathymetry;
   std::span<const double> initial_temperature;
+  bool lacks_wet_fractions = false;  // bathymetry.valid_fractions are rounded up to 0 or 1.
 };
 
 struct WaterPoint {
   float wet_fraction;  // 0 on land and below the floor.
   // Wet, and not next to land or the floor, where the masks of two data sets normally differ.
   bool is_interior;
+  bool may_be_partly_dry = false;  // Wet, with an unknown `wet_fraction`.
 };
 
 // In the layout of one record of an input.

@@ -34,6 +34,21 @@ ZeroShares compute_zero_shares(const RegriddedField& with_zeros,
   return {dry_sum > 0 ? dry_zero_sum / dry_sum : 0, wet_sum > 0 ? wet_zero_sum / wet_sum : 0};
 }
 
+// Whether a cell that may contain land mixes zeros with other values in every record.
+bool has_ambiguous_zeros(const RegriddedField& with_zeros, const RegriddedField& without_zeros,
+                         const WaterMask& mask) {
+  for (size_t point = 0; point < mask.size(); ++point) {
+    bool is_ambiguous = mask[point].may_be_partly_dry;
+    for (size_t index = point; is_ambiguous && index < with_zeros.values.size();
+         index += mask.size()) {
+      const float nonzero_fraction = without_zeros.valid_fractions[index];
+      is_ambiguous = nonzero_fraction > 0 && nonzero_fraction < with_zeros.valid_fractions[index];
+    }
+    if (is_ambiguous) return true;
+  }
+  return false;
+}
+
 Error refuse_zeros(std::string_view cause) {
   return make_error(ErrorCode::kInvalidArgument,
                     "{}; set missing_value = 0 if they stand for land, and missing_value = [] if "
@@ -46,6 +61,11 @@ Error refuse_zeros(std::string_view cause) {
 Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
                                             const WaterMask& mask, Quantity quantity,
                                             bool has_missing_values) {
+  if (has_ambiguous_zeros(with_zeros, without_zeros, mask)) {
+    return refuse_zeros(
+        "the file has zeros in parts of cells, and the continued run does not record their land "
+        "unless this job repeats model.inputs.bathymetry");
+  }
   const bool is_temperature = quantity == Quantity::kTemperature;
   bool are_zeros_on_land = true;
   std::vector<ZeroShares> shares;

@@ -186,6 +186,9 @@ Result<Inputs> read_inputs(const PararealConfig& config) {
   }
   constexpr ValueRange kTemperatures{-100, 100, "degrees Celsius"};
   RETURN_IF_ERROR(read_array(config, "bathymetry", {ny, nx}, {-1e5, 1e5, "m"}, inputs.bathymetry));
+  // Only a client uses it, to convert the inputs of a continuation.
+  std::span<const double> wet_fractions;
+  RETURN_IF_ERROR(read_array(config, "wet_fraction", {ny, nx}, {0, 1, "of a cell"}, wet_fractions));
   RETURN_IF_ERROR(read_array(config, "initial_temperature", {nz, ny, nx}, kTemperatures,
                              inputs.initial_temperature));
   RETURN_IF_ERROR(read_currents(config, {nz, ny, nx}, inputs));

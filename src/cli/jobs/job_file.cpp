@@ -57,7 +57,7 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
     if (continuation && continuation->earlier_job) {
       const LoadedJob& earlier_job = *continuation->earlier_job;
       document["model"].emplace("name", earlier_job.get_problem().model().name());
-      grid = get_inherited_grid(earlier_job, document["model"]);
+      grid = get_inherited_grid(earlier_job);
     }
     const Result<netcdf::ModelInputs> inputs =
         caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);

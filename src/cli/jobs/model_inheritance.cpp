@@ -165,12 +165,11 @@ void inherit_open_edges(const LoadedJob& earlier_job, json& document) {
   if (edges.size() < netcdf::kEdgeNames.size()) document["inherits_edges"] = true;
 }
 
-netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job, const json& model_table) {
-  if (!is_ocean_heat(earlier_job) || model_table.contains("region") ||
-      model_table.contains(json::json_pointer("/inputs/initial_temperature"))) {
-    return {};
-  }
-  const KeySet grid_names{"longitude", "latitude", "depth", "bathymetry", "initial_temperature"};
+netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
+  if (!is_ocean_heat(earlier_job)) return {};
+  const KeySet grid_names{
+      "longitude",          "latitude", "depth", "bathymetry", netcdf::kWetFractionName,
+      "initial_temperature"};
   netcdf::InputArrays grid;
   for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
     if (!grid_names.contains(input.name())) continue;

@@ -6,10 +6,9 @@
 
 namespace parareal::cli {
 
-// The `grid` of netcdf::read_model_inputs for `model_table`, the [model] table of a job file. Empty
-// if that table defines a grid itself, which inherit_model then compares with the earlier one.
-netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job,
-                                       const nlohmann::json& model_table);
+// The `grid` of netcdf::read_model_inputs. If a job file also defines one, inherit_model compares
+// the two.
+netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job);
 
 // Gives a boundary_temperature of `document` without `edges` the open edges of `earlier_job`.
 void inherit_open_edges(const LoadedJob& earlier_job, nlohmann::json& document);

@@ -9,11 +9,14 @@
 namespace parareal {
 namespace {
 
-// Clients of scheme version 4 did not yet derive these inputs of ocean-heat from a job's files.
+// The inputs of ocean-heat that the client of `stored_problem` did not yet derive from its files.
 std::set<std::string> find_added_input_names(const pb::Problem& stored_problem) {
-  if (stored_problem.scheme().version() > 4 || stored_problem.model().name() != "ocean-heat")
-    return {};
-  return {"depth_bounds", "surface_temperature_times", "velocity_potential"};
+  if (stored_problem.model().name() != "ocean-heat") return {};
+  std::set<std::string> names{"wet_fraction"};
+  for (const pb::ModelInput& input : stored_problem.model().inputs()) names.erase(input.name());
+  if (stored_problem.scheme().version() <= 4)
+    names.insert({"depth_bounds", "surface_temperature_times", "velocity_potential"});
+  return names;
 }
 
 std::string serialize_submitted_fields(const pb::Job& job,
