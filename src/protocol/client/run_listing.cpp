@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "protocol/core/failure.h"
+#include "protocol/gossip/catalog_pages.h"
 
 namespace parareal {
 namespace {
@@ -29,9 +30,11 @@ class Listing : public std::enable_shared_from_this<Listing> {
         context_.catalog.get_table().get_bucket_hashes();
     asked_count_ = pending_count_ = names.size();
     for (const std::string& name : names) {
-      context_.messenger.call(name, message,
-                              std::bind_front(&Listing::merge_neighbour, shared_from_this()),
-                              kNeighbourTimeout);
+      context_.messenger.call(
+          name, message,
+          await_catalog_pages(context_,
+                              std::bind_front(&Listing::merge_neighbour, shared_from_this())),
+          kNeighbourTimeout);
     }
     if (names.empty()) start_queries();
   }
@@ -142,8 +145,8 @@ void RunLister::handle_query(const pb::Envelope& message) {
   if (context_.is_ready) {
     pb::RunList& list = *reply.mutable_run_list();
     list.set_roster_hash(context_.membership.get_table().get_hash());
-    context_.catalog.get_table().collect_differences(message.run_list_query().run_bucket_hashes(),
-                                                     *list.mutable_runs());
+    reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
+        message.run_list_query().run_bucket_hashes(), *list.mutable_runs()));
     for (std::string& run_id : records_.get_unpublished_run_ids()) {
       list.add_unpublished_run_ids(std::move(run_id));
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/gossip/catalog_pages.h"
+
 namespace parareal {
 namespace {
 
@@ -42,6 +44,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   messenger.set_handler(pb::Envelope::kRumors, [this](const pb::Envelope& message) {
     merge_rumors(message.rumors(), /*should_spread=*/true);
   });
+  serve_catalog_pages(context);
   // Runs change rarely, and a client may ask another node next, so these rumors are not batched.
   context.catalog.add_listener([this](const pb::RunSummary&) { rumor_call_.request(); });
   // Nobody may learn a disk ID that a crash can still lose.
@@ -209,7 +212,7 @@ void Gossip::pull_tables(const std::string& address) {
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
   const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
   message.set_call_id(context_.messenger.register_call(
-      handle_reply, has_just_started ? kTickPeriod : kCallTimeout));
+      await_catalog_pages(context_, handle_reply), has_just_started ? kTickPeriod : kCallTimeout));
   context_.messenger.send_to_address(address, std::move(message));
 }
 
@@ -245,10 +248,12 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   pb::Envelope reply;
   pb::Rumors& rumors = *reply.mutable_rumors();
   rumors.set_has_joined(context_.is_ready || has_stored_roster_);
+  // Membership::merge limits the size of the roster.
   context_.membership.get_table().collect_differences(request.member_bucket_hashes(),
-                                                      *rumors.mutable_members());
-  context_.catalog.get_table().collect_differences(request.run_bucket_hashes(),
-                                                   *rumors.mutable_runs());
+                                                      *rumors.mutable_members(), /*cursor=*/{},
+                                                      /*page_size_bytes=*/SIZE_MAX);
+  reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
+      request.run_bucket_hashes(), *rumors.mutable_runs()));
   const pb::SettledRoster& settled_roster = context_.settled_roster.get_value();
   if (settled_roster.change_count() > request.settled_change_count()) {
     *rumors.mutable_settled_roster() = settled_roster;

@@ -6,12 +6,16 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 
 #include "protocol/core/hashing.h"
 #include "protocol/core/metadata_writer.h"
 
 namespace parareal {
+
+// Entries are added to one message until they have this size.
+inline constexpr size_t kTablePageSizeBytes = size_t{256} << 10;
 
 // Keeps a hash of each bucket of keys, so that two nodes can find their differences cheaply.
 template <typename Entry>
@@ -37,7 +41,9 @@ class GossipTable {
     if (change == 0) return false;
     bucket_hashes_[get_bucket_index(key)] ^= change;
     hash_ ^= change;
-    entries_by_key_[key] = &(entries_[key] = entry);
+    const auto stored = entries_.insert_or_assign(key, entry).first;
+    entries_by_key_[key] = &stored->second;
+    bucket_keys_[get_bucket_index(key)].insert(stored->first);
     return true;
   }
 
@@ -49,22 +55,39 @@ class GossipTable {
     return true;
   }
 
-  // Moves the entries that were put as rumors since the last call to `output`.
+  // Moves one page of the entries that were put as rumors to `output`.
   void take_rumors(Entries& output) {
-    for (const std::string& key : std::exchange(rumor_keys_, {})) *output.Add() = entries_.at(key);
+    for (size_t size_bytes = 0; size_bytes < kTablePageSizeBytes && !rumor_keys_.empty();) {
+      const Entry& entry = entries_.at(rumor_keys_.extract(rumor_keys_.begin()).value());
+      *output.Add() = entry;
+      size_bytes += entry.ByteSizeLong();
+    }
   }
 
   uint64_t get_hash() const { return hash_; }
   BucketHashes get_bucket_hashes() const { return {bucket_hashes_.begin(), bucket_hashes_.end()}; }
 
-  // Appends the entries of every bucket whose hash differs from the peer's.
-  void collect_differences(const BucketHashes& peer_hashes, Entries& output) const {
-    if (peer_hashes.size() != kBucketCount || std::ranges::equal(peer_hashes, bucket_hashes_))
-      return;
-    for (const auto& [key, entry] : entries_) {
-      const int index = get_bucket_index(key);
-      if (bucket_hashes_[index] != peer_hashes[index]) *output.Add() = entry;
+  // Appends the entries of every bucket whose hash differs from the peer's, in order of bucket and
+  // key, beginning after the key `cursor`. Returns the cursor of the next page; empty after the
+  // last page.
+  std::string collect_differences(const BucketHashes& peer_hashes, Entries& output,
+                                  const std::string& cursor = {},
+                                  size_t page_size_bytes = kTablePageSizeBytes) const {
+    if (peer_hashes.size() != kBucketCount) return {};
+    const int first_index = cursor.empty() ? 0 : get_bucket_index(cursor);
+    std::string last_key;
+    size_t size_bytes = 0;
+    for (int index = first_index; index < kBucketCount; ++index) {
+      if (bucket_hashes_[index] == peer_hashes[index]) continue;
+      const std::set<std::string_view>& keys = bucket_keys_[index];
+      for (auto key = index == first_index ? keys.upper_bound(cursor) : keys.begin();
+           key != keys.end(); ++key) {
+        if (size_bytes >= page_size_bytes) return last_key;
+        last_key = *key;
+        size_bytes += (*output.Add() = *find(last_key)).ByteSizeLong();
+      }
     }
+    return {};
   }
 
  private:
@@ -79,6 +102,7 @@ class GossipTable {
   // Nearly every message causes a lookup, and a tree of 1,000 strings takes ten cache misses.
   std::unordered_map<std::string, const Entry*> entries_by_key_;
   std::array<uint64_t, kBucketCount> bucket_hashes_{};
+  std::array<std::set<std::string_view>, kBucketCount> bucket_keys_;  // Views into `entries_`.
   uint64_t hash_ = 0;
   std::set<std::string> rumor_keys_;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/gossip/catalog_pages.h"
+
 namespace parareal {
 namespace {
 
@@ -76,10 +78,11 @@ void RosterHandover::query_members(bool should_repeat) {
         !pending_names_.insert(name).second) {
       continue;
     }
-    context_.messenger.call(name, message, [this, name](const pb::Envelope* reply) {
+    const auto end_query = [this, name](const pb::Envelope* reply) {
       pending_names_.erase(name);
       if (reply) handle_reply(*reply);
-    });
+    };
+    context_.messenger.call(name, message, await_catalog_pages(context_, end_query));
   }
 }
 
@@ -99,8 +102,8 @@ void RosterHandover::handle_query(const pb::Envelope& message) {
         context_.runtime.get_name());
   handover.mutable_answers()->at(own_entry - roster_.begin()) =
       context_.is_caught_up ? kAnsweredCaughtUp : kAnswered;
-  context_.catalog.get_table().collect_differences(query.run_bucket_hashes(),
-                                                   *handover.mutable_runs());
+  reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
+      query.run_bucket_hashes(), *handover.mutable_runs()));
   *handover.mutable_unpublished_runs() = context_.settled_roster.get_value().unpublished_runs();
   for (const auto& runs : {records_.get_unpublished_runs(), get_unpublished_runs()}) {
     handover.mutable_unpublished_runs()->Add(runs.begin(), runs.end());
