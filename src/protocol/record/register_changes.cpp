@@ -25,6 +25,8 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
     return false;
   }
   *job.mutable_problem() = request.problem();
+  if (request.has_state_description())
+    *job.mutable_state_description() = request.state_description();
   job.clear_awaits_predecessor();
   if (job.has_inherited_error_bound())
     job.set_inherited_error_bound(request.inherited_error_bound());

@@ -97,6 +97,8 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
 
 void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
   const pb::Job& job = state.get_job();
+  status.set_has_unknown_initial_error(!job.predecessor_run_id().empty() &&
+                                       !job.has_inherited_error_bound());
   if (job.inherited_error_bound() == 0) return;
   std::vector<pb::Certificate> certificates(status.accepted_count());
   for (size_t index = 0; index < certificates.size(); ++index) {
