@@ -124,3 +124,18 @@ class PythonSolver(CommandSolver):
         with pytest.raises(parareal.RefusedError) as refusal:
             self.submit_job(inputs, steps, model)
         return str(refusal.value)
+
+
+def write_basin(solver, values=10, **axes):
+    """The inputs of a layer that only further inputs change."""
+    keys = solver.write_input(make_dataset(values, **axes), "initial.nc")
+    return {"initial_temperature": keys, "surface_temperature": keys}
+
+
+def read_flux(solver, inputs, date="2019-01-01"):
+    surface = solver.compute_surface(inputs, start_date=date, dt_s=4100)
+    return np.round((surface[0] - 10) * 1e4, 3)
+
+
+def write_flux(solver, dataset, **keys):
+    return write_basin(solver) | {"surface_heat_flux": solver.write_input(dataset, **keys)}

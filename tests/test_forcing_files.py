@@ -13,7 +13,10 @@ from netcdf_files import (
     make_dataset,
     make_input,
     make_records,
+    read_flux,
     read_initial_state,
+    write_basin,
+    write_flux,
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
@@ -47,21 +50,6 @@ def remove_bounds(dataset):
 
 def read_forcing_refusal(solver, date="2019-01-16", **keys):
     return solver.read_refusal({"surface_temperature": make_input(**keys)}, start_date=date)
-
-
-def write_basin(solver, values=10, **axes):
-    """The inputs of a layer that only further inputs change."""
-    keys = solver.write_input(make_dataset(values, **axes), "initial.nc")
-    return {"initial_temperature": keys, "surface_temperature": keys}
-
-
-def read_flux(solver, inputs, date="2019-01-01"):
-    surface = solver.compute_surface(inputs, start_date=date, dt_s=4100)
-    return np.round((surface[0] - 10) * 1e4, 3)
-
-
-def write_flux(solver, dataset, **keys):
-    return write_basin(solver) | {"surface_heat_flux": solver.write_input(dataset, **keys)}
 
 
 @with_both_clients
@@ -186,7 +174,7 @@ def test_transposed_and_partly_missing_bounds_apply(solver, count):
     ("stamps", "cell_methods", "expected", "is_ambiguous_alone"),
     [
         (["2019-01-01", "2019-02-01"], "time: mean", "2019-01-16 12", True),
-        (["2019-07-01", "2019-08-01"], "", "2019-07-16 12", True),
+        (["2019-01-01", "2019-02-01"], "", "2019-01-16 12", True),
         (["2019-07-31", "2019-08-31"], "", "2019-07-16 12", True),
         (["2019-07-01", "2019-08-01"], "time: point", "2019-07-01 00", False),
         (["2019-07-16T12", "2019-08-16T12"], "time: mean", "2019-07-16 12", False),
@@ -212,6 +200,7 @@ def test_initial_date_does_not_depend_on_merging(
     ("first_index", "cell_methods", "time_attributes"),
     [
         (1, "", {}),
+        (4, "", {}),
         (4, "time: mean", {}),
         (0, "", {"bounds": "dropped"}),
         (0, "time: mean", {"calendar": "noleap"}),

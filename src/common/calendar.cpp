@@ -14,6 +14,11 @@ constexpr int kDaysBeforeMonth[] = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273,
 }  // namespace
 
 std::optional<Date> parse_date(const std::string& text) {
+  const std::optional<ZonedDate> zoned_date = parse_zoned_date(text);
+  return zoned_date ? std::optional(zoned_date->date) : std::nullopt;
+}
+
+std::optional<ZonedDate> parse_zoned_date(const std::string& text) {
   static const std::regex kPattern(R"(\s*(-?\d{1,6})(?:[-/](\d{1,2})(?:[-/](\d{1,2}))?)?)"
                                    R"((?:[T ]+(\d{1,2})(?::(\d{1,2})(?::(\d{1,2}(?:\.\d*)?))?)?)?)"
                                    R"(\s*(?:Z|UTC|GMT)?(?:([-+ ])(\d{1,2})(?::?(\d\d))?)?\s*)",
@@ -33,8 +38,10 @@ std::optional<Date> parse_date(const std::string& text) {
     return std::nullopt;
   }
   const int zone_minutes = (match[7] == "-" ? -1 : 1) * (60 * get_integer(8) + get_integer(9));
-  return Date{get_integer(1), get_integer(2, 1), get_integer(3, 1),
-              60.0 * (60 * get_integer(4) + get_integer(5) - zone_minutes) + seconds};
+  const Date date{get_integer(1), get_integer(2, 1), get_integer(3, 1),
+                  60.0 * (60 * get_integer(4) + get_integer(5) - zone_minutes) + seconds};
+  return ZonedDate{date, 60.0 * zone_minutes,
+                   match[7] == " " && !match[4].matched && zone_minutes != 0};
 }
 
 std::string format_date(const Date& date) {

@@ -19,6 +19,17 @@ struct Date {
 // check that the day exists in any calendar.
 std::optional<Date> parse_date(const std::string& text);
 
+struct ZonedDate {
+  Date date;
+  double zone_offset_s;  // Local time minus UTC.
+  // The zone has no sign and follows no clock time, as in "2021-07-16 1200". Its author meant a
+  // clock time, but stored jobs depend on this reading.
+  bool is_zone_ambiguous;
+};
+
+// As parse_date.
+std::optional<ZonedDate> parse_zoned_date(const std::string& text);
+
 // Returns the form "1950-01-01 12:00:00". `date` comes from Calendar::get_date.
 std::string format_date(const Date& date);
 

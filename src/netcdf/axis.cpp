@@ -186,10 +186,10 @@ bool is_geographic(const Variable& variable) {
 }
 
 Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variable) {
-  for (const auto& [name, length] : coordinate_variable.get_dimensions()) {
-    if (length <= kMaxAxisLength) continue;
-    return make_error(ErrorCode::kResourceExhausted, "{} points; expected at most {}", length,
-                      kMaxAxisLength);
+  for (const Dimension& dimension : coordinate_variable.get_dimensions()) {
+    if (dimension.length <= kMaxAxisLength) continue;
+    return make_error(ErrorCode::kResourceExhausted, "{} points; expected at most {}",
+                      dimension.length, kMaxAxisLength);
   }
   Result<std::vector<double>> coordinates = coordinate_variable.read_all_values();
   RETURN_IF_ERROR(coordinates);

@@ -1,50 +1,92 @@
 #include "netcdf/conventions.h"
 
 #include <boost/algorithm/string/replace.hpp>
+#include <functional>
 #include <sstream>
 #include <utility>
 
 #include "common/calendar.h"
+#include "netcdf/axis.h"
 #include "netcdf/text.h"
 #include "netcdf/units.h"
 
 namespace parareal::netcdf {
 namespace {
 
+// The evidence that a heat flux follows ECMWF's conventions, by ascending strength.
+enum class EcmwfEvidence { kNone, kFreeText, kLikely, kConclusive };
+
 // Older downloads have no GRIB attributes, and arithmetic drops the global ones.
-bool is_ecmwf_flux(const Variable& variable, const InputOptions& options) {
-  const std::string units = variable.get_text_attribute("units");
-  const std::string origin = normalize_spelling(
-      variable.get_text_attribute("GRIB_centre") + variable.get_global_attribute("GRIB_centre") +
-      variable.get_global_attribute("institution") + variable.get_global_attribute("history"));
-  return parse_units(Quantity::kHeatFlux, get_units(variable, options)) &&
-         (units == "J m**-2" ||
-          contains_any(origin, {"ecmf", "ecmwf", "europeancentre", "gribtonetcdf"}) ||
-          !variable.get_numeric_attribute("GRIB_paramId").empty() ||
-          !variable.get_text_attribute("GRIB_shortName").empty() ||
-          is_one_of(normalize_spelling(variable.get_name()),
-                    {"slhf", "sshf", "ssr", "str", "mslhf", "msshf", "msnswrf", "msnlwrf"}) ||
-          is_one_of(variable.get_text_attribute("long_name"),
-                    {"Surface latent heat flux", "Surface sensible heat flux",
-                     "Surface net thermal radiation"}));
+EcmwfEvidence find_ecmwf_evidence(const Variable& variable, const InputOptions& options) {
+  if (!parse_units(Quantity::kHeatFlux, get_units(variable, options))) return EcmwfEvidence::kNone;
+  std::string centre = variable.get_text_attribute("GRIB_centre");
+  if (centre.empty()) centre = variable.get_global_attribute("GRIB_centre");
+  const bool has_grib_units = variable.get_text_attribute("units") == "J m**-2";
+  // The sensible, latent and thermal flux, which ECMWF's tables name "upward".
+  const std::vector<double> parameter_ids = variable.get_numeric_attribute("GRIB_paramId");
+  const bool has_parameter_id = std::ranges::any_of(
+      parameter_ids, [](double id) { return id == 146 || id == 147 || id == 177; });
+  if (centre.empty() ? has_grib_units || has_parameter_id : centre == "ecmf") {
+    return EcmwfEvidence::kConclusive;
+  }
+  const std::string origin = normalize_spelling(variable.get_global_attribute("institution") + "," +
+                                                variable.get_global_attribute("history"));
+  if (has_grib_units || !parameter_ids.empty() || variable.has_attribute("GRIB_shortName") ||
+      origin.starts_with("ecmwf") || origin.starts_with("europeancentre") ||
+      contains_any(origin, {"gribtonetcdf"}) ||
+      is_one_of(normalize_spelling(variable.get_name()),
+                {"slhf", "sshf", "ssr", "str", "mslhf", "msshf", "msnswrf", "msnlwrf"}) ||
+      is_one_of(variable.get_text_attribute("long_name"),
+                {"Surface latent heat flux", "Surface sensible heat flux",
+                 "Surface net thermal radiation"})) {
+    return EcmwfEvidence::kLikely;
+  }
+  return contains_any(origin, {"ecmf", "ecmwf", "europeancentre"}) ? EcmwfEvidence::kFreeText
+                                                                   : EcmwfEvidence::kNone;
 }
 
-// Returns the last method of the time axis in cell_methods, whose entries have the form
-// "name: [name: ...] method" (CF 1.9 section 7.3).
-std::string find_time_cell_method(const Variable& variable, const std::string& time_name = "time") {
+// Returns the methods in cell_methods of the names that satisfy `is_time_name`. Its entries have
+// the form "name: [name: ...] method" (CF 1.9 section 7.3).
+std::vector<std::string> list_cell_methods(
+    const Variable& variable, const std::function<bool(const std::string&)>& is_time_name) {
   std::istringstream words(
       boost::replace_all_copy(variable.get_text_attribute("cell_methods"), ":", ": "));
-  std::string method;
+  std::vector<std::string> methods;
   bool is_time_entry = false;
   for (std::string word; words >> word;) {
-    word = normalize_spelling(word);
     if (word.ends_with(':')) {
-      is_time_entry |= word.ends_with("time:") || word == normalize_spelling(time_name) + ":";
+      is_time_entry |= is_time_name(word.substr(0, word.size() - 1));
     } else if (std::exchange(is_time_entry, false)) {
-      method = word.substr(0, word.find_first_of("(,;"));
+      methods.push_back(normalize_spelling(word.substr(0, word.find_first_of("(,;"))));
     }
   }
-  return method;
+  return methods;
+}
+
+// Returns the last method of the time axis in cell_methods.
+std::string find_time_cell_method(const Variable& variable, const Variable& time) {
+  const auto methods = list_cell_methods(variable, [&](const std::string& text) {
+    const std::string name = normalize_spelling(text);
+    return name.ends_with("time") || name == normalize_spelling(time.get_name()) ||
+           std::ranges::count(time.get_dimensions(), text, &Dimension::name) > 0;
+  });
+  return methods.empty() ? "" : methods.back();
+}
+
+// Whether a word of the history is one of cdo's operators for a mean, such as "-monmean" for the
+// prefix "mon".
+bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes) {
+  std::istringstream words(variable.get_global_attribute("history"));
+  for (std::string word; words >> word;) {
+    word = word.substr(0, word.find(','));
+    if (word.starts_with('-')) word.erase(0, 1);
+    for (const std::string_view prefix : prefixes) {
+      if (word.starts_with(prefix) && is_one_of(word.substr(prefix.size()), {"mean", "avg"})) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 // cfgrib gives a forecast this dimension. Its accumulations run from the start of the forecast.
@@ -78,9 +120,22 @@ bool is_accumulated(const Variable& variable, const InputOptions& options) {
   return flux && flux->is_accumulated;
 }
 
+bool is_ecmwf_flux(const Variable& variable, const InputOptions& options) {
+  return find_ecmwf_evidence(variable, options) >= EcmwfEvidence::kLikely;
+}
+
+bool may_have_stale_cell_methods(const Variable& variable) {
+  return has_cdo_mean(variable, {"tim", "timsel", "run", "hour", "day", "mon", "seas", "year",
+                                 "yearmon", "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"});
+}
+
+bool has_instants(const Variable& variable, const Variable& time) {
+  return find_time_cell_method(variable, time) == "point";
+}
+
 TimeMethod identify_time_method(const Variable& variable, const Variable& time,
                                 const InputOptions& options) {
-  const std::string cell_method = find_time_cell_method(variable, time.get_name());
+  const std::string cell_method = find_time_cell_method(variable, time);
   const std::string step_type = variable.get_normalized_attribute("GRIB_stepType");
   if (cell_method == "point") return TimeMethod::kInstant;
   if (has_forecast_steps(variable) && is_one_of(step_type, {"avg", "accum"})) {
@@ -94,10 +149,15 @@ TimeMethod identify_time_method(const Variable& variable, const Variable& time,
       is_ecmwf_flux(variable, options)) {
     return TimeMethod::kMeanBeforeStamp;
   }
-  const bool is_mean = !cell_method.empty() || step_type.starts_with("avg") ||
-                       has_lost_bounds(time) ||
-                       contains_any(variable.get_normalized_attribute("long_name"),
-                                    {"lymean", "timemean", "meansurface"});
+  // NOAA's form is "0000-00-00 06:00:00".
+  const std::string period = time.get_text_attribute("avg_period");
+  const bool has_subdaily_period =
+      period.starts_with("0000-00-00 ") && period.find_first_of("123456789") != std::string::npos;
+  const bool is_mean =
+      has_subdaily_period || find_ecmwf_evidence(variable, options) == EcmwfEvidence::kFreeText ||
+      !cell_method.empty() || step_type.starts_with("avg") || has_lost_bounds(time) ||
+      contains_any(variable.get_normalized_attribute("long_name"),
+                   {"lymean", "timemean", "meansurface"});
   return is_mean ? TimeMethod::kMean : TimeMethod::kUndeclared;
 }
 
@@ -120,18 +180,31 @@ StampConvention identify_stamp_convention(const Variable& variable, const Variab
       time.has_attribute("avg_period")) {
     return StampConvention::kStart;
   }
-  return has_lost_bounds(time) ? StampConvention::kLostBounds : StampConvention::kUnknown;
+  if (has_lost_bounds(time)) return StampConvention::kLostBounds;
+  const bool implies_start =
+      time.get_normalized_attribute("units").starts_with("month") ||
+      contains_any(variable.get_global_attribute("history"), {"grib_to_netcdf"});
+  return implies_start && find_time_cell_method(variable, time).empty()
+             ? StampConvention::kImpliedStart
+             : StampConvention::kUnknown;
 }
 
 Result<double> find_accumulation_period_s(const Variable& variable, const InputOptions& options,
                                           double record_period_s) {
   if (options.period_s) return *options.period_s;
   // A mean of accumulations keeps their period, which its time axis no longer shows.
-  const std::string cell_method = find_time_cell_method(variable);
-  if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && cell_method != "sum") {
+  const auto methods = list_cell_methods(variable, [&](const std::string& name) {
+    // xarray does not update cell_methods when it renames the axis.
+    return contains_any(normalize_spelling(name), {"time"}) ||
+           identify_axis({name, 0}, variable.find_related_variable(name)) == kTime;
+  });
+  const size_t sum_count = std::ranges::count(methods, "sum");
+  if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && sum_count == 0) {
     return kSecondsPerDay;
   }
-  if (record_period_s > 0 && is_one_of(cell_method, {"", "sum"}) && !has_forecast_steps(variable)) {
+  if (record_period_s > 0 && sum_count == methods.size() && !has_forecast_steps(variable) &&
+      variable.get_normalized_attribute("GRIB_stepType") != "avgad" &&
+      !may_have_stale_cell_methods(variable)) {
     return record_period_s;
   }
   return make_error(
@@ -148,12 +221,17 @@ Result<double> find_flux_sign(const Variable& variable, const InputOptions& opti
   if (contains_any(standard_name, {"downward"})) return 1;
   std::string cause = "no attribute gives the direction of the flux";
   if (contains_any(standard_name, {"upward"})) {
-    if (!is_ecmwf_flux(variable, options)) return -1;
-    // ECMWF publishes these fluxes in J/m^2. A conversion to W/m^2 may also have changed the sign.
-    if (is_accumulated(variable, options)) return 1;
+    const EcmwfEvidence evidence = find_ecmwf_evidence(variable, options);
+    if (evidence == EcmwfEvidence::kNone) return -1;
+    // ECMWF publishes these fluxes in J/m^2, with the standard name of a flux in W/m^2. Whoever
+    // corrected the units or the name may also have changed the sign.
+    if (evidence == EcmwfEvidence::kConclusive && is_accumulated(variable, options) &&
+        !standard_name.starts_with("integral")) {
+      return 1;
+    }
     cause = fmt::format(
-        "standard_name=\"{}\" contradicts the origin of the flux, because ECMWF's fluxes are "
-        "positive downward",
+        "standard_name=\"{}\" may be wrong, because the file has signs of GRIB or ECMWF, whose "
+        "fluxes are positive downward",
         variable.get_text_attribute("standard_name"));
   }
   return make_error(ErrorCode::kInvalidArgument,

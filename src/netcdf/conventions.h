@@ -22,13 +22,19 @@ enum class TimeMethod {
 enum class StampConvention {
   kUnknown,
   kStart,
-  kLostBounds,  // The producer relied on bounds, so it may have used either limit.
+  kImpliedStart,  // By the producer or the units, of a variable without cell_methods.
+  kLostBounds,    // The producer relied on bounds, so it may have used either limit.
 };
 
 // The key `units`, or else the attribute.
 std::string get_units(const Variable& variable, const InputOptions& options);
 // Whether the units are those of an energy per area.
 bool is_accumulated(const Variable& variable, const InputOptions& options);
+
+// Whether cdo may have averaged the records. It then keeps the cell_methods of its input.
+bool may_have_stale_cell_methods(const Variable& variable);
+// Whether the last method of the time axis in cell_methods is "point".
+bool has_instants(const Variable& variable, const Variable& time);
 
 // `time` is the time coordinate of `variable`.
 TimeMethod identify_time_method(const Variable& variable, const Variable& time,
@@ -40,6 +46,8 @@ StampConvention identify_stamp_convention(const Variable& variable, const Variab
 // time axis, or 0 if it gives none.
 Result<double> find_accumulation_period_s(const Variable& variable, const InputOptions& options,
                                           double record_period_s);
+// Whether its attributes or name suggest that a variable is one of ECMWF's heat fluxes.
+bool is_ecmwf_flux(const Variable& variable, const InputOptions& options);
 
 // Both return 1 if values are positive down, and -1 if up.
 Result<double> find_flux_sign(const Variable& variable, const InputOptions& options);

@@ -10,6 +10,7 @@
 #include <limits>
 #include <mutex>
 #include <numeric>
+#include <ranges>
 
 #include "netcdf/classic_format.h"
 #include "netcdf/text.h"
@@ -113,13 +114,17 @@ Variable::Variable(int file_id, int variable_id) : file_id_(file_id), variable_i
   for (const int dimension_id : dimension_ids) {
     size_t length = 0;
     nc_inq_dim(file_id, dimension_id, name, &length);
-    dimensions_.push_back({name, length});
+    dimensions_.push_back({name, length, dimension_id});
   }
   if (boost::iequals(get_text_attribute("_Unsigned"), "true")) {
     if (type_ == NC_BYTE) unsigned_modulus_ = 0x1p8;
     if (type_ == NC_SHORT) unsigned_modulus_ = 0x1p16;
     if (type_ == NC_INT) unsigned_modulus_ = 0x1p32;
   }
+}
+
+bool Variable::has_dimension(const Dimension& dimension) const {
+  return std::ranges::find(dimensions_, dimension) != dimensions_.end();
 }
 
 bool Variable::is_single_precision() const { return type_ == NC_FLOAT; }
@@ -142,7 +147,11 @@ std::string Variable::get_normalized_attribute(const char* name) const {
 }
 
 std::string Variable::get_global_attribute(const char* name) const {
-  return read_text_attribute(file_id_, NC_GLOBAL, name);
+  const auto lock = lock_library();
+  for (int group_id = file_id_;;) {
+    std::string text = read_text_attribute(group_id, NC_GLOBAL, name);
+    if (!text.empty() || nc_inq_grp_parent(group_id, &group_id) != NC_NOERR) return text;
+  }
 }
 
 std::vector<double> Variable::get_numeric_attribute(const char* name) const {
@@ -169,6 +178,19 @@ std::vector<double> Variable::get_stored_values(const char* attribute_name) cons
 std::optional<Variable> Variable::find_related_variable(const std::string& name) const {
   const auto lock = lock_library();
   int group_id = file_id_;
+  if (name.find('/') != std::string::npos) {  // CF 1.9 section 2.7.
+    size_t length = 0;
+    nc_inq_grpname_len(group_id, &length);
+    std::vector<char> group_path(length + 1);
+    nc_inq_grpname_full(group_id, nullptr, group_path.data());
+    const auto path = (std::filesystem::path(group_path.data()) / name).lexically_normal();
+    while (nc_inq_grp_parent(group_id, &group_id) == NC_NOERR) {
+    }
+    for (const VariablePath& candidate : list_variables(group_id)) {
+      if (path == "/" + candidate.path) return Variable(candidate.group_id, candidate.variable_id);
+    }
+    return std::nullopt;
+  }
   int variable_id = 0;
   while (nc_inq_varid(group_id, name.c_str(), &variable_id) != NC_NOERR) {
     if (nc_inq_grp_parent(group_id, &group_id) != NC_NOERR) return std::nullopt;
@@ -177,26 +199,43 @@ std::optional<Variable> Variable::find_related_variable(const std::string& name)
 }
 
 std::optional<Variable> Variable::find_bounds_variable(const char* attribute_name) const {
-  std::optional<Variable> bounds = find_related_variable(get_text_attribute(attribute_name));
-  if (!bounds) return std::nullopt;
-  std::vector<Dimension> expected_dimensions = dimensions_;
-  expected_dimensions.push_back({"", 2});
-  return std::ranges::is_permutation(bounds->dimensions_, expected_dimensions, {},
-                                     &Dimension::length, &Dimension::length)
-             ? bounds
-             : std::nullopt;
+  return find_related_variable(get_text_attribute(attribute_name));
 }
 
 Result<std::vector<double>> Variable::read_bounds(const Variable& bounds) const {
-  Result<std::vector<double>> values = bounds.read_all_values();
-  const Dimension& last_dimension = bounds.dimensions_.back();
-  if (!values || dimensions_.empty() ||
-      (last_dimension.length == 2 && last_dimension.name != dimensions_[0].name)) {
-    return values;
+  // xarray.concat prepends its dimension, which may also have the length 2 but has a coordinate.
+  const auto is_time = [&](const Dimension& dimension) {
+    const std::optional<Variable> coordinate = bounds.find_related_variable(dimension.name);
+    return coordinate && contains_any(coordinate->get_normalized_attribute("units"), {"since"});
+  };
+  size_t point_count = 1;
+  for (const Dimension& dimension : dimensions_) point_count *= dimension.length;
+  size_t stride = 1, point_stride = point_count == 1 ? 1 : 0, vertex_stride = 0;
+  for (const Dimension& dimension : std::views::reverse(bounds.dimensions_)) {
+    const bool is_shared = has_dimension(dimension);
+    if (!is_shared && dimension.length == 2 && vertex_stride == 0 && !is_time(dimension)) {
+      vertex_stride = stride;
+    } else if (dimension.length == point_count && (is_shared || point_stride == 0)) {
+      point_stride = stride;
+    }
+    stride *= dimension.length;
   }
-  std::vector<double> pairs(values->size());
-  for (size_t index = 0; index < pairs.size(); ++index) {
-    pairs[index] = (*values)[index % 2 * last_dimension.length + index / 2];
+  if (stride == 0 || point_stride == 0 || vertex_stride == 0) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the dimensions of \"{}\" do not match those of \"{}\"; expected {} x 2 values",
+        bounds.name_, name_, point_count);
+  }
+  const Result<std::vector<double>> values = bounds.read_all_values();
+  RETURN_IF_ERROR(values);
+  std::vector<double> pairs(2 * point_count, std::numeric_limits<double>::quiet_NaN());
+  for (size_t index = 0; index < values->size(); ++index) {
+    double& bound = pairs[2 * (index / point_stride % point_count) + index / vertex_stride % 2];
+    if (std::isnan(bound)) bound = (*values)[index];
+    if (!(std::abs(bound - (*values)[index]) > 0)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "\"{}\" has both {:g} and {:g} for one point; expected constant bounds",
+                      bounds.name_, bound, (*values)[index]);
   }
   return pairs;
 }

@@ -16,6 +16,9 @@ namespace parareal::netcdf {
 struct Dimension {
   std::string name;
   size_t length;
+  int id = -1;  // Unique in its file, unlike the name, which several groups may define.
+
+  bool operator==(const Dimension&) const = default;
 };
 
 size_t count_values(std::span<const size_t> shape);
@@ -30,6 +33,7 @@ class Variable {
 
   const std::string& get_name() const { return name_; }
   const std::vector<Dimension>& get_dimensions() const { return dimensions_; }
+  bool has_dimension(const Dimension& dimension) const;
   bool is_single_precision() const;
 
   // Both return an empty value if the attribute is absent or has another type.
@@ -38,14 +42,15 @@ class Variable {
   bool has_attribute(const char* name) const;
   // A text attribute after normalize_spelling.
   std::string get_normalized_attribute(const char* name) const;
-  // A text attribute of the variable's group or file.
+  // A text attribute of the variable's group, or else of the nearest ancestor that has it.
   std::string get_global_attribute(const char* name) const;
 
-  // Searches the variable's group, and then that group's ancestors.
+  // `name` is a path, or is searched in the variable's group and then in that group's ancestors.
   std::optional<Variable> find_related_variable(const std::string& name) const;
-  // Returns the variable that the attribute names, if it has two values for each of this one.
+  // Returns the variable that the attribute names.
   std::optional<Variable> find_bounds_variable(const char* attribute_name) const;
   // Returns the values of such a variable as [point][2], whatever the order of its dimensions.
+  // Fails unless it has two values for each point, which are constant along any further dimension.
   Result<std::vector<double>> read_bounds(const Variable& bounds) const;
 
   // Both are in unpacked values. The range is infinite where the variable declares none.

@@ -6,6 +6,7 @@
 #include "netcdf/batch_converter.h"
 #include "netcdf/missing_values.h"
 #include "netcdf/record_selection.h"
+#include "netcdf/running_totals.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -45,30 +46,6 @@ class RecordList {
   double last_precision_ = 0;
 };
 
-// ERA5-Land and some forecasts accumulate from 00:00, with the attributes of hourly accumulations.
-// Their magnitude grows through the day and drops in the record that ends at 01:00.
-Result<void> check_hourly_accumulations(std::span<const SelectedRecord> records,
-                                        std::span<const double> values) {
-  const size_t value_count = values.size() / records.size();
-  std::vector<double> magnitudes(records.size());
-  for (size_t index = 0; index < records.size(); ++index) {
-    for (const double value : values.subspan(index * value_count, value_count)) {
-      if (!std::isnan(value)) magnitudes[index] += std::abs(value);
-    }
-    if (index < 24 || !records[index].date.ends_with("00:30:00")) continue;
-    const std::span day = std::span(magnitudes).subspan(index - 24, 24);
-    if (day.back() >
-        std::max({4 * magnitudes[index], 4 * day.front(), std::ranges::max(day) / 2})) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the values grow for a day and restart in {}, like accumulations since "
-                        "00:00; subtract from each record the previous one of its day, or set "
-                        "period_s = 3600 if each holds one hour",
-                        format_record(records[index]));
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
@@ -100,9 +77,7 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
     }
   }
   RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
-  if (records->front().period_s == 3600 && !field.options.period_s) {
-    RETURN_IF_ERROR(check_hourly_accumulations(list.get_records(), list.get_values()));
-  }
+  RETURN_IF_ERROR(check_hourly_accumulations(field, list.get_records(), list.get_values()));
   result.field.values = std::move(list.get_values());
   return result;
 }

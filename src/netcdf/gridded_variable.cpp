@@ -16,10 +16,6 @@ Result<Value> add_axis_context(AxisKind kind, const Variable& variable, Result<V
                     variable.get_name(), result.error().message);
 }
 
-bool is_forecast_start(const Variable& variable) {
-  return variable.get_text_attribute("standard_name") == "forecast_reference_time";
-}
-
 // Whether a variable counts 0, 1, 2, ... or 1, 2, 3, ...
 bool has_index_values(const Variable& variable) {
   const Result<std::vector<double>> values = variable.read_all_values();
@@ -51,6 +47,26 @@ std::vector<Variable> GriddedVariable::list_auxiliary_coordinates() const {
   return coordinates;
 }
 
+std::vector<Variable> GriddedVariable::list_coordinates() const {
+  std::vector<Variable> coordinates;
+  for (const Dimension& dimension : variable_.get_dimensions()) {
+    const std::optional<Variable> coordinate = variable_.find_related_variable(dimension.name);
+    if (coordinate && coordinate->has_dimension(dimension)) coordinates.push_back(*coordinate);
+  }
+  for (const Variable& coordinate : list_auxiliary_coordinates()) {
+    if (std::ranges::count(coordinates, coordinate.get_name(), &Variable::get_name) == 0) {
+      coordinates.push_back(coordinate);
+    }
+  }
+  return coordinates;
+}
+
+std::optional<TimeCoordinate> GriddedVariable::find_time_coordinate() const {
+  const Dimension* dimension =
+      positions_[kTime] ? &variable_.get_dimensions()[*positions_[kTime]] : nullptr;
+  return choose_time_coordinate(variable_, dimension, list_coordinates());
+}
+
 // Returns the variable named after the dimension, or else an auxiliary coordinate along it. A
 // longitude or latitude precedes an index axis.
 std::optional<Variable> GriddedVariable::find_coordinate_variable(
@@ -60,13 +76,10 @@ std::optional<Variable> GriddedVariable::find_coordinate_variable(
     candidates.insert(candidates.begin(), *variable);
   }
   std::erase_if(candidates, [&](const Variable& candidate) {
-    return candidate.get_dimensions().size() != 1 ||
-           candidate.get_dimensions().front().name != dimension.name ||
+    return candidate.get_dimensions().size() != 1 || !candidate.has_dimension(dimension) ||
            !identify_axis(dimension, candidate);
   });
   if (candidates.empty()) return std::nullopt;
-  // cfgrib names the dimension after the start of the forecast, and adds the valid time.
-  std::ranges::stable_partition(candidates, std::not_fn(is_forecast_start));
   const auto geographic = std::ranges::find_if(candidates, is_geographic);
   return geographic == candidates.end() ? candidates.front() : *geographic;
 }
@@ -154,16 +167,21 @@ Result<Variable> GriddedVariable::get_coordinate_variable(AxisKind kind) const {
   // Selecting one point with xarray leaves a scalar coordinate.
   for (const Variable& coordinate : list_auxiliary_coordinates()) {
     if (kind != kDepth && get_length(kind) <= 1 && coordinate.get_dimensions().empty() &&
-        identify_axis({}, coordinate) == kind && !is_forecast_start(coordinate)) {
+        identify_axis({}, coordinate) == kind) {
       return coordinate;
     }
   }
-  if (dimension == nullptr) {
+  return make_coordinate_error(kind);
+}
+
+Error GriddedVariable::make_coordinate_error(AxisKind kind) const {
+  if (!positions_[kind]) {
     return make_error(ErrorCode::kInvalidArgument, "the variable has no {} axis; expected one",
                       kAxisNames[kind]);
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "dimension \"{}\" has no one-dimensional coordinate variable", dimension->name);
+                    "dimension \"{}\" has no one-dimensional coordinate variable",
+                    variable_.get_dimensions()[*positions_[kind]].name);
 }
 
 Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
@@ -175,10 +193,10 @@ Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
 Result<RecordTimes> GriddedVariable::read_record_times(const InputOptions& options,
                                                        size_t first_index,
                                                        size_t record_count) const {
-  const Result<Variable> time = get_coordinate_variable(kTime);
-  RETURN_IF_ERROR(time);
+  const std::optional<TimeCoordinate> time = find_time_coordinate();
+  if (!time) return make_coordinate_error(kTime);
   return add_axis_context(
-      kTime, *time,
+      kTime, time->time,
       netcdf::read_record_times(variable_, *time, options, first_index, record_count));
 }
 

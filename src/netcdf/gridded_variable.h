@@ -23,7 +23,7 @@ class GriddedVariable {
   // Returns 0 if the variable lacks that axis.
   size_t get_length(AxisKind kind) const;
 
-  bool has_time_coordinate() const { return static_cast<bool>(get_coordinate_variable(kTime)); }
+  bool has_time_coordinate() const { return find_time_coordinate().has_value(); }
 
   Result<Axis> read_axis(AxisKind kind) const;
   Result<RecordTimes> read_record_times(const InputOptions& options, size_t first_index,
@@ -49,7 +49,11 @@ class GriddedVariable {
 
   static std::vector<IndexRun> compact_indexes(AxisWeights& weights);
   std::vector<Variable> list_auxiliary_coordinates() const;
+  // Those of the dimensions, and then the auxiliary ones.
+  std::vector<Variable> list_coordinates() const;
+  std::optional<TimeCoordinate> find_time_coordinate() const;
   Result<void> check_horizontal_coordinates() const;
+  Error make_coordinate_error(AxisKind kind) const;
   Error make_dimension_error(const Dimension& dimension) const;
   std::optional<Variable> find_coordinate_variable(const Dimension& dimension) const;
   Result<void> identify_axes(bool may_be_section);

@@ -6,183 +6,17 @@
 #include <optional>
 #include <set>
 
+#include "netcdf/stamp_series.h"
+
 namespace parareal::netcdf {
 namespace {
 
-using Times = std::vector<double>;
 // For each record, its centre if that is known.
 using PartialCentres = std::vector<std::optional<RecordCentre>>;
 
 // Covers the shift of a time of year by a leap day.
 constexpr double kLeapToleranceDays = 1.5;
-// In months. Twelve equally spaced times lie up to 2.2 days from the same point of each month.
-constexpr double kMonthTolerance = 0.12;
 constexpr double kMaxSubannualDays = 330;
-constexpr double kHourDays = 1.0 / 24;
-
-double compute_median(Times values) {
-  std::ranges::sort(values);
-  return values.empty() ? 0 : values[(values.size() - 1) / 2];
-}
-
-// The differences between consecutive distinct times.
-Times compute_gaps(Times times) {
-  std::ranges::sort(times);
-  Times gaps;
-  for (size_t index = 1; index < times.size(); ++index) {
-    if (times[index] != times[index - 1]) gaps.push_back(times[index] - times[index - 1]);
-  }
-  return gaps;
-}
-
-// Files with different units give one time with different rounding errors.
-double round_to_second(double day_number) {
-  return std::round(day_number * kSecondsPerDay) / kSecondsPerDay;
-}
-
-bool is_close(double value, double expected) {
-  return std::abs(value - expected) < 0.01 * expected;
-}
-
-bool is_at_month_limit(double month) {
-  return std::abs(std::remainder(month, 1)) < kMonthTolerance;
-}
-
-// The stamps of an input, whose spacing gives the intervals of the records without bounds.
-class StampSeries {
- public:
-  StampSeries(const RecordTimes& times, const InputOptions& options)
-      : times_(times), period_days_(options.period_s.value_or(0) / kSecondsPerDay) {
-    for (const RecordTime& record : times.records) stamps_.push_back(round_to_second(record.stamp));
-    std::ranges::sort(stamps_);
-    stamps_.erase(std::ranges::unique(stamps_).begin(), stamps_.end());
-    spacing_days_ = compute_median_spacing(stamps_);
-    is_even_ = std::ranges::all_of(compute_gaps(stamps_),
-                                   [&](double gap) { return gap > 0.4 * spacing_days_; });
-    Times months = stamps_;
-    for (double& month : months) month = times.calendar.convert_to_month_number(month);
-    const double spacing_months = compute_median_spacing(months);
-    if (std::abs(std::remainder(spacing_months, 1)) <= 0.06) {
-      spacing_months_ = std::round(spacing_months);
-    }
-    are_at_month_limits_ = spacing_months_ > 0 && std::ranges::all_of(months, is_at_month_limit);
-    for (double& month : months) month = std::floor(month);
-    are_in_distinct_months_ = std::ranges::adjacent_find(months) == months.end();
-  }
-
-  double get_spacing_days() const { return spacing_days_; }
-  size_t count_stamps() const { return stamps_.size(); }
-  bool is_monthly() const { return spacing_months_ == 1; }
-
-  Result<double> shift_to_centre(double stamp, TimeStamp position) const {
-    if (position == TimeStamp::kCentre) return stamp;
-    const int direction = position == TimeStamp::kStart ? 1 : -1;
-    if (are_at_month_limits_) {
-      return times_.calendar.convert_from_month_number(
-          std::round(times_.calendar.convert_to_month_number(stamp)) +
-          direction * spacing_months_ / 2);
-    }
-    // A daily mean of hourly accumulations has their period, and still stands for its day.
-    if (period_days_ > 0 && spacing_days_ < 0.99) return stamp + direction * period_days_ / 2;
-    if (spacing_days_ == 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "time_stamp needs the length of the interval of the only record; set "
-                        "period_s to it");
-    }
-    const auto index =
-        std::ranges::lower_bound(stamps_, round_to_second(stamp)) - stamps_.begin() + direction;
-    const bool has_neighbour = index >= 0 && index < std::ssize(stamps_) &&
-                               std::abs(stamps_[index] - stamp) < 1.5 * spacing_days_;
-    return has_neighbour ? (stamp + stamps_[index]) / 2 : stamp + direction * spacing_days_ / 2;
-  }
-
-  Result<double> infer_centre(const RecordTime& record) const {
-    if (record.method == TimeMethod::kInstant || spacing_days_ == 0) return record.stamp;
-    const std::optional<double> centre = apply_convention(record);
-    if (!centre) {
-      return refuse_record(record, fmt::format("is a mean or an accumulation, over the spacing of "
-                                               "{:.4g} hours unless period_s gives another time",
-                                               24 * spacing_days_));
-    }
-    if (*centre == record.stamp) return *centre;
-    if (!is_even_) return refuse_record(record, "belongs to a series with several spacings");
-    if (record.method == TimeMethod::kGribInstant) {
-      return refuse_record(record,
-                           "may be an instant, as its attributes say, or a mean of instants");
-    }
-    if (may_end_interval(record)) {
-      return refuse_record(record,
-                           fmt::format("may be the mean of the {} before or after its stamp",
-                                       is_monthly() ? "month" : "interval"));
-    }
-    return *centre;
-  }
-
-  Error refuse_record(const RecordTime& record, std::string_view cause) const {
-    return make_error(ErrorCode::kInvalidArgument, "the record of {} has no time bounds and {}; {}",
-                      format_date(times_.calendar.get_date(record.stamp)), cause, kTimeStampAdvice);
-  }
-
- private:
-  // Data centres and xarray stamp a mean at its start, and models such as CESM at its end.
-  bool may_end_interval(const RecordTime& record) const {
-    const Date date = times_.calendar.get_date(record.stamp);
-    const bool is_daily = is_close(spacing_days_, 1);
-    const bool is_at_limit = is_daily || (spacing_months_ > 0 && date.day == 1);
-    if (!is_at_limit || record.stamp_convention == StampConvention::kStart) return false;
-    const Date& first = times_.first_date;
-    if (record.stamp_convention == StampConvention::kLostBounds ||
-        (is_monthly() && first.month == 2))
-      return true;
-    if (record.method != TimeMethod::kMean) return false;
-    const Calendar::Kind kind = times_.calendar.get_kind();
-    const bool is_model_output =
-        !times_.is_declared_climatology &&
-        (kind == Calendar::kNoLeap || kind == Calendar::kAllLeap || kind == Calendar::k360Day);
-    return is_model_output || (is_daily ? first.day == 2 : first.month != 1);
-  }
-
-  // Returns nothing for a mean that producers stamp in different ways.
-  std::optional<double> apply_convention(const RecordTime& record) const {
-    const Calendar& calendar = times_.calendar;
-    if (is_monthly()) {
-      const double month = calendar.convert_to_month_number(record.stamp);
-      const bool is_near_start = are_at_month_limits_ && !are_in_distinct_months_;
-      return calendar.convert_from_month_number(
-          (is_near_start ? std::round(month) : std::floor(month)) + 0.5);
-    }
-    const Date date = calendar.get_date(record.stamp);
-    const double day_fraction = date.time_of_day_s / kSecondsPerDay;
-    if (record.method == TimeMethod::kMeanBeforeStamp && std::fmod(date.time_of_day_s, 3600) == 0) {
-      // A 3-hourly series may hold means of 3 hours, or every third hourly mean.
-      if (spacing_days_ < 0.99 && (period_days_ > 0 || is_close(spacing_days_, kHourDays))) {
-        return *shift_to_centre(record.stamp, TimeStamp::kEnd);
-      }
-      return std::nullopt;
-    }
-    if (is_close(spacing_days_, 1) && day_fraction == 0) return record.stamp + 0.5;
-    if (record.method == TimeMethod::kUndeclared || record.method == TimeMethod::kGribInstant) {
-      return record.stamp;
-    }
-    if (are_at_month_limits_) {
-      return *shift_to_centre(record.stamp,
-                              times_.first_date.day < 15 ? TimeStamp::kStart : TimeStamp::kEnd);
-    }
-    // Intervals start with a month or a day, so such stamps are their centres.
-    const bool is_centred =
-        spacing_months_ > 0 || is_close(std::fmod(day_fraction, spacing_days_), spacing_days_ / 2);
-    return is_centred ? std::optional(record.stamp) : std::nullopt;
-  }
-
-  const RecordTimes& times_;
-  double period_days_;  // 0 unless the job gives it.
-  Times stamps_;        // Strictly ascending.
-  double spacing_days_;
-  double spacing_months_ = 0;  // 0 unless it is a whole number.
-  bool is_even_;
-  bool are_at_month_limits_;
-  bool are_in_distinct_months_;
-};
 
 // The bounds of a climatology run from the start of the interval in the first year to its end in
 // the last year (CF 1.9 section 7.4). Returns its end in the first year.
@@ -241,6 +75,18 @@ Result<PartialCentres> locate_bounded_records(const RecordTimes& times, const Re
     if (bounds.last - bounds.first <= min_width_days) continue;
     if (contains_stamp(calendar, bounds, record.stamp, series.is_climatology)) {
       centre = {(bounds.first + bounds.last) / 2, bounds.last - bounds.first};
+      // A point value lies at its coordinate, whatever its bounds (CF 1.9 section 7.3).
+      if (record.method != TimeMethod::kInstant || options.time_stamp ||
+          (series.is_climatology && record.may_have_stale_method)) {
+        continue;
+      }
+      if (!record.may_have_stale_method) centre->day_number = record.stamp;
+      if (std::abs(centre->day_number - record.stamp) > 0.05 * centre->width_days) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the record of {} may be an instant, as cell_methods says, or the mean "
+                          "over its bounds, as the history says; {}",
+                          format_date(calendar.get_date(record.stamp)), kTimeStampAdvice);
+      }
     } else if (!options.time_stamp) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the time {} lies outside its bounds {} to {}; to ignore them, {}",
@@ -271,8 +117,7 @@ void extend_bounded_records(const RecordTimes& times, const StampSeries& series,
         candidates[index] = duplicate->second;
       if (!candidates[index]) {
         const bool is_instant = record.method == TimeMethod::kInstant;
-        candidates[index] = {is_instant ? record.stamp
-                                        : *series.shift_to_centre(record.stamp, position)};
+        candidates[index] = {is_instant ? record.stamp : *series.shift_to_centre(record, position)};
       }
       day_numbers.insert(round_to_second(candidates[index]->day_number));
     }
@@ -294,10 +139,6 @@ void extend_bounded_records(const RecordTimes& times, const StampSeries& series,
 }
 
 }  // namespace
-
-double compute_median_spacing(Times times) {
-  return compute_median(compute_gaps(std::move(times)));
-}
 
 Result<RecordCentres> locate_record_centres(const RecordTimes& times, const InputOptions& options) {
   const StampSeries series(times, options);
@@ -322,7 +163,7 @@ Result<RecordCentres> locate_record_centres(const RecordTimes& times, const Inpu
       continue;
     }
     const Result<double> centre =
-        options.time_stamp ? series.shift_to_centre(record.stamp, *options.time_stamp)
+        options.time_stamp ? series.shift_to_centre(record, *options.time_stamp)
         : bounded_count == 0 || result.is_climatology
             ? series.infer_centre(record)
             : series.refuse_record(record, "does not adjoin the records that have them");
@@ -351,7 +192,8 @@ Result<double> locate_single_record(const RecordTimes& times, size_t index,
                        times.is_declared_climatology;
   const bool is_alone = series.get_spacing_days() == 0;
   // Monthly means often have no attribute that says so, and such a stamp is half a month off.
-  const bool may_be_monthly_mean = is_on_first_or_last_day && (is_alone || series.is_monthly());
+  const bool may_be_monthly_mean =
+      is_on_first_or_last_day && (is_alone || series.spans_whole_months());
   if (record.method == TimeMethod::kInstant || !(is_mean || may_be_monthly_mean))
     return record.stamp;
   if (!is_alone) {

@@ -21,9 +21,6 @@ struct RecordCentres {
   bool is_climatology;
 };
 
-// Ignores repeated times, and returns 0 if all are equal.
-double compute_median_spacing(std::vector<double> times);
-
 // Fails if a record is a mean and neither its file nor `options` give its interval.
 Result<RecordCentres> locate_record_centres(const RecordTimes& times, const InputOptions& options);
 

@@ -137,6 +137,7 @@ Result<std::vector<SelectedRecord>> select_records(const OceanField& field) {
   RETURN_IF_ERROR(centres);
   for (size_t index = 0; index < records.size(); ++index) {
     records[index].date = format_date(times.calendar.get_date(centres->records[index].day_number));
+    records[index].has_bounds = centres->records[index].width_days > 0;
     if (has_accumulations) records[index].period_s = get_record_period_s(*centres, index);
   }
   if (centres->spacing_days == 0) {

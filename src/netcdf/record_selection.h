@@ -15,6 +15,7 @@ struct SelectedRecord {
   double time;            // As in make_record_axis. A steady record lies in the middle of the year.
   std::string date = {};  // Of its centre; empty for a steady record.
   double period_s = 0;    // Of an accumulation, if its time axis gives it.
+  bool has_bounds = false;
 };
 
 std::string format_record(const SelectedRecord& record);

@@ -17,14 +17,94 @@ TimeEncoding get_time_encoding(const Variable& time) {
           .cycle_length = cycle_length.empty() ? 0 : cycle_length.front()};
 }
 
-// A float count of days since 1900 misses a whole or half hour by up to 169 s.
-double remove_float_error(const Variable& time, double day_number) {
-  constexpr double kMaxErrorDays = 170.0 / kSecondsPerDay;
-  const double rounded_number = std::round(day_number * 48) / 48;
-  const bool is_imprecise =
-      time.is_single_precision() && time.get_normalized_attribute("units").starts_with("day");
-  return is_imprecise && std::abs(rounded_number - day_number) < kMaxErrorDays ? rounded_number
-                                                                               : day_number;
+// A float count of days or seconds since 1900 misses a whole or half hour by up to 169 s.
+// `is_float` says that `values`, from which `times` are decoded, were rounded to float.
+void remove_float_error(bool is_float, std::span<const double> values, DecodedTimes& times) {
+  if (!is_float) return;
+  const double min_error_days = times.unit_days == 1 ? 170.0 / kSecondsPerDay : 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    double& day_number = times.day_numbers[index];
+    if (std::abs(std::remainder(day_number * kSecondsPerDay, 1800)) < 0.01) continue;
+    const auto value = static_cast<float>(std::abs(values[index]));
+    const double error_days = std::max(
+        min_error_days, 0.501 * (std::nextafter(value, INFINITY) - value) * times.unit_days);
+    for (const double count_per_day : {2, 24, 48}) {
+      const double rounded_number = std::round(day_number * count_per_day) / count_per_day;
+      if (std::abs(rounded_number - day_number) >= error_days) continue;
+      day_number = rounded_number;
+      break;
+    }
+  }
+}
+
+// Tools such as cdo widen a float axis to double.
+bool has_float_precision(const Variable& time, std::span<const double> values) {
+  return time.is_single_precision() ||
+         (values.size() > 2 && std::ranges::all_of(values, [](double value) {
+            return value > 0x1p15 && value == static_cast<float>(value);
+          }));
+}
+
+// Returns the stamps of consecutive records. `values` are all those of `coordinate.time`.
+Result<DecodedTimes> decode_stamps(const TimeCoordinate& coordinate, std::span<const double> values,
+                                   size_t first_index, size_t record_count) {
+  if (first_index + record_count > values.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} values; expected at least {}", values.size(),
+                      first_index + record_count);
+  }
+  const std::span selection = values.subspan(first_index, record_count);
+  Result<DecodedTimes> stamps = decode_times(selection, get_time_encoding(coordinate.time));
+  RETURN_IF_ERROR(stamps);
+  remove_float_error(has_float_precision(coordinate.time, values), selection, *stamps);
+  if (!coordinate.forecast_period) return stamps;
+  const Variable& period = *coordinate.forecast_period;
+  const Result<std::vector<double>> durations = period.read_all_values();
+  RETURN_IF_ERROR(durations);
+  const std::optional<double> unit_days = parse_duration_days(period.get_text_attribute("units"));
+  for (size_t index = 0; index < record_count; ++index) {
+    const double duration = (*durations)[durations->size() == 1 ? 0 : first_index + index];
+    if (duration == 0) continue;
+    if (!unit_days || !(std::abs(duration * *unit_days) < 1e6) || period.has_attribute("bounds")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "it is a forecast_reference_time, and the forecast_period \"{}\" is {:g} "
+                        "with units=\"{}\"; expected a fixed duration without bounds, or a "
+                        "coordinate with the valid time",
+                        period.get_name(), duration, period.get_text_attribute("units"));
+    }
+    stamps->day_numbers[index] += duration * *unit_days;
+  }
+  return stamps;
+}
+
+Result<void> check_alternatives(const TimeCoordinate& coordinate, const DecodedTimes& stamps,
+                                size_t first_index) {
+  for (const Variable& other : coordinate.alternatives) {
+    const Result<std::vector<double>> values = other.read_all_values();
+    if (!values) continue;
+    const Result<DecodedTimes> other_stamps = decode_stamps(
+        {other, coordinate.forecast_period}, *values, first_index, stamps.day_numbers.size());
+    const auto is_simultaneous = [](double first, double second) {
+      return std::abs(first - second) * kSecondsPerDay < 1;
+    };
+    if (other_stamps &&
+        !std::ranges::equal(stamps.day_numbers, other_stamps->day_numbers, is_simultaneous)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the coordinate \"{}\" gives other times; expected standard_name=\"time\" "
+                        "on exactly one of the two",
+                        other.get_name());
+    }
+  }
+  return {};
+}
+
+double compute_constant_spacing(std::span<const double> values) {
+  if (values.size() < 4) return 0;
+  const double spacing = values[1] - values[0];
+  const auto has_other_spacing = [&](double earlier, double later) {
+    return !(std::abs((later - earlier) / spacing - 1) < 1e-3);
+  };
+  return std::ranges::adjacent_find(values, has_other_spacing) == values.end() ? std::abs(spacing)
+                                                                               : 0;
 }
 
 // A record whose bounds are missing values gets none.
@@ -45,13 +125,14 @@ Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t fir
     bounded_records.push_back(&records[index]);
   }
   if (bounded_records.empty()) return {};
-  const Result<DecodedTimes> limits = decode_times(present_values, encoding);
+  Result<DecodedTimes> limits = decode_times(present_values, encoding);
   RETURN_IF_ERROR(limits);
+  remove_float_error(time.is_single_precision() || has_float_precision(bounds, present_values),
+                     present_values, *limits);
   for (size_t index = 0; index < bounded_records.size(); ++index) {
     const auto [start, end] =
         std::minmax(limits->day_numbers[2 * index], limits->day_numbers[2 * index + 1]);
-    bounded_records[index]->bounds = {remove_float_error(time, start),
-                                      remove_float_error(time, end)};
+    bounded_records[index]->bounds = {start, end};
   }
   return {};
 }
@@ -66,17 +147,17 @@ double convert_day_number(const Calendar& source, const Calendar& target, double
 
 }  // namespace
 
-Result<RecordTimes> read_record_times(const Variable& variable, const Variable& time,
+Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordinate& coordinate,
                                       const InputOptions& options, size_t first_index,
                                       size_t record_count) {
+  const Variable& time = coordinate.time;
   const Result<std::vector<double>> values = time.read_all_values();
   RETURN_IF_ERROR(values);
-  const TimeEncoding encoding = get_time_encoding(time);
-  const Result<DecodedTimes> stamps =
-      decode_times(std::span(*values).subspan(first_index, record_count), encoding);
+  const Result<DecodedTimes> stamps = decode_stamps(coordinate, *values, first_index, record_count);
   RETURN_IF_ERROR(stamps);
-  const Result<DecodedTimes> first_stamp =
-      decode_times(std::array{std::fmin(values->front(), values->back())}, encoding);
+  RETURN_IF_ERROR(check_alternatives(coordinate, *stamps, first_index));
+  const Result<DecodedTimes> first_stamp = decode_stamps(
+      coordinate, *values, values->back() < values->front() ? values->size() - 1 : 0, 1);
   const Calendar& calendar = stamps->calendar;
   // COARDS reserves the year 0 for climatologies.
   const bool is_in_year_zero = calendar.get_date(stamps->day_numbers[0]).year == 0;
@@ -86,12 +167,14 @@ Result<RecordTimes> read_record_times(const Variable& variable, const Variable& 
       .first_date = calendar.get_date((first_stamp ? first_stamp : stamps)->day_numbers[0]),
       .max_file_record_count = values->size(),
       .is_declared_climatology =
-          stamps->are_times_of_year || is_in_year_zero || is_declared_climatology(variable, time)};
+          stamps->are_times_of_year || is_in_year_zero || is_declared_climatology(variable, time),
+      .constant_spacing_days = compute_constant_spacing(*values) * stamps->unit_days};
   const TimeMethod method =
       stamps->are_centres ? TimeMethod::kInstant : identify_time_method(variable, time, options);
   const StampConvention convention = identify_stamp_convention(variable, time);
+  const bool may_be_stale = may_have_stale_cell_methods(variable);
   for (const double stamp : stamps->day_numbers) {
-    times.records.push_back({remove_float_error(time, stamp), {}, method, convention});
+    times.records.push_back({stamp, {}, method, convention, stamps->zone_days, may_be_stale});
   }
 
   std::optional<Variable> bounds = time.find_bounds_variable("climatology");
@@ -109,6 +192,7 @@ RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
   for (const RecordTimes& part : parts) {
     if (times.calendar.get_kind() == Calendar::kNoLeap) times.calendar = part.calendar;
     times.max_file_record_count = std::max(times.max_file_record_count, part.max_file_record_count);
+    times.constant_spacing_days = std::max(times.constant_spacing_days, part.constant_spacing_days);
     times.is_declared_climatology &= part.is_declared_climatology;
   }
   for (const RecordTimes& part : parts) {

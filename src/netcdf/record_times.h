@@ -8,6 +8,7 @@
 #include "common/calendar.h"
 #include "common/result.h"
 #include "netcdf/conventions.h"
+#include "netcdf/time_coordinate.h"
 
 namespace parareal::netcdf {
 
@@ -17,6 +18,8 @@ struct RecordTime {
   std::optional<Interval> bounds;
   TimeMethod method;
   StampConvention stamp_convention;
+  double zone_days;  // Local time minus UTC, in which the times are.
+  bool may_have_stale_method;
 };
 
 struct RecordTimes {
@@ -26,10 +29,11 @@ struct RecordTimes {
   Date first_date;
   size_t max_file_record_count;
   bool is_declared_climatology;
+  double constant_spacing_days;  // 0 unless a file has four or more equally spaced records.
 };
 
-// Reads consecutive records of `time`, the time coordinate of `variable`.
-Result<RecordTimes> read_record_times(const Variable& variable, const Variable& time,
+// Reads consecutive records of `coordinate`, the time coordinate of `variable`.
+Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordinate& coordinate,
                                       const InputOptions& options, size_t first_index,
                                       size_t record_count);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "netcdf/stamp_series.h"
+
 namespace parareal::netcdf {
 namespace {
 

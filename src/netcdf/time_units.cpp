@@ -20,6 +20,8 @@ struct TimeDecoder {
   std::function<std::optional<double>(double)> decode;
   bool are_times_of_year = false;
   bool are_centres = false;
+  double unit_days = 0;
+  double zone_days = 0;
 };
 
 Result<Calendar> parse_calendar(const std::string& name) {
@@ -70,7 +72,8 @@ Result<TimeDecoder> make_offset_decoder(const std::string& units, Calendar calen
   std::smatch match;
   const bool is_match = std::regex_match(prefix, match, kPattern);
   const std::optional<TimeUnit> unit = is_match ? parse_time_unit(match[1]) : std::nullopt;
-  std::optional<Date> origin = is_match ? parse_date(match[2]) : std::nullopt;
+  const std::optional<ZonedDate> zoned_origin = parse_zoned_date(match[2]);
+  std::optional<Date> origin = zoned_origin ? std::optional(zoned_origin->date) : std::nullopt;
   // In these calendars the year -1 precedes the year 1 (CF 1.9 section 4.4.1).
   if (origin && origin->year < 0 &&
       (calendar.get_kind() == Calendar::kStandard || calendar.get_kind() == Calendar::kJulian)) {
@@ -92,7 +95,11 @@ Result<TimeDecoder> make_offset_decoder(const std::string& units, Calendar calen
     }
     return day_number;
   };
-  return TimeDecoder{calendar, "a time within 250000 years of the origin", decode};
+  return TimeDecoder{.calendar = calendar,
+                     .expected_values = "a time within 250000 years of the origin",
+                     .decode = decode,
+                     .unit_days = unit->day_count,
+                     .zone_days = zoned_origin->zone_offset_s / kSecondsPerDay};
 }
 
 TimeDecoder make_cycle_decoder(Calendar calendar, double unit_days) {
@@ -186,7 +193,9 @@ Result<TimeDecoder> make_decoder(const TimeEncoding& encoding, double first_time
 Result<DecodedTimes> decode_times(std::span<const double> times, const TimeEncoding& encoding) {
   const Result<TimeDecoder> decoder = make_decoder(encoding, times.front());
   RETURN_IF_ERROR(decoder);
-  DecodedTimes result{decoder->calendar, {}, decoder->are_times_of_year, decoder->are_centres};
+  DecodedTimes result{decoder->calendar,          {},
+                      decoder->are_times_of_year, decoder->are_centres,
+                      decoder->unit_days,         decoder->zone_days};
   for (const double time : times) {
     const std::optional<double> day_number = decoder->decode(time);
     if (!day_number) {
@@ -196,6 +205,11 @@ Result<DecodedTimes> decode_times(std::span<const double> times, const TimeEncod
     result.day_numbers.push_back(*day_number);
   }
   return result;
+}
+
+std::optional<double> parse_duration_days(const std::string& units) {
+  const std::optional<TimeUnit> unit = parse_time_unit(units);
+  return unit && unit->day_count > 0 ? std::optional(unit->day_count) : std::nullopt;
 }
 
 }  // namespace parareal::netcdf

@@ -1,6 +1,7 @@
 // Decodes the values of a time coordinate.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,11 +25,16 @@ struct DecodedTimes {
   std::vector<double> day_numbers;
   bool are_times_of_year = false;
   bool are_centres = false;  // Of the months or days that the values name.
+  double unit_days = 0;      // 0 unless the values count a fixed unit from an origin.
+  double zone_days = 0;      // The origin's local time minus UTC. The day numbers are in UTC.
 };
 
 // Accepts "UNIT since DATE", dates as YYYYMMDD or YYYYMM, month numbers, days of the year and
 // positions in an annual cycle. The last three lie in year 1, and a month or day of the year is at
 // its centre.
 Result<DecodedTimes> decode_times(std::span<const double> times, const TimeEncoding& encoding);
+
+// Returns the length of a unit such as "hours", if it is fixed.
+std::optional<double> parse_duration_days(const std::string& units);
 
 }  // namespace parareal::netcdf

@@ -1,0 +1,16 @@
+# input-4: a flux had the wrong sign or period
+
+Found by an independent test of the NetCDF connector, run by a model.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| +200 W/m² for -200 | "ECMWF" in `history`, or any GRIB attribute, overrode the standard name. | Only conclusive attributes override it. Weaker evidence asks for `positive`. |
+| 10 W/m² for 240 | `time_counter: mean` was not recognized as a time method. | Every time method must be `sum`. `cdo daymean` keeps `time: sum`, so it asks for `period_s` too. |
+| 3,600 W/m² for 100 | An hourly spacing implied hourly accumulations. | Growth, periodic restarts or an impossible magnitude ask for `period_s`. |
+
+Requiring `period_s` for all hourly files but ERA5's was rejected: differenced totals have the same attributes as running
+ones, and were read correctly. Only the values differ, so the test is statistical. Running totals still pass if they
+shrink over the selected records, or have ECMWF's attributes, no restart and a mean below 1,400 W/m² times one hour.
+
+Cost: a true hourly series of another producer that grows by 20% needs `period_s = 3600`, which gives the same arrays.
+`tests/test_netcdf_fluxes.py` shows each case.

@@ -1,0 +1,98 @@
+#include "netcdf/running_totals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "netcdf/conventions.h"
+
+namespace parareal::netcdf {
+namespace {
+
+// Above the solar constant. No hourly flux has this mean magnitude over a region.
+constexpr double kMaxMeanFlux = 1400;
+
+std::vector<double> compute_mean_magnitudes(std::span<const double> fluxes, size_t record_count) {
+  const size_t value_count = fluxes.size() / record_count;
+  std::vector<double> magnitudes;
+  for (size_t offset = 0; offset < fluxes.size(); offset += value_count) {
+    double sum = 0, count = 0;
+    for (const double flux : fluxes.subspan(offset, value_count)) {
+      if (std::isnan(flux)) continue;
+      sum += std::abs(flux);
+      ++count;
+    }
+    magnitudes.push_back(sum / std::max(count, 1.0));
+  }
+  return magnitudes;
+}
+
+// ERA5-Land and some forecasts accumulate from 00:00. Their magnitude grows through the day and
+// drops in the record that ends at 01:00.
+Result<void> check_daily_restarts(std::span<const SelectedRecord> records,
+                                  std::span<const double> magnitudes) {
+  for (size_t index = 24; index < records.size(); ++index) {
+    const std::span day = magnitudes.subspan(index - 24, 24);
+    if (records[index].date.ends_with("00:30:00") &&
+        day.back() >
+            std::max({4 * magnitudes[index], 4 * day.front(), std::ranges::max(day) / 2})) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the values grow for a day and restart in {}, like accumulations since "
+                        "00:00; subtract from each record the previous one of its day, or set "
+                        "period_s = 3600 if each holds one hour",
+                        format_record(records[index]));
+    }
+  }
+  return {};
+}
+
+// Joined forecasts drop from their largest totals to those of one hour, at fixed hours.
+bool has_periodic_restarts(std::span<const double> magnitudes) {
+  for (const size_t period : {3, 6, 12, 24}) {
+    if (magnitudes.size() <= period) break;
+    std::vector<double> cycle(period);
+    for (size_t index = 0; index < magnitudes.size() / period * period; ++index) {
+      cycle[index % period] += magnitudes[index];
+    }
+    for (size_t phase = 0; phase < period; ++phase) {
+      if (cycle[phase] >
+              std::max(2.4 * cycle[(phase + 1) % period], 0.8 * std::ranges::max(cycle)) &&
+          magnitudes[phase] >= magnitudes[phase + 1]) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Compares whole days if there are any, because sunlight grows every morning.
+bool has_growth(std::span<const double> magnitudes) {
+  const auto count = std::ssize(magnitudes) > 24 ? 24 : std::ssize(magnitudes) / 2;
+  const double first_sum = std::reduce(magnitudes.begin(), magnitudes.begin() + count);
+  const double last_sum = std::reduce(magnitudes.end() - count, magnitudes.end());
+  return last_sum > (std::ranges::is_sorted(magnitudes) ? 1 : 1.2) * first_sum;
+}
+
+}  // namespace
+
+Result<void> check_hourly_accumulations(const OceanField& field,
+                                        std::span<const SelectedRecord> records,
+                                        std::span<const double> fluxes) {
+  if (records.front().period_s != 3600 || field.options.period_s) return {};
+  const std::vector<double> magnitudes = compute_mean_magnitudes(fluxes, records.size());
+  RETURN_IF_ERROR(check_daily_restarts(records, magnitudes));
+  if (std::ranges::all_of(records, &SelectedRecord::has_bounds)) return {};
+  // ERA5 is known to hold single hours, so for ECMWF's files growth alone is no evidence.
+  if (std::ranges::max(magnitudes) <= kMaxMeanFlux && !has_periodic_restarts(magnitudes) &&
+      (is_ecmwf_flux(field.source.get_variable(), field.options) || !has_growth(magnitudes))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the records have no time bounds, and as accumulations of one hour their mean "
+                    "magnitudes are {:.4g} to {:.4g} W/m^2, like totals since the start of a "
+                    "forecast; subtract from each record the previous one of its forecast, or set "
+                    "period_s = 3600 if each holds one hour",
+                    std::ranges::min(magnitudes), std::ranges::max(magnitudes));
+}
+
+}  // namespace parareal::netcdf

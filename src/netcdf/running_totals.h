@@ -1,0 +1,17 @@
+// Distinguishes accumulations over one hour from totals since an earlier time, whose files have the
+// same attributes.
+#pragma once
+
+#include <span>
+
+#include "common/result.h"
+#include "netcdf/record_selection.h"
+
+namespace parareal::netcdf {
+
+// `fluxes` holds one record for each of `records`, divided by its period.
+Result<void> check_hourly_accumulations(const OceanField& field,
+                                        std::span<const SelectedRecord> records,
+                                        std::span<const double> fluxes);
+
+}  // namespace parareal::netcdf

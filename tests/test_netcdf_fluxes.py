@@ -1,0 +1,91 @@
+"""Weak evidence changes neither the sign, the period nor the date of a heat flux."""
+
+import subprocess
+
+import numpy as np
+import pytest
+from netcdf_files import CommandSolver, make_records, read_flux, write_flux
+
+HOURS = np.datetime64("2019-01-01T00") + np.arange(97)
+ENERGY = {"units": "J m-2", "positive": "down"}
+
+
+@pytest.fixture
+def solver(tmp_path):
+    return CommandSolver(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes", "global_attributes"),
+    [
+        ("flux", {}, {"history": "downscaling of ECMWF fields"}),
+        ("flux", {"GRIB_shortName": "lhtfl", "units": "J m**-2"}, {"GRIB_centre": "kwbc"}),
+        ("slhf", {}, {}),
+    ],
+)
+def test_upward_energy_of_uncertain_origin_needs_the_key_positive(
+    solver, name, attributes, global_attributes
+):
+    attributes = {"units": "J m-2", "standard_name": "surface_upward_latent_heat_flux"} | attributes
+    dataset = make_records(HOURS[1:4], [200 * 3600] * 3, [HOURS[:3], HOURS[1:4]], **attributes)
+    dataset = dataset.rename(thetao=name).assign_attrs(global_attributes)
+    assert "set positive" in solver.read_refusal(write_flux(solver, dataset, variable=name))
+    assert read_flux(solver, write_flux(solver, dataset, variable=name, positive="up"))[0] == -200
+
+
+@pytest.mark.parametrize(
+    ("attributes", "history"), [({"GRIB_stepType": "avg"}, ""), ({}, "forced with ECMWF winds")]
+)
+def test_monthly_flux_that_may_be_stamped_at_its_end_needs_a_key(solver, attributes, history):
+    attributes = attributes | {"units": "W m-2", "positive": "down", "cell_methods": "time: mean"}
+    stamps = np.datetime64("2019-04") + np.arange(6)
+    dataset = make_records(stamps, 20 * np.arange(3, 9), **attributes).assign_attrs(history=history)
+    assert "set time_stamp" in solver.read_refusal(write_flux(solver, dataset))
+    assert read_flux(solver, write_flux(solver, dataset, time_stamp="end"), "2019-06-16")[0] == 120
+
+
+@pytest.mark.parametrize(
+    ("axis_name", "cell_methods"),
+    [
+        ("time_counter", "time_counter: mean"),
+        ("day", "day: mean"),
+        ("time", "time_counter: mean"),
+        ("time", "time: mean time: sum"),
+    ],
+)
+def test_mean_of_accumulations_needs_the_key_period_s(solver, axis_name, cell_methods):
+    bounds = [HOURS[:-1:24], HOURS[24::24]]
+    dataset = make_records(HOURS[12::24], [864000] * 4, bounds, cell_methods=cell_methods, **ENERGY)
+    if axis_name != "time":
+        dataset = dataset.rename(time=axis_name)
+    assert "period_s" in solver.read_refusal(write_flux(solver, dataset))
+    assert read_flux(solver, write_flux(solver, dataset, period_s=3600))[0] == 240
+
+
+def test_cdo_mean_of_sums_needs_the_key_period_s(solver, tmp_path):
+    bounds = [HOURS[:-1], HOURS[1:]]
+    dataset = make_records(HOURS[:-1], [864000] * 96, bounds, cell_methods="time: sum", **ENERGY)
+    inputs = write_flux(solver, dataset)
+    subprocess.run(["cdo", "-s", "daymean", "input.nc", "daily.nc"], cwd=tmp_path, check=True)
+    inputs["surface_heat_flux"]["path"] = "daily.nc"
+    assert "period_s" in solver.read_refusal(inputs)
+    inputs["surface_heat_flux"]["period_s"] = 3600
+    assert read_flux(solver, inputs)[0] == 240
+
+
+@pytest.mark.parametrize(
+    ("units", "totals"),
+    [
+        ("J m-2", 5 * np.arange(1, 49)),
+        ("J m-2", -5 * np.arange(40, 44)),
+        ("J m-2", np.cumsum(10 + 40 * np.sin(np.arange(72) * np.pi / 12))),
+        ("J m-2", 50 * (1 + np.arange(48) % 3)),
+        ("J m**-2", 50 * (1 + np.arange(6, 54) % 12)),
+        ("J m**-2", 100 * np.arange(1, 37)),
+    ],
+)
+def test_running_totals_are_not_read_as_single_hours(solver, units, totals):
+    dataset = make_records(HOURS[1 : len(totals) + 1], 3600 * totals, units=units, positive="down")
+    assert "subtract from each record" in solver.read_refusal(write_flux(solver, dataset))
+    flux = read_flux(solver, write_flux(solver, dataset, period_s=3600), "2019-01-01 00:30")
+    assert flux[0] == totals[0]

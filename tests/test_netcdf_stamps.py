@@ -1,0 +1,190 @@
+"""Which coordinate dates a record, and where in its interval the stamp lies."""
+
+import subprocess
+
+import netCDF4
+import numpy as np
+import pytest
+from netcdf_files import CommandSolver, make_dataset, make_input, make_records, read_initial_state
+
+MONTHS = (np.datetime64("2019-01") + np.arange(61)).astype("datetime64[h]")
+DAYS = MONTHS[0] + 24 * np.arange(400)
+MEAN = {"cell_methods": "time: mean"}
+HOUR_UNITS = {"units": "hours since 2019-01-01"}
+
+
+@pytest.fixture
+def solver(tmp_path):
+    return CommandSolver(tmp_path)
+
+
+def make_ramp(stamps, bounds=None, **attributes):
+    return make_records(stamps, 10 + np.arange(len(stamps)), bounds, **attributes)
+
+
+def read_refusal(solver):
+    return solver.read_refusal({"surface_temperature": make_input()})
+
+
+def read_start_date(directory, dataset, **keys):
+    return str(read_initial_state(directory, dataset, keys)[0].time.values[0])
+
+
+@pytest.mark.parametrize(("month_count", "first_month"), [(12, 0), (12, 6), (6, 0), (6, 3), (2, 0)])
+def test_centred_means_of_an_even_month_count_stay_at_their_stamps(
+    solver, month_count, first_month
+):
+    limits = MONTHS[first_month::month_count]
+    stamps = limits[:-1] + np.diff(limits) // 2
+    solver.write_input(make_ramp(stamps, [limits[:-1], limits[1:]], **MEAN)[["thetao"]])
+    assert solver.read_forcing(f"{stamps[2]}:00") == 12
+
+
+@pytest.mark.parametrize(
+    ("stamps", "attributes"),
+    [
+        (MONTHS[6::12] - 24, MEAN),
+        (MONTHS[11::12] + 15 * 24, MEAN),
+        (MONTHS[::12], {}),
+        (MONTHS[3::3] - 24, {}),
+        (MONTHS[3:9], {}),
+        (DAYS[1:9], {}),
+        (np.r_[DAYS[:4], DAYS[4:8] + 3], {}),
+        (DAYS[[2, 33, 69, 99, 130]], {}),
+    ],
+)
+def test_stamps_with_two_readings_need_the_key_time_stamp(solver, stamps, attributes):
+    solver.write_input(make_ramp(stamps, **attributes))
+    assert "set time_stamp" in read_refusal(solver)
+    assert solver.read_forcing(f"{stamps[2]}:00", time_stamp="centre") == 12
+
+
+@pytest.mark.parametrize("zone", ["+01:00", "+12:00", "-08:00"])
+@pytest.mark.parametrize(
+    ("stamps", "centre"),
+    [
+        (MONTHS[:12], "2019-06-16 00:00"),
+        (MONTHS[1:13] - 1, "2019-06-16 00:00"),
+        (DAYS[:9], "2019-01-06 12:00"),
+    ],
+)
+def test_means_cover_the_months_and_days_of_their_time_zone(solver, zone, stamps, centre):
+    dataset = make_ramp(stamps, **MEAN)
+    dataset.time.attrs["units"] += f" 00:00 {zone}"
+    solver.write_input(dataset)
+    assert solver.read_forcing(f"{centre} {zone}") == 15
+
+
+@pytest.mark.parametrize("spacing_days", [29, 30, 31])
+@pytest.mark.parametrize("first_day", [0, 9])
+def test_equidistant_records_are_not_monthly(solver, spacing_days, first_day):
+    stamps = DAYS[first_day::spacing_days]
+    solver.write_input(make_ramp(stamps))
+    assert solver.read_forcing(f"{stamps[9]}:00") == 19
+    assert solver.read_forcing(f"{stamps[3]}:00", time_index=[3, 4]) == 13
+
+
+@pytest.mark.parametrize(("unit", "unit_s"), [("seconds", 1), ("minutes", 60)])
+@pytest.mark.parametrize("data_type", ["f4", "f8"])
+@pytest.mark.parametrize(
+    ("stamps", "centres"),
+    [
+        (DAYS[:30], ["2019-01-03 12:00", "2019-01-04 12:00"]),
+        (MONTHS[:12], ["2019-03-16 12:00", "2019-04-16"]),
+    ],
+)
+def test_float_rounding_does_not_move_records(solver, unit, unit_s, data_type, stamps, centres):
+    seconds = (stamps - np.datetime64("1900-01-01T00:00:00")).astype(float)
+    times = np.float32(seconds / unit_s).astype(data_type)
+    solver.write_input(
+        make_ramp(stamps).assign_coords(time=("time", times, {"units": f"{unit} since 1900-1-1"}))
+    )
+    assert [solver.read_forcing(centre) for centre in centres] == [12, 13]
+
+
+def test_instants_with_bounds_stay_at_their_stamps(solver, tmp_path):
+    dataset = make_ramp(MONTHS[1:7], [MONTHS[:6], MONTHS[1:7]], cell_methods="time: point")
+    assert read_start_date(tmp_path, dataset, time_index=2) == "2019-04-01 00:00:00"
+    assert solver.read_forcing("2019-04-01") == 12
+
+
+@pytest.mark.parametrize("position", ["middle", "last"])
+def test_cdo_mean_of_instants_is_not_an_instant(solver, tmp_path, position):
+    solver.write_input(
+        make_records(DAYS[:90], np.arange(1, 91) / 2, cell_methods="time: point"), "daily.nc"
+    )
+    command = ["cdo", "-s", "--timestat_date", position, "monmean", "daily.nc", "input.nc"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    if position == "last":
+        assert "set time_stamp" in read_refusal(solver)
+    keys = {"time_stamp": "end"} if position == "last" else {}
+    assert solver.read_forcing("2019-02-15", **keys) == pytest.approx(23, abs=0.3)
+
+
+def test_subdaily_avg_period_declares_a_mean(solver):
+    dataset = make_ramp(DAYS[0] + 6 * np.arange(8))
+    dataset.time.attrs["avg_period"] = "0000-00-00 06:00:00"
+    solver.write_input(dataset)
+    assert "set time_stamp" in read_refusal(solver)
+    assert solver.read_forcing("2019-01-01 09:00", time_stamp="start") == 11
+
+
+@pytest.mark.parametrize("name", ["valid_time", "/hourly/valid_time", "../hourly/valid_time"])
+def test_dimension_of_a_group_does_not_take_the_coordinate_of_the_root(solver, tmp_path, name):
+    solver.write_input(make_ramp(MONTHS[:2]))
+    with netCDF4.Dataset(tmp_path / "input.nc", "a") as dataset:
+        group = dataset.createGroup("hourly")
+        group.createDimension("time", 48)
+        group.createVariable("valid_time", "f8", "time").setncatts(HOUR_UNITS)
+        group["valid_time"][:] = np.arange(48)
+        variable = group.createVariable("sst", "f8", ("time", "lat", "lon"))
+        variable.setncatts({"units": "degC", "coordinates": name})
+        variable[:] = np.ones((48, 2, 2)).cumsum(axis=0)
+    assert solver.read_forcing("2019-01-01 07:00", variable="/hourly/sst") == 8
+
+
+@pytest.mark.parametrize("coordinates", ["month time", "time month"])
+def test_scalar_date_precedes_a_scalar_month(tmp_path, coordinates):
+    dataset = make_ramp(["2019-07-03T12"]).isel(time=0).assign_coords(month=7)
+    dataset.thetao.encoding["coordinates"] = coordinates
+    assert read_start_date(tmp_path, dataset) == "2019-07-03 12:00:00"
+
+
+def test_contradictory_scalar_dates_need_start_date(tmp_path):
+    dataset = make_dataset(10).assign_coords(a=((), 36, HOUR_UNITS), b=((), 60, HOUR_UNITS))
+    assert "set model.start_date" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    read_initial_state(tmp_path, dataset, start_date="2019-01-02")
+
+
+def test_dated_coordinate_precedes_a_record_index(solver):
+    dataset = make_ramp(MONTHS[9:21] + 14 * 24).swap_dims(time="time_counter")
+    dataset["time_counter"] = ("time_counter", np.arange(1, 13), {"axis": "T"})
+    solver.write_input(dataset)
+    assert solver.read_forcing("2020-06-16") == 18
+
+
+def test_instants_of_nemo_lie_at_time_instant(solver):
+    dataset = make_ramp(DAYS[:5] + 12, cell_methods="time: point").rename(time="time_counter")
+    instants = ("time_counter", dataset.time_counter.values + 12, HOUR_UNITS)
+    solver.write_input(dataset.assign_coords(time_instant=instants))
+    assert solver.read_forcing("2019-01-03") == 11
+
+
+@pytest.mark.parametrize("form", ["period", "periods", "period dimension", "valid", "valid 2D"])
+def test_forecast_lies_at_its_valid_time(solver, tmp_path, form):
+    dataset = make_ramp(DAYS[:9] + 12)
+    dataset.time.attrs["standard_name"] = "forecast_reference_time"
+    period = {"units": "hours", "standard_name": "forecast_period"}
+    stepped = dataset.expand_dims("step").assign_coords(step=("step", [72], period))
+    valid_hours = dataset.time.values + 72
+    dataset = {
+        "period": dataset.assign_coords(period=((), 72, period)),
+        "periods": dataset.assign_coords(period=("time", [72] * 9, period)),
+        "period dimension": stepped,
+        "valid": dataset.assign_coords(valid_time=("time", valid_hours, HOUR_UNITS)),
+        "valid 2D": stepped.assign_coords(valid_time=(("step", "time"), [valid_hours], HOUR_UNITS)),
+    }[form]
+    solver.write_input(dataset)
+    assert solver.read_forcing("2019-01-05 12:00") == 11
+    for index in (1, [1]):
+        assert read_start_date(tmp_path, dataset.isel(time=index)) == "2019-01-05 12:00:00"
