@@ -108,6 +108,7 @@ FILES = {
 def compute_input_digest(directory, model):
     result, _ = solve_job(directory, {"dt_s": 1, "peak_current_m_s": 0} | model, "--step", 0)
     resolved_model = json.loads(result.job)["model"]
+    resolved_model["inputs"].pop("wet_fraction", None)  # Only the client reads it.
     text = json.dumps([resolved_model["inputs"], resolved_model.get("start_date")], sort_keys=True)
     return hashlib.sha256(text.encode()).hexdigest()[:16]
 
