@@ -1,5 +1,7 @@
 #include "daemon/gang_host.h"
 
+#include <algorithm>
+
 namespace parareal {
 
 GangHost::GangHost(const GangServices& services, TaskTrace& trace, std::function<Node*()> get_node)
@@ -78,9 +80,10 @@ void GangHost::end_attempt(GangAttemptId attempt_id) {
 }
 
 void GangHost::end_gang(GangId gang_id) {
-  for (const auto& [attempt_id, attempt] : attempts_) {
-    if (attempt.gang_id == gang_id) return end_attempt(attempt_id);
-  }
+  const auto attempt =
+      std::ranges::find(attempts_, gang_id, [](const auto& entry) { return entry.second.gang_id; });
+  if (attempt != attempts_.end()) end_attempt(attempt->first);
+  attempt_host_.end_gang(gang_id);
 }
 
 void GangHost::handle_task_finished(GangAttemptId attempt_id, const pb::TaskResult& result,
