@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace parareal {
+namespace {
+
+// A failure's text includes the model's output, which may have timestamps or addresses.
+bool is_same_result(const pb::TaskResult& first, const pb::TaskResult& second) {
+  return (!first.failure().empty() && !second.failure().empty()) ||
+         first.SerializeAsString() == second.SerializeAsString();
+}
+
+}  // namespace
 
 SliceLog::SliceLog(pb::StoredSlice stored) : stored_(std::move(stored)) {
   for (int index = 0; index < stored_.results_size(); ++index) {
@@ -76,8 +85,7 @@ void SliceLog::add_record(const pb::TaskRecord& record, TaskRecords& records, In
   if (is_new) {
     *records.Add() = record;
   } else {
-    has_conflict_ |=
-        records[entry->second].result().SerializeAsString() != record.result().SerializeAsString();
+    has_conflict_ |= !is_same_result(records[entry->second].result(), record.result());
   }
 }
 
