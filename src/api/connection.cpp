@@ -181,17 +181,37 @@ class Connection {
     co_return;
   }
 
+  // Replaces http::async_read_header, whose limit does not count the fields that it has parsed.
+  awaitable<boost::system::error_code> read_header(Parser& parser) {
+    size_t remaining_size_bytes = kMaxHeaderSizeBytes;
+    while (true) {
+      if (buffer_.size() > 0) {
+        boost::system::error_code error;
+        const size_t size_bytes =
+            parser.put(asio::buffer(buffer_.data(), remaining_size_bytes), error);
+        buffer_.consume(size_bytes);
+        remaining_size_bytes -= size_bytes;
+        if (error != http::error::need_more) co_return error;
+      }
+      if (buffer_.size() >= remaining_size_bytes) co_return http::error::header_limit;
+      const asio::mutable_buffer free_space =
+          buffer_.prepare(remaining_size_bytes - buffer_.size());
+      const auto outcome = co_await stream_.async_read_some(free_space, kReturnError);
+      if (std::get<0>(outcome)) co_return std::get<0>(outcome);
+      buffer_.commit(std::get<1>(outcome));
+    }
+  }
+
   // Returns nothing if the client has closed the connection, or has sent no header in time.
   awaitable<std::optional<Response>> handle_request() {
     Parser parser;
     parser.header_limit(kMaxHeaderSizeBytes);
     parser.body_limit(std::numeric_limits<uint64_t>::max());  // Set once the route is known.
     is_reading_header_ = true;
-    const auto outcome = co_await http::async_read_header(stream_, buffer_, parser, kReturnError);
+    const boost::system::error_code error = co_await read_header(parser);
     is_reading_header_ = false;
     omits_body_ = parser.get().method() == http::verb::head;
-    const boost::system::error_code error = std::get<0>(outcome);
-    if (error == http::error::end_of_stream || error == asio::error::operation_aborted) {
+    if (error == asio::error::eof || error == asio::error::operation_aborted) {
       co_return std::nullopt;
     }
     if (error) co_return refuse_unparsed_request(error);

@@ -195,6 +195,17 @@ TEST_F(ServerTest, RequestPastALimitIsRefusedWithThatLimit) {
   }
 }
 
+// Beast reads 512 bytes at a time, and each such block ends one byte into a field.
+TEST_F(ServerTest, HeaderLimitCountsTheFieldsOfAllReads) {
+  start_server();
+  for (const auto& [block_count, expected_status] : {std::pair(31, 200), {32, 431}, {256, 431}}) {
+    std::string request = fmt::format("{:x<509}\r\na", "GET /v1/health HTTP/1.1\r\nHost: ");
+    for (int index = 1; index < block_count; ++index) request += fmt::format("{:x<509}\r\na", ":");
+    EXPECT_EQ(send_request(open_connection(), request + ":\r\n\r\n").result_int(), expected_status)
+        << "block_count=" << block_count;
+  }
+}
+
 TEST_F(ServerTest, ConnectionPastTheLimitIsRefusedAndTheOthersAreServed) {
   rlimit descriptor_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &descriptor_limit), 0);
