@@ -1,12 +1,15 @@
 """cluster init, and the rotation of its credentials as docs/operations.md describes it."""
 
 import contextlib
+import os
+import re
 import shutil
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import Client, format_toml, start_daemon, wait_until
+from harness import BINARY_DIRECTORY, REPOSITORY, Client, format_toml, start_daemon, wait_until
 
 HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 
@@ -98,3 +101,50 @@ def test_nodes_stay_connected_during_rolling_rotation(hosts, client, make_job, t
     assert hosts.read_json("verify", run_id, "--serial")["verified"]
     certificate_path.write_text(old_certificate)
     assert "certificate" in hosts.run("list", exit_code=2).stderr
+
+
+def test_each_documented_rotation_replaces_every_secret(client, tmp_path):
+    runbook = (REPOSITORY / "docs/operations.md").read_text()
+    procedure = re.search(r"## Rotating credentials.*?```sh\n(.*?)```", runbook, re.DOTALL)[1]
+    mocks = 'hosts="a b c"; curl() { :; }; ssh() { [[ $* != *-x ]] || tar -x; }\n'
+    environment = os.environ | {"PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}"}
+    client.run("cluster", "init", "a", "b", "c", "--directory", tmp_path / "cluster")
+    names = ("cluster.crt", "cluster.key", "token")
+    secrets = {(tmp_path / "cluster" / name).read_text() for name in names}
+    for _ in range(2):
+        command = ["bash", "-ec", mocks + procedure]
+        subprocess.run(command, cwd=tmp_path, env=environment, check=True)
+        for name in names:
+            deployed_secret = (tmp_path / name).read_text()
+            assert deployed_secret not in secrets
+            assert deployed_secret == (tmp_path / "cluster/hosts/a" / name).read_text()
+            secrets.add(deployed_secret)
+
+
+def test_repeated_init_keeps_edited_configuration_and_reports_it(client, tmp_path):
+    assert not client.run("cluster", "init", *HOSTS, "--directory", tmp_path).stderr
+    path = tmp_path / "hosts" / HOSTS[0] / "parareald.toml"
+    edited_text = re.sub("failure_domain = .*", 'failure_domain = "rack-1"', path.read_text())
+    path.write_text(edited_text)
+    process = client.run("cluster", "init", *HOSTS, "added", "--directory", tmp_path)
+    assert path.read_text() == edited_text
+    assert (tmp_path / "hosts/added/parareald.toml").exists()
+    assert 'kept failure_domain="rack-1"' in process.stderr
+    assert "kept the existing certificate, key and token" in process.stderr
+
+
+@pytest.mark.parametrize(
+    "authority", ["192.0.2.1", "127.0.0.1@192.0.2.1", "3221225985", "[::ffff:192.0.2.1]"]
+)
+def test_client_refuses_plain_http_to_another_host(authority, tmp_path):
+    """A network namespace without any interface keeps a faulty client from sending anything."""
+    prefix = ["unshare", "--map-root-user", "--net"]
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("creating a network namespace is not permitted")
+    Client().run("cluster", "init", "a", "--directory", tmp_path)
+    path = tmp_path / "client.toml"
+    path.write_text(path.read_text().replace("https://a", f"http://{authority}"))
+    command = [*prefix, BINARY_DIRECTORY / "parareal", "list", "--config", path]
+    process = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert process.returncode == 2
+    assert "would send the token unencrypted" in process.stderr

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <array>
+#include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 #include <memory>
 
@@ -32,6 +33,7 @@ struct Transfer {
   curl_off_t transferred_size_bytes = 0;
   Stopwatch time_since_progress{};
   Stopwatch time_since_contact{};
+  bool has_refused_address = false;
 };
 
 CurlHandle create_handle() {
@@ -97,6 +99,19 @@ int check_progress(void* context, curl_off_t /*download_size*/, curl_off_t downl
   return 0;
 }
 
+// Checks the address to which libcurl connects, however the URL spells it.
+curl_socket_t open_loopback_socket(void* context, curlsocktype /*purpose*/,
+                                   curl_sockaddr* address) {
+  boost::asio::ip::tcp::endpoint endpoint;
+  std::memcpy(endpoint.data(), &address->addr,
+              std::min<size_t>(address->addrlen, endpoint.capacity()));
+  // Linux connects to this host for an unspecified address.
+  if (endpoint.address().is_loopback() || endpoint.address().is_unspecified())
+    return socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+  static_cast<Transfer*>(context)->has_refused_address = true;
+  return CURL_SOCKET_BAD;
+}
+
 HeaderList make_headers(const HttpCredentials& credentials, const HttpRequest& request) {
   curl_slist* headers = curl_slist_append(nullptr, "Expect:");
   headers = curl_slist_append(headers, ("Authorization: Bearer " + credentials.token).c_str());
@@ -134,6 +149,10 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
   std::array<char, CURL_ERROR_SIZE> error_detail{};
 
   set_destination(handle, node_url + request.target, credentials);
+  if (!node_url.starts_with("https://")) {
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, open_loopback_socket);
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &transfer);
+  }
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   if (request.method == "POST" || request.method == "PUT") {
@@ -152,6 +171,11 @@ Result<HttpResponse> send_http_request(const std::string& node_url,
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status_code);
   curl_easy_reset(handle);  // Drops the pointers into this frame and keeps the connections.
 
+  if (code != CURLE_OK && transfer.has_refused_address) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "api_url={} would send the token unencrypted; expected https:// or loopback",
+                      node_url);
+  }
   if (code != CURLE_OK) return describe_failure(code, node_url, error_detail.data());
   if (transfer.response.status_code == 200 &&
       transfer.buffered_size_bytes != request.response_buffer.size()) {

@@ -37,6 +37,22 @@ Result<void> validate_hosts(const std::vector<std::string>& hosts) {
   return {};
 }
 
+// An existing file is never replaced, because it may have an operator's edits, such as
+// failure_domain.
+Result<nlohmann::json> create_or_read_config(const fs::path& path, const nlohmann::json& config) {
+  if (!fs::exists(path)) RETURN_IF_ERROR(replace_file(path, format_toml(config)));
+  Result<nlohmann::json> stored_config = read_toml_file(path);
+  RETURN_IF_ERROR(stored_config);
+  for (const auto& [key, value] : config.items()) {
+    const nlohmann::json stored_value = stored_config->value(key, nlohmann::json());
+    if (stored_value == value) continue;
+    print_warnings(path.string(),
+                   {fmt::format("kept {}={} instead of {}; delete the file to generate it again",
+                                key, stored_value.dump(), value.dump())});
+  }
+  return stored_config;
+}
+
 struct ClusterInitCommand {
   std::string directory;
   std::vector<std::string> hosts;
@@ -68,14 +84,21 @@ struct ClusterInitCommand {
     }
     const fs::path root = fs::absolute(directory);
     // Existing credentials stay valid, so that a longer list of hosts extends the cluster.
-    if (!fs::exists(root / kCertificateFileName)) RETURN_IF_ERROR(generate_credentials(root));
+    if (fs::exists(root / kCertificateFileName)) {
+      print_warnings(root.string(),
+                     {"kept the existing certificate, key and token; new credentials "
+                      "need a new --directory"});
+    } else {
+      RETURN_IF_ERROR(generate_credentials(root));
+    }
 
     nlohmann::json document{{"client_config", root / kClientConfigFileName}};
     std::vector<std::string> api_urls;
     for (const std::string& host : hosts) {
       const fs::path host_directory = root / "hosts" / host;
-      RETURN_IF_ERROR(write_host_directory(root, host, host_directory));
-      api_urls.push_back(get_api_url(host));
+      const Result<nlohmann::json> config = write_host_directory(root, host, host_directory);
+      RETURN_IF_ERROR(config);
+      api_urls.push_back(config->value("api_url", get_api_url(host)));
       document["nodes"].push_back({{"name", host},
                                    {"api_url", api_urls.back()},
                                    {"config", host_directory / kNodeConfigFileName}});
@@ -102,8 +125,9 @@ struct ClusterInitCommand {
     return fmt::format("https://{}:{}", host, api_port);
   }
 
-  Result<void> write_host_directory(const fs::path& root, const std::string& host,
-                                    const fs::path& host_directory) const {
+  // Returns the host's configuration.
+  Result<nlohmann::json> write_host_directory(const fs::path& root, const std::string& host,
+                                              const fs::path& host_directory) const {
     fs::create_directories(host_directory);
     for (const char* name : {kCertificateFileName, kKeyFileName, kTokenFileName}) {
       fs::copy_file(root / name, host_directory / name, fs::copy_options::overwrite_existing);
@@ -123,7 +147,7 @@ struct ClusterInitCommand {
       config["seed_addresses"].push_back(fmt::format("{}:{}", hosts[index], port));
     }
     if (solve_slot_count) config["solve_slots"] = *solve_slot_count;
-    return replace_file(host_directory / kNodeConfigFileName, format_toml(config));
+    return create_or_read_config(host_directory / kNodeConfigFileName, config);
   }
 };
 
