@@ -179,6 +179,22 @@ TEST(FaultyNodeTest, IsolatedNodeDoesNotFailTheRun) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(FaultyNodeTest, IsolatedMinorityDoesNotFailTheRun) {
+  for (const Duration partition_duration : {3min, 15min}) {
+    Scenario scenario({.problem = {.step_count = 12800, .slice_count = 128, .tolerance = 0},
+                       .solve_duration = 10s});
+    scenario.submit_job();
+    scenario.wait_until_accepted(1);
+    for (const int index : {0, 1}) scenario.get_node(index).set_worker_defect(WorkerDefect::kDies);
+    separate_nodes(scenario.get_cluster(), 2);
+    scenario.get_loop().run_for(partition_duration);
+    scenario.get_cluster().get_network().unblock_all();
+    scenario.get_loop().run_for(20min);
+    scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 // No third node can hedge the solve, and the thief's fault precedes the stall, so the slice stays.
 TEST(FaultyNodeTest, HungThiefLosesItsSolve) {
   Scenario scenario({.node_count = 2,

@@ -1,5 +1,6 @@
 #include "protocol/execution/task_executor.h"
 
+#include "protocol/placement/placement.h"
 #include "protocol/scheduling/task_delegator.h"
 
 namespace parareal {
@@ -44,9 +45,12 @@ void TaskExecution::advance(const TaskConditions& conditions) {
   const bool needs_plain_task = !has_gang_ || is_hedge;
   if (const ScheduledTask* task = scheduler.find_task(task_id_)) {
     // A plain task that has started gives way only to a gang that is at work and should be faster.
-    const bool is_overtaken = answer_.result || (is_advancing() && !task->is_hedge &&
-                                                 (answer_.gang_size > 1 || !task->has_started()));
+    // It does so once, since a gang that keeps failing would cancel it at each attempt.
+    const bool is_overtaken =
+        answer_.result || (is_advancing() && !task->is_hedge && !has_discarded_work_ &&
+                           (answer_.gang_size > 1 || !task->has_started()));
     if (is_overtaken) {
+      has_discarded_work_ |= task->has_started();
       scheduler.cancel(std::exchange(task_id_, 0));
     } else {
       if (task->is_hedge && !has_gang_) scheduler.promote_hedge(task_id_);
@@ -98,6 +102,7 @@ GangAnswer TaskExecution::request_from_gang(const std::optional<TaskSequence>& r
   const std::optional<TaskSequence> sequence = choose_gang_sequence(requested);
   if (!sequence || sequence->end_index <= slice_index || run.is_slice_retired(slice_index) ||
       !context.runtime.get_environment().get_gang_environment() ||
+      !can_solve(context.membership, context.runtime.get_name(), run.get_problem()) ||
       executor_.ledger.is_obsolete(GangKey(run.get_id(), get_gang_role(*sequence)))) {
     return {};
   }

@@ -71,6 +71,7 @@ class TaskExecution {
   DeferredCall& advance_call_;
   TaskId task_id_ = 0;
   bool has_gang_ = false;
+  bool has_discarded_work_ = false;
   GangAnswer answer_;
 };
 

@@ -61,6 +61,7 @@ int GangLeader::get_fallback_count() const {
 }
 
 bool GangLeader::is_declined(const pb::Task& task) const {
+  if (split_error_slice_indexes_.contains(task.slice_index())) return true;
   // A short outage also fails several attempts, and must not cost a whole unsplit solve.
   const int fallback_count = get_fallback_count();
   if (fallback_count > 0 && context_.runtime.has_elapsed(
@@ -149,6 +150,7 @@ void GangLeader::handle_failure(const GangFailure& failure) {
                                  "fix the model's advance_tile, or set max_gang_size = 1",
                                  task->slice_index()));
   } else if (failure.cause == GangFailure::Cause::kSolve) {
+    split_error_slice_indexes_.insert(task->slice_index());
     decline_slices(*task, 1);
   } else if (demand_.failure_count() >= kMaxFailureCount) {
     // The job itself may kill coordinators or members, so the attempts back off exponentially.

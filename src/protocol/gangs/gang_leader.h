@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/gangs/demand_estimate.h"
@@ -78,6 +79,7 @@ class GangLeader {
 
   std::map<std::pair<std::string, std::string>, Request> requests_;  // By task and requester.
   pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;
+  std::set<int> split_error_slice_indexes_;  // The demand has only the latest.
   ChainProgress progress_;
   pb::Task latest_task_;
   int last_size_ = 0;               // Of the gang, at the latest result.

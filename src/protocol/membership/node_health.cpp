@@ -1,6 +1,7 @@
 #include "protocol/membership/node_health.h"
 
 #include <algorithm>
+#include <set>
 
 namespace parareal {
 namespace {
@@ -84,9 +85,30 @@ void NodeHealth::decline_slice(pb::DeclinedSlice slice) {
     return decline.slice.slice_index() == slice.slice_index() &&
            decline.slice.run_id() == slice.run_id();
   });
-  if (declines_.size() == kMaxDeclinedSliceCount) declines_.erase(declines_.begin());
   declines_.push_back({std::move(slice), runtime_.get_time()});
+  if (declines_.size() > kMaxDeclinedSliceCount) evict_decline();
   publish();
+}
+
+// A run fails only when several nodes list one of its slices together. However many runs are
+// failing, all nodes therefore keep the same ones: the first by run ID.
+void NodeHealth::evict_decline() {
+  const auto get_key = [](const Decline& decline) {
+    return std::pair<std::string_view, int>(decline.slice.run_id(), decline.slice.slice_index());
+  };
+  const auto has_ended = [&](const Decline& decline) {
+    return catalog_.has_ended(decline.slice.run_id());
+  };
+  std::set<std::pair<std::string_view, int>> retained_keys;
+  for (const Decline& decline : declines_) {
+    if (decline.slice.has_worker_died() && !has_ended(decline))
+      retained_keys.insert(get_key(decline));
+    if (retained_keys.size() > kMaxDeclinedSliceCount / 2)
+      retained_keys.erase(std::prev(retained_keys.end()));
+  }
+  declines_.erase(std::ranges::find_if(declines_, [&](const Decline& decline) {
+    return !retained_keys.contains(get_key(decline));
+  }));
 }
 
 void NodeHealth::handle_tick() {

@@ -52,6 +52,7 @@ class NodeHealth {
   };
 
   void postpone_self_test(Model& model);
+  void evict_decline();
   void publish();
 
   Runtime& runtime_;

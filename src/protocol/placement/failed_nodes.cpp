@@ -18,13 +18,20 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
   std::vector<std::string> failed_names;
   bool has_untried_node = false;
   bool has_live_untried_node = false;
-  for (const pb::Member* member : membership.get_roster()) {
+  const Members roster = membership.get_roster();
+  const bool has_live_majority =
+      2 * std::ranges::count_if(
+              roster, [&](const pb::Member* member) { return membership.is_alive(*member); }) >
+      std::ssize(roster);
+  for (const pb::Member* member : roster) {
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
     if (member == &membership.get_self() || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
     } else if (is_equipped(*member, problem)) {
       has_untried_node = true;
-      has_live_untried_node |= membership.is_eligible(member->name());
+      // Within a minority, and just after it, the nodes beyond the partition only seem dead.
+      has_live_untried_node |= membership.is_eligible(member->name()) || !has_live_majority ||
+                               membership.is_expected_to_return(member->name());
     }
   }
   // A faulty node that is cut off from the others must not fail the run alone.

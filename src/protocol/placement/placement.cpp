@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <tuple>
@@ -16,6 +17,22 @@ namespace {
 uint32_t get_decline_count(const pb::Member& member, const std::string& run_id, int slice_index) {
   const pb::DeclinedSlice* decline = find_declined_slice(member, run_id, slice_index);
   return decline ? decline->decline_count() : 0;
+}
+
+std::string find_capable_owner(const Membership& membership, const std::string& run_id,
+                               const pb::RunDefinition& definition, int slice_index) {
+  const std::string& name = get_placed_name(definition, slice_index);
+  const auto count_declines = [&](const std::string& candidate_name) {
+    return get_decline_count(*membership.find(candidate_name), run_id, slice_index);
+  };
+  const bool is_capable = can_solve(membership, name, definition.job().problem());
+  if (is_capable && count_declines(name) == 0) return name;
+  std::string substitute_name = find_substitute(membership, run_id, definition, slice_index);
+  if (is_capable &&
+      (substitute_name.empty() || count_declines(name) <= count_declines(substitute_name))) {
+    return name;
+  }
+  return substitute_name;
 }
 
 }  // namespace
@@ -64,13 +81,13 @@ int64_t get_required_memory_bytes(const pb::Problem& problem) {
 bool is_equipped(const pb::Member& member, const pb::Problem& problem) {
   const int64_t memory_bytes = member.process().memory_bytes();
   return has_model(member, get_model_id(problem)) &&
+         member.process().solve_slot_count() >= problem.slots_per_solve() &&
          (memory_bytes == 0 || memory_bytes >= get_required_memory_bytes(problem));
 }
 
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem) {
   const auto is_capable = [&](const std::string& node_name) {
     return membership.can_compute_despite_links(node_name, get_model_id(problem)) &&
-           membership.find(node_name)->process().solve_slot_count() >= problem.slots_per_solve() &&
            is_equipped(*membership.find(node_name), problem);
   };
   if (!is_capable(name)) return false;
@@ -137,18 +154,23 @@ std::string find_substitute(const Membership& membership, const std::string& run
 
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index) {
-  const std::string& name = get_placed_name(definition, slice_index);
-  const auto count_declines = [&](const std::string& candidate_name) {
-    return get_decline_count(*membership.find(candidate_name), run_id, slice_index);
-  };
-  const bool is_capable = can_solve(membership, name, definition.job().problem());
-  if (is_capable && count_declines(name) == 0) return name;
-  std::string substitute_name = find_substitute(membership, run_id, definition, slice_index);
-  if (is_capable &&
-      (substitute_name.empty() || count_declines(name) <= count_declines(substitute_name))) {
-    return name;
+  std::string owner_name = find_capable_owner(membership, run_id, definition, slice_index);
+  uint32_t owner_decline_count = std::numeric_limits<uint32_t>::max();
+  if (const pb::Member* owner = membership.find(owner_name)) {
+    const pb::DeclinedSlice* decline = find_declined_slice(*owner, run_id, slice_index);
+    if (!decline || !decline->has_worker_died()) return owner_name;
+    owner_decline_count = decline->decline_count();
   }
-  return substitute_name;
+  // The run may be the cause of the other nodes' model faults, and fails only once they have tried.
+  for (std::string& name : rank_eligible_nodes(membership, run_id, {})) {
+    const pb::Member& member = *membership.find(name);
+    const uint32_t decline_count = get_decline_count(member, run_id, slice_index);
+    if (decline_count < owner_decline_count && is_equipped(member, definition.job().problem())) {
+      owner_name = std::move(name);
+      owner_decline_count = decline_count;
+    }
+  }
+  return owner_name;
 }
 
 std::vector<std::string> rank_eligible_nodes(const Membership& membership, std::string_view key,

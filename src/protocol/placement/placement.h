@@ -21,7 +21,7 @@ std::vector<size_t> get_neighbour_offsets(size_t ring_size);
 
 // A lower bound for any model: a correction holds three states and its output.
 int64_t get_required_memory_bytes(const pb::Problem& problem);
-// Whether the member, dead or alive, has the problem's model and enough memory.
+// Whether the member, dead or alive, has the problem's model, and enough slots and memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // Whether the node is equipped, and Membership::can_compute. Its bad links are ignored if no node
 // with good links can solve the problem.
@@ -42,7 +42,8 @@ std::string find_substitute(const Membership& membership, const std::string& run
                             const pb::RunDefinition& definition, int slice_index);
 
 // The placed node, unless it cannot compute or has declined the slice more often than its
-// substitute.
+// substitute. A node with a model fault is the owner only if no other is, or if the slice has
+// killed that one's workers.
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index);
 

@@ -27,10 +27,11 @@ bool delays_solves(const NodeContext& context, const ScheduledTask& task) {
 }
 
 // A slice that has left a node, because its task hung or failed there, must not send it back.
-bool has_declined_slice(const Membership& membership, const std::string& name,
-                        const ScheduledTask& task) {
-  return find_declined_slice(*membership.find(name), task.run->get_id(), task.task.slice_index()) !=
-         nullptr;
+bool can_delegate(const Membership& membership, const std::string& name,
+                  const ScheduledTask& task) {
+  return membership.can_compute(name, get_model_id(task.job->problem())) &&
+         is_equipped(*membership.find(name), task.job->problem()) &&
+         !find_declined_slice(*membership.find(name), task.run->get_id(), task.task.slice_index());
 }
 
 }  // namespace
@@ -122,8 +123,7 @@ void TaskDelegator::push_chain_solve(TaskId task_id, const ScheduledTask& task) 
     return local_time <=
                std::max(kHedgeMargin * remote_time,
                         remote_time + estimate_delegation_cost(context_, task.job->problem())) ||
-           !context_.membership.can_compute(name, offer.model_id()) ||
-           has_declined_slice(context_.membership, name, task) ||
+           !can_delegate(context_.membership, name, task) ||
            ledger_.count_free_slots(*context_.membership.find(name)) < offer.slot_count() ||
            context_.late_nodes.contains(name);
   });
@@ -304,9 +304,8 @@ void TaskDelegator::handle_steal_request(const pb::Envelope& message) {
   const bool is_hedge = candidate.offer.remaining_ratio() > 0;
   pb::Envelope reply;
   if (candidate.task_id && candidate.offer.task_class() <= request.worst_task_class() &&
-      context_.membership.can_compute(message.sender().name(), candidate.offer.model_id()) &&
-      !has_declined_slice(context_.membership, message.sender().name(),
-                          *scheduler_.find_task(candidate.task_id)) &&
+      can_delegate(context_.membership, message.sender().name(),
+                   *scheduler_.find_task(candidate.task_id)) &&
       std::ranges::count(
           list_copies(candidate.task_id, *scheduler_.find_task(candidate.task_id)).node_names,
           message.sender().name()) == 0 &&

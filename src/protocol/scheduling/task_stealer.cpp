@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/placement/placement.h"
 #include "protocol/scheduling/task_delegator.h"
 
 namespace parareal {
@@ -110,6 +111,9 @@ void TaskStealer::submit_when_fetched(StolenSolve& solve) {
     has_inputs &= state == FetchState::kPresent;
   }
   if (!has_inputs) return;
+  // The lender may know only the roster entry from before this node restarted.
+  if (!is_equipped(context_.membership.get_self(), solve.run->get_problem()))
+    return end_solve(solve);
 
   ScheduledTask task;
   task.run = solve.run;

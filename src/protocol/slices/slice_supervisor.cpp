@@ -19,9 +19,7 @@ constexpr uint32_t kMaxStallTimeoutDoublingCount = 4;
 void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
   pb::DeclinedSlice decline = get_own_decline();
   decline.set_decline_count(decline.decline_count() + 1);
-  if (outcome.failure == TaskFailure::kLocal) {
-    context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
-                                       outcome.message);
+  const auto publish_decline = [&] {
     // The slice has returned, so all other nodes have declined it. None keeps it for a stall
     // timeout.
     if (decline.decline_count() > 1 && slice_index_ <= run_.get_progress().saved_count()) {
@@ -29,14 +27,19 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
                       fmt::format("slice_index={} keeps failing on node {}: {}", slice_index_,
                                   context_.runtime.get_name(), outcome.message));
     }
-    return context_.health.decline_slice(std::move(decline));
+    context_.health.decline_slice(decline);
+  };
+  if (outcome.failure == TaskFailure::kLocal) {
+    context_.health.record_model_fault(run_.get_id(), get_model_id(run_.get_problem()),
+                                       outcome.message);
+    return publish_decline();
   }
 
   const auto failed_names =
       confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_);
   if (!failed_names) {
     decline.set_has_worker_died(true);
-    return context_.health.decline_slice(std::move(decline));
+    return publish_decline();
   }
   failed_at_ = context_.runtime.get_time();
   failure_ =

@@ -1,0 +1,18 @@
+# hang-5: a run whose model always crashes was retried forever
+
+**Found by.** Two independent tests, of gangs and of limits, each run by a model.
+
+**Symptom.** Of several crashing runs on 3 or 4 nodes, one stayed `running` without a `stall_cause`. So did a single
+one whose `slots_per_solve` only two nodes had.
+
+**Cause.** `confirm_slice_failure` waited for every live node with the model to try, but placement never chose a node
+with a model fault or too few slots. The fault ended only with the run.
+
+**Fix.** Slots are part of `is_equipped`, which both sides use. `find_slice_owner` falls back on nodes with a model
+fault once the slice has killed the workers of its next owner, and such an owner solves without a gang. A slice that
+returns to a node after worker deaths sets a `stall_cause`. Not counting faulty nodes was rejected: with one healthy
+and one faulty node the run would still never end, and a passing fault would fail a run that only that node can solve.
+
+**Cost.** A node with a model fault can get a slice that has failed elsewhere.
+
+**Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.
