@@ -145,7 +145,8 @@ class Daemon {
                                  store_));
     stored_state.blob_digests = store_->list_digests();
     blob_maintainer_.emplace(*store_, MaintenanceOptions{},
-                             post_to_host(&NodeHost::handle_blob_synced));
+                             post_to_host(&NodeHost::handle_blob_synced),
+                             post_to_host(&NodeHost::handle_blob_received));
     return {};
   }
 

@@ -69,6 +69,11 @@ void NodeHost::handle_blob_synced(const SyncRequest& request) {
 }
 
 void NodeHost::handle_blob_lost(const Digest& digest, const Error& cause) {
+  if (services_.store.is_unreadable(digest)) {
+    write_log(LogLevel::kError, "keeping an unreadable blob: " + cause.message);
+    if (!is_stopped_) node_->handle_blob_unreadable(digest);
+    return;
+  }
   write_log(LogLevel::kWarning, "lost a blob: " + cause.message);
   // One loss may be reported several times, the last after a new copy has arrived.
   if (!is_stopped_ && !services_.store.find(digest)) node_->handle_blob_lost(digest);

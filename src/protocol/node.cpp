@@ -185,6 +185,10 @@ void Node::handle_blob_lost(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->blobs.handle_lost(digest); });
 }
 
+void Node::handle_blob_unreadable(const Digest& digest) {
+  components_->context.runtime.process_event([&] { components_->blobs.handle_unreadable(digest); });
+}
+
 void Node::handle_input_needed(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->runs.request_part(digest); });
 }

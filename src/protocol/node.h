@@ -35,6 +35,9 @@ class Node {
   void handle_blob_synced(const Digest& digest, uint64_t sync_id);
   // Any read, sync or scrub found the blob missing or corrupt, and it is no longer in the store.
   void handle_blob_lost(const Digest& digest);
+  // A read failed, but the file may be intact. It stays on the disk until Environment::remove_blob,
+  // and handle_blob_added follows if it becomes readable or is replaced.
+  void handle_blob_unreadable(const Digest& digest);
 
   // A worker waits for a later part of a split input, which is not in the store. Repeat it once per
   // heartbeat interval, and fail the task or member after kInputWaitTimeout.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 namespace parareal {
 namespace {
@@ -16,10 +17,11 @@ constexpr int64_t kMinScrubCostBytes = int64_t{256} << 10;
 }  // namespace
 
 BlobMaintainer::BlobMaintainer(BlobStore& store, MaintenanceOptions options,
-                               SyncHandler handle_synced)
+                               SyncHandler handle_synced, ReadableHandler handle_readable)
     : store_(store),
       options_(options),
       handle_synced_(std::move(handle_synced)),
+      handle_readable_(std::move(handle_readable)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void BlobMaintainer::request_sync(SyncRequest request) {
@@ -41,6 +43,8 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
       store_.collect_garbage();
       store_.get_spare_files().maintain();
       scrub_blobs();
+      store_.check_files_after_loss();
+      retry_unreadable_blobs();
       deadline = Clock::now() + options_.interval;
     }
   }
@@ -54,7 +58,7 @@ bool BlobMaintainer::sync_file(const SyncRequest& request) {
     return false;
   }
   if (!file) {
-    store_.discard(request.blob, file.error());
+    store_.handle_read_error(request.blob, file.error());
     return false;
   }
   if (fsync(file->get()) == 0) return true;
@@ -94,6 +98,18 @@ void BlobMaintainer::sync_blobs(const std::vector<SyncRequest>& requests) {
       deferred_requests_.push_back(request);
     }
   }
+}
+
+void BlobMaintainer::retry_unreadable_blobs() {
+  // Syncs wait meanwhile.
+  const auto deadline = Clock::now() + options_.interval / 4;
+  std::set<Digest> retried_digests;
+  do {
+    BlobHandle blob = store_.find_next_unreadable(last_retried_digest_);
+    if (!blob || !retried_digests.insert(blob->digest).second) return;
+    last_retried_digest_ = blob->digest;
+    if (store_.verify(blob)) handle_readable_(std::move(blob));
+  } while (Clock::now() < deadline);
 }
 
 void BlobMaintainer::scrub_blobs() {

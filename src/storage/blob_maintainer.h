@@ -32,11 +32,15 @@ class BlobMaintainer {
  public:
   // Called on the maintainer's thread.
   using SyncHandler = std::function<void(SyncRequest request)>;
+  // Called on the maintainer's thread, for an unreadable blob that has been verified again.
+  using ReadableHandler = std::function<void(BlobHandle blob)>;
 
-  BlobMaintainer(BlobStore& store, MaintenanceOptions options, SyncHandler handle_synced);
+  BlobMaintainer(
+      BlobStore& store, MaintenanceOptions options, SyncHandler handle_synced,
+      ReadableHandler handle_readable = [](const BlobHandle&) {});
 
-  // Fsyncs the file and its directory entry, verifies it and calls `handle_synced`. If any of the
-  // three fails, discards the blob instead. Only a blob that was saved gets another fsync.
+  // Fsyncs the file and its directory entry, verifies it and calls `handle_synced`. A failed fsync
+  // discards the blob, unless it was saved and gets another. A read error goes to the store.
   void request_sync(SyncRequest request);
 
   const SyncStatistics& get_statistics() const { return statistics_; }
@@ -47,16 +51,19 @@ class BlobMaintainer {
   bool sync_file(const SyncRequest& request);
   void handle_sync_failure(const SyncRequest& request, const Error& cause);
   void scrub_blobs();
+  void retry_unreadable_blobs();
 
   BlobStore& store_;
   const MaintenanceOptions options_;
   const SyncHandler handle_synced_;
+  const ReadableHandler handle_readable_;
   SyncStatistics statistics_;
 
   // Until the next interval: those that could not be read for lack of memory or descriptors, and
   // saved blobs whose fsync failed.
   std::vector<SyncRequest> deferred_requests_;
   Digest last_scrubbed_digest_;
+  Digest last_retried_digest_;
   int64_t scrub_budget_bytes_ = 0;
 
   std::mutex mutex_;

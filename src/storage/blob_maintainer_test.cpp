@@ -85,6 +85,15 @@ TEST_F(BlobMaintainerTest, ScrubFindsCorruptionInABlobThatNobodyReads) {
   EXPECT_THAT(store->list_digests(), ElementsAre(intact_digest));
 }
 
+TEST_F(BlobMaintainerTest, OneLossRevealsEveryMissingFileWithoutTheScrub) {
+  const Digest intact_digest = add_blob("intact")->digest;
+  std::filesystem::remove(get_blob_path(add_blob("missing")->digest));
+  std::filesystem::remove(get_blob_path(digest_));
+  start_maintainer();
+  EXPECT_FALSE(store->verify(store->find(digest_)));
+  EXPECT_TRUE(wait_until([&] { return store->list_digests() == std::vector{intact_digest}; }));
+}
+
 TEST_F(BlobMaintainerTest, SpareFilesArePrepared) {
   start_maintainer();
   EXPECT_TRUE(wait_until([&] {

@@ -53,8 +53,9 @@ Result<void> BlobStore::scan_directory() try {
 void BlobStore::measure_free_space() {
   // A directory that was deleted, or remounted read-only after an error, has no space either.
   struct statvfs status{};
-  const bool is_writable =
-      statvfs(directory_.c_str(), &status) == 0 && (status.f_flag & ST_RDONLY) == 0;
+  const bool has_directory = statvfs(directory_.c_str(), &status) == 0;
+  if (!has_directory) may_have_missing_files_ = true;
+  const bool is_writable = has_directory && (status.f_flag & ST_RDONLY) == 0;
   free_bytes_ =
       is_writable ? static_cast<int64_t>(status.f_bavail * status.f_frsize) - min_free_bytes_ : 0;
 }
@@ -89,6 +90,18 @@ BlobHandle BlobStore::find_next(const Digest& digest) const {
     if (entry->second.is_published) return entry->second.blob;
   }
   return nullptr;
+}
+
+bool BlobStore::is_unreadable(const Digest& digest) const {
+  const std::lock_guard lock(index_mutex_);
+  return unreadable_digests_.contains(digest);
+}
+
+BlobHandle BlobStore::find_next_unreadable(const Digest& digest) const {
+  const std::lock_guard lock(index_mutex_);
+  if (unreadable_digests_.empty()) return nullptr;
+  const auto next = unreadable_digests_.upper_bound(digest);
+  return entries_.at(next == unreadable_digests_.end() ? *unreadable_digests_.begin() : *next).blob;
 }
 
 std::vector<Digest> BlobStore::list_digests() const {
@@ -130,6 +143,16 @@ BlobHandle BlobStore::insert_entry(const BlobFile& file, bool is_published) {
   return blob;
 }
 
+Result<void> BlobStore::install_file(const BlobFile& temporary_file, bool must_sync) {
+  Result<void> outcome = must_sync ? sync_path(temporary_file.path) : Result<void>();
+  if (outcome &&
+      std::rename(temporary_file.path.c_str(), get_path(temporary_file.digest).c_str()) != 0) {
+    outcome = make_errno_error("rename", temporary_file.path);
+  }
+  if (!outcome) unlink(temporary_file.path.c_str());
+  return outcome;
+}
+
 Result<BlobHandle> BlobStore::commit(const BlobFile& temporary_file) {
   std::unique_lock file_lock(file_mutex_);
   while (BlobHandle existing_blob = find_committed(temporary_file.digest)) {
@@ -140,13 +163,16 @@ Result<BlobHandle> BlobStore::commit(const BlobFile& temporary_file) {
       RETURN_IF_ERROR(outcome);
       return existing_blob;
     }
+    if (existing_blob->size_bytes != temporary_file.size_bytes) {
+      discard(existing_blob, outcome.error());
+    }
     file_lock.lock();
+    if (find_committed(temporary_file.digest) != existing_blob) continue;
+    // The unreadable file may be intact and durable, so a power loss must not tear its replacement.
+    RETURN_IF_ERROR(install_file(temporary_file, /*must_sync=*/true));
+    return existing_blob;
   }
-  if (std::rename(temporary_file.path.c_str(), get_path(temporary_file.digest).c_str()) != 0) {
-    const Error error = make_errno_error("rename", temporary_file.path);
-    unlink(temporary_file.path.c_str());
-    return error;
-  }
+  RETURN_IF_ERROR(install_file(temporary_file, /*must_sync=*/false));
   free_bytes_ -= temporary_file.size_bytes;
   return insert_entry(temporary_file, false);
 }
@@ -166,6 +192,7 @@ bool BlobStore::publish(const std::vector<BlobHandle>& blobs) {
   for (const BlobHandle& blob : blobs) {
     entries_.at(blob->digest).is_published = true;
     unpublished_digests_.erase(blob->digest);
+    unreadable_digests_.erase(blob->digest);
   }
   return true;
 }
@@ -175,6 +202,7 @@ void BlobStore::remove(const Digest& digest) {
   if (const auto entry = entries_.find(digest); entry != entries_.end()) {
     entry->second.is_published = false;
     unpublished_digests_.insert(digest);
+    unreadable_digests_.erase(digest);
   }
 }
 
@@ -184,9 +212,29 @@ Result<void> BlobStore::verify(const BlobHandle& blob) {
     blob->checksum = *checksum;
     return {};
   }
-  // A lack of memory or descriptors says nothing about the file.
-  if (checksum.error().code != ErrorCode::kResourceExhausted) discard(blob, checksum.error());
+  handle_read_error(blob, checksum.error());
   return checksum.error();
+}
+
+void BlobStore::handle_read_error(const BlobHandle& blob, const Error& error) {
+  // A lack of memory or descriptors says nothing about the file.
+  if (error.code == ErrorCode::kResourceExhausted) return;
+  if (error.code != ErrorCode::kIo) return discard(blob, error);
+  const std::lock_guard lock(index_mutex_);
+  const auto entry = entries_.find(blob->digest);
+  if (entry == entries_.end() || entry->second.blob != blob || !entry->second.is_published) return;
+  entry->second.is_published = false;
+  unreadable_digests_.insert(blob->digest);
+  may_have_missing_files_ = true;
+  handle_loss_(blob->digest, error);
+}
+
+void BlobStore::check_files_after_loss() {
+  if (!may_have_missing_files_.exchange(false)) return;
+  for (BlobHandle blob = find_next({}); blob; blob = find_next(blob->digest)) {
+    if (const auto file = open_blob_file(get_file(blob)); !file)
+      handle_read_error(blob, file.error());
+  }
 }
 
 void BlobStore::erase_entry_if(const Digest& digest,
@@ -202,6 +250,7 @@ void BlobStore::erase_entry_if(const Digest& digest,
     stored_bytes_ -= entry->second.blob->size_bytes;
     entries_.erase(entry);
     unpublished_digests_.erase(digest);
+    unreadable_digests_.erase(digest);
   }
   unlink(path.c_str());
 }
@@ -209,7 +258,9 @@ void BlobStore::erase_entry_if(const Digest& digest,
 void BlobStore::discard(const BlobHandle& blob, const Error& cause) {
   erase_entry_if(blob->digest, [&](const Entry& entry) {
     if (entry.blob != blob) return false;
-    if (entry.is_published) handle_loss_(blob->digest, cause);
+    if (unpublished_digests_.contains(blob->digest)) return true;
+    may_have_missing_files_ = true;
+    handle_loss_(blob->digest, cause);
     return true;
   });
 }
@@ -220,8 +271,8 @@ void BlobStore::collect_garbage() {
   lock.unlock();
   for (const Digest& digest : digests) {
     // With the index locked, a use count of 1 cannot increase.
-    erase_entry_if(digest, [](const Entry& entry) {
-      return !entry.is_published && entry.blob.use_count() == 1;
+    erase_entry_if(digest, [&](const Entry& entry) {
+      return unpublished_digests_.contains(digest) && entry.blob.use_count() == 1;
     });
   }
   measure_free_space();

@@ -22,7 +22,8 @@ struct StoredBlob {
   std::atomic<Checksum> checksum;
 };
 
-// Pins one file: it is neither unlinked nor replaced while a handle exists, unless it is corrupt.
+// Pins one file: it is neither unlinked nor replaced while a handle exists, unless it is corrupt
+// or unreadable.
 using BlobHandle = std::shared_ptr<StoredBlob>;
 
 // Thread-safe. Functions marked "Blocks" do disk I/O; the others never wait for it.
@@ -32,7 +33,8 @@ using BlobHandle = std::shared_ptr<StoredBlob>;
 // late the renames and unlinks run.
 class BlobStore {
  public:
-  // Called from any thread, possibly with the index locked, when a published blob is lost.
+  // Called from any thread, possibly with the index locked, when a published blob is lost or
+  // becomes unreadable.
   using LossHandler = std::function<void(const Digest& digest, const Error& cause)>;
 
   // Publishes the blobs found in `directory` and removes temporary files. New blobs are refused if
@@ -46,6 +48,10 @@ class BlobStore {
   Result<BlobHandle> find_expected(const Digest& digest) const;
   // Returns the first published blob whose digest is greater than `digest`, or null.
   BlobHandle find_next(const Digest& digest) const;
+  // An unreadable blob is not published, and its file is kept until `remove`.
+  bool is_unreadable(const Digest& digest) const;
+  // Returns the unreadable blob that follows `digest` in cyclic order, or null if there is none.
+  BlobHandle find_next_unreadable(const Digest& digest) const;
   std::vector<Digest> list_digests() const;
   BlobFile get_file(const BlobHandle& blob) const;
 
@@ -57,7 +63,7 @@ class BlobStore {
   // Starts a temporary file for `commit`. Blocks.
   Result<std::unique_ptr<BlobWriter>> create_writer(const Digest& digest, int64_t size_bytes);
   // Consumes a verified temporary file. An intact copy in the store is kept instead, since it may
-  // have been fsynced. Blocks.
+  // have been fsynced. An unreadable one is replaced. Blocks.
   Result<BlobHandle> commit(const BlobFile& temporary_file);
   // Finishes `writer` and commits its file. Blocks.
   Result<BlobHandle> commit(BlobWriter& writer);
@@ -66,8 +72,14 @@ class BlobStore {
   // Unpublishes the blob. `collect_garbage` unlinks its file.
   void remove(const Digest& digest);
 
-  // Reads the blob, and discards it if it is missing, unreadable or corrupt. Blocks.
+  // Reads the blob, and passes an error to `handle_read_error`. Blocks.
   Result<void> verify(const BlobHandle& blob);
+  // Discards the blob if `error` proves it missing or corrupt. An I/O or permission error only
+  // makes it unreadable. Blocks.
+  void handle_read_error(const BlobHandle& blob, const Error& error);
+  // If a blob or the directory was lost since the last call, opens every published
+  // file, and passes each error to `handle_read_error`. Blocks.
+  void check_files_after_loss();
   // Unlinks the file even if it is pinned, and reports the loss. Blocks.
   void discard(const BlobHandle& blob, const Error& cause);
   // Unlinks the files that are neither published nor pinned, and measures the free space. Blocks.
@@ -91,6 +103,8 @@ class BlobStore {
   std::filesystem::path get_path(const Digest& digest) const;
   Result<void> scan_directory();
   void measure_free_space();
+  // Renames the file to its digest, or unlinks it on failure.
+  Result<void> install_file(const BlobFile& temporary_file, bool must_sync);
   // Also returns a blob that is not published.
   BlobHandle find_committed(const Digest& digest) const;
   BlobHandle insert_entry(const BlobFile& file, bool is_published);
@@ -104,13 +118,16 @@ class BlobStore {
   std::atomic<int64_t> free_bytes_ = 0;
   std::atomic<int64_t> stored_bytes_ = 0;
   std::atomic<uint64_t> temporary_file_count_ = 0;
+  std::atomic<bool> may_have_missing_files_ = false;
   SpareFiles spare_files_{[this] { return make_temporary_path(); }};
 
   // Makes a rename or unlink atomic with its index update. Locked before `index_mutex_`.
   std::mutex file_mutex_;
   mutable std::mutex index_mutex_;  // Guards the members below. Never held during I/O.
   std::map<Digest, Entry> entries_;
+  // A blob that is not published is in one of these.
   std::set<Digest> unpublished_digests_;
+  std::set<Digest> unreadable_digests_;
 };
 
 }  // namespace parareal

@@ -58,9 +58,17 @@ bool BlobTable::make_durable(const Digest& digest) {
     blob->second.durability = Durability::kSyncing;
     blob->second.sync_id = ++last_sync_id_;
     context_.runtime.get_environment().sync_blob(
-        digest, last_sync_id_, /*was_saved=*/!blob->second.pinning_run_ids.empty());
+        digest, last_sync_id_,
+        /*was_saved=*/!blob->second.pinning_run_ids.empty() || is_unreadable(digest));
   }
   return blob->second.durability == Durability::kDurable;
+}
+
+void BlobTable::expire_verification(const Digest& digest) {
+  const auto blob = blobs_.find(digest);
+  if (blob != blobs_.end() && blob->second.durability == Durability::kDurable) {
+    blob->second.durability = Durability::kVolatile;
+  }
 }
 
 void BlobTable::pin(const std::string& run_id, const Digest& digest) {
@@ -96,7 +104,7 @@ void BlobTable::handle_added(const Digest& digest) {
   Entry& entry = blob->second;
   const bool was_syncing = entry.durability == Durability::kSyncing;
   entry.durability = Durability::kVolatile;
-  if (was_syncing || !entry.pinning_run_ids.empty()) make_durable(digest);
+  if (was_syncing || !entry.pinning_run_ids.empty() || is_unreadable(digest)) make_durable(digest);
   touch(digest);
   notify(digest);
 }
@@ -108,10 +116,14 @@ void BlobTable::handle_synced(const Digest& digest, uint64_t sync_id) {
     return;
   }
   blob->second.durability = Durability::kDurable;
+  resume_pins(digest);
   notify(digest);
 }
 
 void BlobTable::handle_lost(const Digest& digest) {
+  if (const auto pins = suspended_pins_.extract(digest)) {
+    for (const std::string& run_id : pins.mapped()) unpin(run_id, digest);
+  }
   const auto blob = blobs_.find(digest);
   if (blob == blobs_.end()) return;
   context_.runtime.write_log(LogLevel::kWarning, "lost blob sha256={}", format_hex(digest));
@@ -122,6 +134,29 @@ void BlobTable::handle_lost(const Digest& digest) {
   blobs_.erase(digest);
   expiry_times_.erase(digest);
   notify(digest);
+}
+
+void BlobTable::handle_unreadable(const Digest& digest) {
+  const auto blob = blobs_.extract(digest);
+  if (!blob) return;
+  expiry_times_.erase(digest);
+  std::set<std::string>& run_ids = blob.mapped().pinning_run_ids;
+  has_lost_pin_ |= !run_ids.empty();
+  if (run_ids.empty() && !is_unreadable(digest) && !recovered_digests_.contains(digest)) {
+    context_.runtime.get_environment().remove_blob(digest);
+  } else {
+    suspended_pins_[digest].merge(run_ids);
+  }
+  notify(digest);
+}
+
+void BlobTable::resume_pins(const Digest& digest) {
+  const auto pins = suspended_pins_.extract(digest);
+  if (!pins) return;
+  for (const std::string& run_id : pins.mapped()) pin(run_id, digest);
+  if (!pins.mapped().empty()) return;
+  recovered_digests_.insert(digest);
+  recovery_progress_time_ = context_.runtime.get_time();
 }
 
 void BlobTable::retain_recovered_blobs() {
@@ -156,6 +191,12 @@ void BlobTable::remove_expired_blobs() {
 void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
   context_.metadata.erase(get_pin_key(run_id, digest));
   pins_by_run_id_[run_id].erase(digest);
+  if (const auto pins = suspended_pins_.find(digest);
+      pins != suspended_pins_.end() && pins->second.erase(run_id) > 0 && pins->second.empty()) {
+    suspended_pins_.erase(pins);
+    if (!contains(digest)) context_.runtime.get_environment().remove_blob(digest);
+  }
+  if (!contains(digest)) return;
   std::set<std::string>& run_ids = blobs_.at(digest).pinning_run_ids;
   run_ids.erase(run_id);
   if (!run_ids.empty()) return;

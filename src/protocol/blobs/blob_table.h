@@ -21,6 +21,8 @@ class BlobTable {
 
   bool contains(const Digest& digest) const { return blobs_.contains(digest); }
   bool is_pinned(const std::string& run_id, const Digest& digest) const;
+  // Such a blob counts as absent and unpinned, but its file and its stored pins are kept.
+  bool is_unreadable(const Digest& digest) const { return suspended_pins_.contains(digest); }
 
   // Keeps a blob, if present, for `duration` from now.
   void touch(const Digest& digest);
@@ -28,6 +30,8 @@ class BlobTable {
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
   bool make_durable(const Digest& digest);
+  // Has the next `make_durable` read the file again.
+  void expire_verification(const Digest& digest);
   // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
   void pin(const std::string& run_id, const Digest& digest);
 
@@ -40,6 +44,7 @@ class BlobTable {
   void handle_added(const Digest& digest);
   void handle_synced(const Digest& digest, uint64_t sync_id);
   void handle_lost(const Digest& digest);
+  void handle_unreadable(const Digest& digest);
   void remove_expired_blobs();
 
  private:
@@ -57,6 +62,7 @@ class BlobTable {
   };
 
   void retain_recovered_blobs();
+  void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);
 
@@ -65,6 +71,8 @@ class BlobTable {
   // Only of unpinned blobs, so that a sweep does not visit the stored results.
   std::map<Digest, Instant> expiry_times_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
+  // The pinning run IDs of each unreadable blob, until it is durable again.
+  std::map<Digest, std::set<std::string>> suspended_pins_;
   // The blobs that had no pin at the start, which damaged or old metadata may have lost. They are
   // kept until the node has caught up and the record holders have stopped pinning them again.
   std::set<Digest> recovered_digests_;

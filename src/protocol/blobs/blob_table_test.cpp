@@ -39,5 +39,39 @@ TEST_P(ReplacedBlobTest, BecomesDurableAlthoughTheSyncOfTheOldFileNeverEnds) {
 
 INSTANTIATE_TEST_SUITE_P(BlobTable, ReplacedBlobTest, testing::Bool());
 
+class UnreadablePinnedBlobTest : public testing::Test {
+ protected:
+  UnreadablePinnedBlobTest() {
+    blobs_.handle_added(digest_);
+    blobs_.pin(run_id_, digest_);
+    blobs_.handle_unreadable(digest_);
+  }
+
+  TestCluster test_{1, 1};
+  BlobTable blobs_{test_.context, {}};
+  const Digest digest_ = compute_digest(std::string_view("state"));
+  const std::string run_id_ = "0123456789abcdef";
+};
+
+TEST_F(UnreadablePinnedBlobTest, CountsAsACopyAgainOnceItIsVerified) {
+  EXPECT_TRUE(blobs_.take_pin_loss());
+  test_.advance_time({100});
+  blobs_.remove_expired_blobs();
+  blobs_.handle_added(digest_);
+  EXPECT_FALSE(blobs_.is_pinned(run_id_, digest_));
+  blobs_.handle_synced(digest_, test_.environment.last_sync_id);
+  EXPECT_TRUE(blobs_.is_pinned(run_id_, digest_));
+}
+
+TEST_F(UnreadablePinnedBlobTest, IsReleasedWithItsRun) {
+  EXPECT_TRUE(blobs_.is_unreadable(digest_));
+  pb::RunSummary tombstone;
+  tombstone.set_run_id(run_id_);
+  tombstone.set_version(2);
+  tombstone.set_is_deleted(true);
+  test_.context.catalog.merge(tombstone, /*is_rumor=*/false);
+  EXPECT_FALSE(blobs_.is_unreadable(digest_));
+}
+
 }  // namespace
 }  // namespace parareal
