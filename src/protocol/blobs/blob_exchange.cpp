@@ -12,6 +12,7 @@ constexpr Intervals kOverdueTime{3.5};
 constexpr size_t kAttemptCountPerSource = 3;
 // A source that lacked a blob is asked again after this.
 constexpr Intervals kRefusalLifetime{10};
+constexpr Intervals kMaxSearchPeriod{120};
 
 }  // namespace
 
@@ -77,6 +78,22 @@ bool BlobExchange::fetch_from_slice(const Digest& digest, const std::string& run
   return false;
 }
 
+void BlobExchange::search_all_nodes(const Digest& digest, DeferredCall& call) {
+  Fetch* fetch = renew_fetch(digest, call);
+  if (!fetch) return;
+  const Intervals period{
+      std::min(fetch->search_count * kRefusalLifetime.count, kMaxSearchPeriod.count)};
+  if (!context_.runtime.restart_if_elapsed(fetch->searched_at, period)) return;
+  ++fetch->search_count;
+  pb::Envelope request;
+  request.mutable_blob_request()->set_digest(digest);
+  request.mutable_blob_request()->set_is_search(true);
+  for (const pb::Member* member : context_.membership.get_roster()) {
+    if (context_.membership.is_alive(member->name()))
+      context_.messenger.send(member->name(), request);
+  }
+}
+
 void BlobExchange::send_blob(const std::string& address, const Digest& digest) {
   blobs_.touch(digest);
   if (address == context_.runtime.get_config().address) return;
@@ -133,7 +150,7 @@ void BlobExchange::handle_request(const pb::Envelope& message) {
     send_blob(message.sender_address(), digest);
   } else if (message.blob_request().must_regenerate()) {
     if (is_valid_run_id(message.run_id())) regeneration_handler_(message);
-  } else {
+  } else if (!message.blob_request().is_search()) {
     send_missing(message.sender_address(), digest, context_.runtime.get_name());
   }
 }

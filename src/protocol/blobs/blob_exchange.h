@@ -37,6 +37,8 @@ class BlobExchange {
   bool fetch_from_slice(const Digest& digest, const std::string& run_id, int slice_index,
                         const std::string& owner_name, bool is_replay, bool is_repair,
                         DeferredCall& call);
+  // Also asks all live nodes, at growing intervals: one may have a file that no record lists.
+  void search_all_nodes(const Digest& digest, DeferredCall& call);
 
   void send_blob(const std::string& address, const Digest& digest);
   // `handler` gets each request that this node's slice must regenerate a blob for.
@@ -56,6 +58,8 @@ class BlobExchange {
     std::map<std::string, Instant> first_request_times;  // By node name, since its last refusal.
     size_t attempt_count = 0;
     std::map<std::string, Instant> refusal_times;
+    Instant searched_at = kDistantPast;
+    int search_count = 0;
   };
 
   struct RelayKey {

@@ -19,9 +19,7 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
   for (const BlobRole role : kBlobRoles) {
     for (const pb::SavedSlice& slice : run.slices()) {
       if (digest.empty() || get_blob(slice.certificate(), role).digest() != digest) continue;
-      pb::CopyRequest request = make_copy_request(slice, role);
-      request.set_may_replay(true);
-      return request;
+      return make_copy_request(slice, role);
     }
   }
   for (const pb::ModelInput& input : run.job().problem().model().inputs()) {
@@ -213,20 +211,27 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
                                            run.run_id(), format_hex(digest))));
     return;
   }
-  // Answers before the attempt expires, so that the client's retry keeps a recomputation going.
-  const auto pending_handler = std::make_shared<ResponseHandler>(handler);
-  Error error = make_error(ErrorCode::kUnavailable, "blob sha256={} {}", format_hex(digest),
-                           kPendingBlobDescription);
-  if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
-    error.message += ", and cannot be replayed if every copy is lost: " + failure->message();
-  }
-  const auto answer = [pending_handler, error](bool is_present) {
+  const auto answer = [pending_handler = std::make_shared<ResponseHandler>(handler),
+                       digest](std::string_view description) {
     if (!*pending_handler) return;
+    const Error error =
+        make_error(ErrorCode::kUnavailable, "blob sha256={} {}", format_hex(digest), description);
     std::exchange(*pending_handler,
-                  nullptr)(is_present ? pb::ClientResponse() : make_error_response(error));
+                  nullptr)(description.empty() ? pb::ClientResponse() : make_error_response(error));
   };
-  copies_.make_copy(run.run_id(), *request, /*must_persist=*/false, answer);
-  context_.messenger.start_timer(kQuorumTimeout, [answer] { answer(false); });
+  std::string loss_description = "has no readable copy on a live node, and cannot be replayed: ";
+  if (!request->may_replay()) {
+    loss_description += "it is an input of the job";
+  } else if (const auto failure = find_version_failure(context_.membership, run.job().problem())) {
+    loss_description += failure->message();
+  } else {
+    loss_description += "the live nodes lack the job's inputs, its model or disk space";
+  }
+  copies_.make_copy(
+      run.run_id(), *request, /*must_persist=*/false,
+      [answer, loss_description](bool is_present) { answer(is_present ? "" : loss_description); });
+  // Answers before the request expires, so that the client's retry keeps the run's priority.
+  context_.messenger.start_timer(kQuorumTimeout, [answer] { answer(kPendingBlobDescription); });
 }
 
 pb::ClientResponse ClientService::describe_cluster() const {

@@ -1,32 +1,82 @@
 #include "protocol/record/record_repair.h"
 
+#include <algorithm>
+
 namespace parareal {
 namespace {
 
-constexpr size_t kMaxConcurrentRepairCount = 8;
+constexpr size_t kMaxConcurrentCopyCount = 16;
+constexpr size_t kMaxConcurrentRecomputationCount = 8;  // Of solves, and of replays.
+// A copy is postponed after this many failed requests, and then whenever their number has doubled.
+constexpr size_t kMaxFirstFailureCount = 10;
+constexpr Intervals kMaxRecomputationRetryDelay{600};
 // A revision is a counter in its high bits. Its low bits are random, so that two holders who revise
 // one slice at the same time are very unlikely to give different contents the same revision.
 constexpr int kRevisionRandomBitCount = 12;
 
+bool are_equal_copies(const Copies& first, const Copies& second) {
+  return std::ranges::is_permutation(first, second, [](const auto& left, const auto& right) {
+    return is_same_disk(left, right) && left.boot_id() == right.boot_id();
+  });
+}
+
 }  // namespace
 
 void RecordRepair::advance() {
-  for (auto repair = repairs_.begin(); repair != repairs_.end();) {
-    SliceReplicator& replicator = *repair->second;
-    // Another holder's revision restarts the repair.
-    const bool is_current =
-        replicator.get_slice().revision() == state_.get_slices()[repair->first].revision();
-    if (is_current && !replicator.advance()) {
-      ++repair;
-      continue;
-    }
-    if (is_current) {
-      commit(replicator.get_slice());
-      ++context_.statistics.repaired_copy_total;
-    }
-    repair = repairs_.erase(repair);
+  // Another definition has other slices.
+  if (std::exchange(definition_hash_, state_.get_definition_hash()) !=
+      state_.get_definition_hash()) {
+    repairs_.clear();
+    postponed_repairs_.clear();
+    checks_.clear();
   }
+  for (auto repair = repairs_.begin(); repair != repairs_.end();) {
+    repair =
+        advance_repair(repair->first, repair->second) ? repairs_.erase(repair) : std::next(repair);
+  }
+  check_slices();
   start_repairs();
+}
+
+bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
+  const auto [slice_index, role] = key;
+  const pb::SavedSlice& stored_slice = state_.get_slices()[slice_index];
+  // Another holder's change restarts the repair.
+  if (!are_equal_copies(get_copies(stored_slice, role), repair.initial_copies)) return true;
+  SliceReplicator& replicator = *repair.replicator;
+  const bool is_copy = repair.kind == RepairKind::kCopy;
+  if (is_solve_output(role)) replicator.set_start_state_copies(stored_slice.start_state_copies());
+  const bool is_complete = replicator.advance_repair(role);
+  const bool has_ended = is_complete || classify_repair(context_.membership, replicator.get_slice(),
+                                                        role) != repair.kind;
+  const bool has_failed = is_copy ? replicator.get_failure_count(role) >=
+                                        std::max(kMaxFirstFailureCount, 2 * repair.failure_count)
+                                  : replicator.has_refusal(role);
+  if (!has_ended && !has_failed) return false;
+
+  const Copies& copies = get_copies(replicator.get_slice(), role);
+  if (!are_equal_copies(copies, repair.initial_copies)) {
+    pb::SavedSlice slice = stored_slice;
+    get_mutable_copies(slice, role) = copies;
+    commit(std::move(slice));
+    context_.statistics.repaired_copy_total += is_complete;
+  }
+  if (has_ended) {
+    // A node needs replacement a moment before the view's version changes.
+    if (slice_index < checks_.size()) checks_[slice_index] = {};
+    return true;
+  }
+  const Runtime& runtime = context_.runtime;
+  repair.failure_count = replicator.get_failure_count(role);
+  repair.replicator.reset();
+  repair.retry_time = runtime.get_time();
+  if (!is_copy) {
+    repair.retry_time +=
+        std::clamp((runtime.get_time() - repair.started_at) / 4, runtime.get_duration(kRetryPeriod),
+                   runtime.get_duration(kMaxRecomputationRetryDelay));
+  }
+  postponed_repairs_.emplace(key, std::move(repair));
+  return true;
 }
 
 void RecordRepair::commit(pb::SavedSlice slice) {
@@ -36,23 +86,71 @@ void RecordRepair::commit(pb::SavedSlice slice) {
   state_.merge_slice(slice);
 }
 
-void RecordRepair::start_repairs() {
+void RecordRepair::check_slices() {
   const std::vector<pb::SavedSlice>& slices = state_.get_slices();
   const uint64_t view_version = context_.membership.get_view_version();
-  if (std::exchange(checked_view_version_, view_version) != view_version)
-    checked_revisions_.clear();
-  checked_revisions_.resize(slices.size());
-  for (size_t index = 0; index < slices.size() && repairs_.size() < kMaxConcurrentRepairCount;
-       ++index) {
-    if (checked_revisions_[index] == slices[index].revision() || repairs_.contains(index)) continue;
-    if (needs_repair(context_.membership, slices[index])) {
-      repairs_[index] = std::make_unique<SliceReplicator>(context_, state_.get_run_id(),
-                                                          slices[index], advance_call_);
-      advance_call_.request();
-    } else {
-      checked_revisions_[index] = slices[index].revision();
+  if (std::exchange(checked_view_version_, view_version) != view_version) checks_.clear();
+  checks_.resize(slices.size());
+  for (size_t index = 0; index < slices.size(); ++index) {
+    const pb::SavedSlice& slice = slices[index];
+    if (std::exchange(checks_[index].revision, slice.revision()) == slice.revision()) continue;
+    for (const BlobRole role : list_blob_roles(slice.certificate())) {
+      checks_[index].kinds_by_role[static_cast<size_t>(role)] =
+          classify_repair(context_.membership, slice, role);
     }
   }
+  std::erase_if(postponed_repairs_, [&](const auto& entry) {
+    return get_needed_kind(entry.first) != entry.second.kind;
+  });
+}
+
+RepairKind RecordRepair::get_needed_kind(const BlobKey& key) const {
+  return checks_[key.first].kinds_by_role[static_cast<size_t>(key.second)];
+}
+
+void RecordRepair::start_repairs() {
+  std::array<size_t, 4> free_counts_by_kind{0, kMaxConcurrentCopyCount,
+                                            kMaxConcurrentRecomputationCount,
+                                            kMaxConcurrentRecomputationCount};
+  const auto reserve_capacity = [&](RepairKind kind) {
+    size_t& free_count = free_counts_by_kind[static_cast<size_t>(kind)];
+    if (free_count == 0) return false;
+    --free_count;
+    return true;
+  };
+  for (const auto& [key, repair] : repairs_) reserve_capacity(repair.kind);
+  for (size_t index = 0; index < checks_.size(); ++index) {
+    for (const BlobRole role : kBlobRoles) {
+      const BlobKey key(index, role);
+      const RepairKind kind = get_needed_kind(key);
+      if (free_counts_by_kind[static_cast<size_t>(kind)] == 0 || repairs_.contains(key) ||
+          postponed_repairs_.contains(key))
+        continue;
+      reserve_capacity(kind);
+      start_repair(key, {kind, context_.runtime.get_time()});
+    }
+  }
+
+  std::vector<std::pair<Instant, BlobKey>> due_repairs;
+  for (const auto& [key, repair] : postponed_repairs_) {
+    if (repair.retry_time <= context_.runtime.get_time())
+      due_repairs.emplace_back(repair.retry_time, key);
+  }
+  std::ranges::sort(due_repairs);
+  for (const auto& [retry_time, key] : due_repairs) {
+    if (reserve_capacity(get_needed_kind(key)))
+      start_repair(key, std::move(postponed_repairs_.extract(key).mapped()));
+  }
+}
+
+void RecordRepair::start_repair(const BlobKey& key, Repair repair) {
+  const pb::SavedSlice& slice = state_.get_slices()[key.first];
+  repair.initial_copies = get_copies(slice, key.second);
+  repair.replicator =
+      std::make_unique<SliceReplicator>(context_, state_.get_run_id(), slice, advance_call_);
+  repair.replicator->set_failure_count(key.second, repair.failure_count);
+  repairs_.emplace(key, std::move(repair));
+  advance_call_.request();
 }
 
 }  // namespace parareal

@@ -1,6 +1,7 @@
-// Restores the lost copies of one run's saved slices, a few slices at a time.
+// Restores the lost copies of one run's saved slices, a few blobs of each RepairKind at a time.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 
@@ -16,19 +17,42 @@ class RecordRepair {
       : context_(context), state_(state), advance_call_(advance_call) {}
 
   void advance();
-  bool is_idle() const { return repairs_.empty(); }
+  bool is_idle() const { return repairs_.empty() && postponed_repairs_.empty(); }
 
  private:
+  using BlobKey = std::pair<size_t, BlobRole>;  // With the slice index.
+  struct Repair {
+    RepairKind kind;
+    Instant started_at;
+    Instant retry_time{};
+    size_t failure_count = 0;  // At the last postponement.
+    // While the repair is not postponed.
+    Copies initial_copies{};
+    std::unique_ptr<SliceReplicator> replicator{};
+  };
+  struct SliceCheck {
+    uint32_t revision = 0;
+    std::array<RepairKind, kBlobRoles.size()> kinds_by_role{};
+  };
+
+  // Returns whether the repair has ended or is postponed.
+  bool advance_repair(const BlobKey& key, Repair& repair);
   void commit(pb::SavedSlice slice);
+  void check_slices();
+  RepairKind get_needed_kind(const BlobKey& key) const;
   void start_repairs();
+  void start_repair(const BlobKey& key, Repair repair);
 
   NodeContext& context_;
   RecordState& state_;
   DeferredCall& advance_call_;
-  std::map<int, std::unique_ptr<SliceReplicator>> repairs_;
-  // Each slice's revision when it last needed no repair, in the view `checked_view_version_`.
-  std::vector<uint32_t> checked_revisions_;
+  std::map<BlobKey, Repair> repairs_;
+  // Those that keep failing. They wait behind all that have not been tried.
+  std::map<BlobKey, Repair> postponed_repairs_;
+  // By slice index, in the view `checked_view_version_`.
+  std::vector<SliceCheck> checks_;
   uint64_t checked_view_version_ = 0;
+  uint64_t definition_hash_ = 0;
 };
 
 }  // namespace parareal

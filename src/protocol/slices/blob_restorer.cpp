@@ -1,9 +1,18 @@
 #include "protocol/slices/blob_restorer.h"
 
-#include "protocol/slices/slice_supervisor.h"
+#include <algorithm>
+#include <optional>
+
+#include "protocol/slices/blob_recomputation.h"
 #include "scheme/model/task_execution.h"
 
 namespace parareal {
+namespace {
+
+// After the last request. A client may spend minutes on a paused node before it asks a live one.
+constexpr Intervals kRecomputationLifetime{600};
+
+}  // namespace
 
 class BlobRestorer::Attempt {
  public:
@@ -15,54 +24,98 @@ class BlobRestorer::Attempt {
   ~Attempt() { maker_.scheduler_.cancel(task_id_); }
 
   void add_request(const pb::CopyRequest& request, bool must_persist, Handler handler) {
-    const bool may_replay = request.may_replay() || (request_.may_replay() && !has_ended());
-    request_ = request;
-    request_.set_may_replay(may_replay);
-    must_persist_ = must_persist || (must_persist_ && !has_ended());
-    handlers_.push_back(std::move(handler));
-    requested_at_ = runtime_.get_time();
-    if (!must_persist) awaited_at_ = requested_at_;
+    merge_request(request);
+    if (must_persist && !has_waiter(&Waiter::must_persist)) {
+      maker_.blobs_.expire_verification(request.digest());
+    }
+    const Instant now = runtime_.get_time();
+    waiters_.push_back(
+        {.handler = std::move(handler),
+         .requested_at = now,
+         .must_persist = must_persist,
+         .must_solve = request.must_solve() && request.has_start_state(),
+         .may_recompute = request.may_replay(),
+         .is_verification =
+             must_persist && std::ranges::count(request.source_names(), runtime_.get_name()) > 0});
+    if (request.may_replay()) recomputation_requested_at_ = now;
+    if (!must_persist || request.is_awaited()) awaited_at_ = now;
     advance_call_.request();
   }
 
-  bool has_ended() const { return handlers_.empty(); }
+  // A solve that has started runs until the blob exists, whether or not anyone still asks for it.
+  bool has_ended() const {
+    const ScheduledTask* task = maker_.scheduler_.find_task(task_id_);
+    return waiters_.empty() && !recomputation_ && !has_solved_ && !(task && task->has_started());
+  }
 
   void advance() {
-    if (has_ended()) return;
-    if (runtime_.has_elapsed(requested_at_, kRequestLifetime) ||
-        maker_.context_.catalog.is_deleted(run_id_)) {
-      end(false);
-      return;
+    std::erase_if(waiters_, [&](const Waiter& waiter) {
+      return runtime_.has_elapsed(waiter.requested_at, kRequestLifetime);
+    });
+    if (runtime_.has_elapsed(recomputation_requested_at_, kRecomputationLifetime)) {
+      recomputation_.reset();
     }
-    supervise_solve();
+    if (has_ended()) return;
+    if (maker_.context_.catalog.is_deleted(run_id_)) return end(false);
     const FetchState state = fetch(request_.digest(), request_.source_names());
-    if (state == FetchState::kPresent) {
-      persist();
-    } else if (state == FetchState::kExhausted && !maker_.scheduler_.find_task(task_id_)) {
-      regenerate();
+    if (state == FetchState::kPresent) return persist();
+    has_solved_ = false;
+    if (state == FetchState::kExhausted) regenerate();
+    supervise_solve();
+    if (recomputation_ && !recomputation_->advance(request_, is_repair())) {
+      recomputation_.reset();
+      answer_waiters(false, &Waiter::may_recompute);
     }
   }
 
  private:
+  struct Waiter {
+    Handler handler;
+    Instant requested_at;
+    bool must_persist;
+    bool must_solve;
+    bool may_recompute;
+    bool is_verification;  // The requester lists this node as having a copy.
+  };
+  using WaiterPredicate = std::function<bool(const Waiter&)>;
+
+  static bool can_recompute(const pb::CopyRequest& request) {
+    return request.may_replay() || request.has_start_state();
+  }
+
+  bool has_waiter(const WaiterPredicate& predicate) const {
+    return std::ranges::any_of(waiters_, predicate);
+  }
+
+  // Keeps the sources and the means of recomputation of the requests that are still served.
+  void merge_request(pb::CopyRequest request) {
+    if (has_ended()) request_.Clear();
+    if (std::pair(request.has_start_state(), can_recompute(request)) >=
+        std::pair(request_.has_start_state(), can_recompute(request_))) {
+      std::swap(request, request_);
+    }
+    for (const std::string& name : request.source_names()) {
+      if (std::ranges::count(request_.source_names(), name) == 0) request_.add_source_names(name);
+    }
+  }
+
   FetchState fetch(const Digest& digest,
                    const google::protobuf::RepeatedPtrField<std::string>& source_names) {
     return maker_.exchange_.fetch(digest, {source_names.begin(), source_names.end()}, advance_call_,
-                                  /*can_recompute=*/request_.may_replay());
+                                  can_recompute(request_));
   }
 
   bool is_repair() const { return runtime_.has_elapsed(awaited_at_, kRequestLifetime); }
 
   void supervise_solve() {
-    const ScheduledTask* task = maker_.scheduler_.find_task(task_id_);
-    if (!task) return;
+    if (!maker_.scheduler_.find_task(task_id_)) return;
     maker_.scheduler_.set_repair(task_id_, is_repair());
-    if (task->get_active_time(runtime_.get_time()) < get_stall_timeout(runtime_, *run_)) return;
-    maker_.scheduler_.cancel(task_id_);
-    has_solved_ = true;
+    // A hung solve ends once another node has the blob.
+    maker_.exchange_.search_all_nodes(request_.digest(), advance_call_);
   }
 
   void persist() {
-    if (must_persist_) {
+    if (has_solved_ || has_waiter(&Waiter::must_persist)) {
       if (!maker_.blobs_.make_durable(request_.digest())) {
         maker_.blobs_.watch(request_.digest(), advance_call_);
         return;
@@ -80,42 +133,59 @@ class BlobRestorer::Attempt {
   }
 
   void regenerate() {
-    const bool can_solve = request_.has_start_state() && !has_solved_;
-    if ((!can_solve && !request_.may_replay()) || should_await_source()) {
-      end(false);
-      return;
+    answer_waiters(false, [](const Waiter& waiter) {
+      return !waiter.must_solve && (waiter.is_verification || !waiter.may_recompute);
+    });
+    if (has_waiter(&Waiter::must_solve) && !maker_.scheduler_.find_task(task_id_)) start_solve();
+    if (has_waiter(&Waiter::may_recompute) && !recomputation_ && !should_await_source()) {
+      recomputation_.emplace(maker_.context_, maker_.exchange_, maker_.runs_.get_run(run_id_),
+                             advance_call_);
     }
+  }
+
+  void start_solve() {
     if (!run_) run_ = maker_.runs_.get_run(run_id_);
     if (!run_->fetch_job({}, advance_call_)) return;
     const int slice_index = request_.slice_index();
-    if (slice_index < 0 || slice_index >= run_->get_problem().slice_count()) return;
-
     const FetchState start_state =
-        can_solve ? fetch(request_.start_state().digest(), request_.start_state_source_names())
-                  : FetchState::kExhausted;
-    if (start_state == FetchState::kPresent) {
-      ScheduledTask task;
-      task.run = run_;
-      task.task = make_fine_task(slice_index, request_.start_state());
-      task.is_stealable = false;
-      task.is_repair = is_repair();
-      // If the solve fails or gives other bytes, the replay finds the cause and reports it.
-      task.handler = [this](const TaskOutcome&) { has_solved_ = true; };
-      task_id_ = maker_.scheduler_.submit(std::move(task));
-    } else if (start_state == FetchState::kExhausted) {
-      maker_.exchange_.fetch_from_slice(request_.digest(), run_id_, slice_index,
-                                        run_->get_owner_name(slice_index), /*is_replay=*/true,
-                                        is_repair(), advance_call_);
-    }
+        slice_index >= 0 && slice_index < run_->get_problem().slice_count()
+            ? fetch(request_.start_state().digest(), request_.start_state_source_names())
+            : FetchState::kExhausted;
+    if (start_state == FetchState::kExhausted) answer_waiters(false, &Waiter::must_solve);
+    if (start_state != FetchState::kPresent) return;
+    ScheduledTask task;
+    task.run = run_;
+    task.task = make_fine_task(slice_index, request_.start_state());
+    task.is_stealable = false;
+    task.is_repair = is_repair();
+    task.handler = [this](const TaskOutcome&) {
+      has_solved_ = maker_.blobs_.contains(request_.digest());
+      if (!has_solved_) answer_waiters(false, &Waiter::must_solve);
+    };
+    task_id_ = maker_.scheduler_.submit(std::move(task));
+  }
+
+  void answer_waiters(bool is_present, const WaiterPredicate& predicate) {
+    // The requester would count the copy as lost, although its file may be intact.
+    const bool may_deny_copy = !maker_.blobs_.is_unreadable(request_.digest());
+    std::vector<Handler> handlers;
+    std::erase_if(waiters_, [&](const Waiter& waiter) {
+      if (!predicate(waiter) || (!is_present && waiter.must_persist && !may_deny_copy))
+        return false;
+      handlers.push_back(waiter.handler);
+      return true;
+    });
+    if (handlers.empty()) return;
+    maker_.context_.metadata.run_when_durable([handlers = std::move(handlers), is_present] {
+      for (const Handler& handler : handlers) handler(is_present);
+    });
   }
 
   void end(bool is_present) {
     maker_.scheduler_.cancel(task_id_);
+    recomputation_.reset();
     has_solved_ = false;
-    maker_.context_.metadata.run_when_durable(
-        [handlers = std::exchange(handlers_, {}), is_present] {
-          for (const Handler& handler : handlers) handler(is_present);
-        });
+    answer_waiters(is_present, [](const Waiter&) { return true; });
   }
 
   BlobRestorer& maker_;
@@ -123,13 +193,14 @@ class BlobRestorer::Attempt {
   std::string run_id_;
   std::shared_ptr<Run> run_;
   pb::CopyRequest request_;
-  bool must_persist_ = false;
-  std::vector<Handler> handlers_;
-  Instant requested_at_{};
+  std::vector<Waiter> waiters_;
   Instant awaited_at_ = kDistantPast;
+  Instant recomputation_requested_at_ = kDistantPast;
   TaskId task_id_ = 0;
+  // The output of this node's solve is pinned even without a waiter, for a later search to find.
   bool has_solved_ = false;
   DeferredCall advance_call_;
+  std::optional<BlobRecomputation> recomputation_;
 };
 
 BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
@@ -139,6 +210,7 @@ BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange&
                                                                     const pb::Envelope& message) {
     const auto send_result = [this, caller = Caller(message), run_id = message.run_id(),
                               digest = message.copy_request().digest()](bool is_present) {
+      if (blobs_.is_unreadable(digest)) return;
       pb::Envelope reply;
       // The blob may have been lost while its pin was written.
       reply.mutable_copy_result()->set_is_stored(is_present && blobs_.is_pinned(run_id, digest));

@@ -20,9 +20,9 @@ class BlobRestorer {
                Scheduler& scheduler);
   ~BlobRestorer();
 
-  // With `must_persist`, success means fsynced and pinned, and a recomputation counts as a repair.
-  // The attempt fails kRequestLifetime after the last request for the blob, so repeat the request
-  // during a long recomputation.
+  // With `must_persist`, success means verified, fsynced and pinned, and a recomputation counts as
+  // a repair. Failure means that this node lacks the blob, and that no live node can supply it.
+  // `handler` is dropped if there is no outcome within kRequestLifetime, so repeat the request.
   void make_copy(const std::string& run_id, const pb::CopyRequest& request, bool must_persist,
                  Handler handler);
   void handle_tick();

@@ -40,20 +40,42 @@ void erase_copies(Copies& copies, Predicate predicate) {
   copies.erase(std::remove_if(copies.begin(), copies.end(), predicate), copies.end());
 }
 
-// A start state without a copy is regenerated only when a client asks, since that takes a replay.
-bool needs_copies(const Membership& membership, const Copies& copies, bool can_regenerate) {
-  return get_trusted_domains(membership, copies).size() < kRequiredCopyCount &&
-         (can_regenerate || has_live_copy(membership, copies));
+bool needs_copies(const Membership& membership, const Copies& copies) {
+  return get_trusted_domains(membership, copies).size() < kRequiredCopyCount;
+}
+
+// Only then may a copy be unlisted that its node has not denied.
+bool has_live_replacements(const Membership& membership, Copies copies) {
+  erase_copies(copies, [&](const auto& copy) { return !membership.is_alive(copy); });
+  return !needs_copies(membership, copies);
 }
 
 }  // namespace
 
-bool needs_repair(const Membership& membership, const pb::SavedSlice& slice) {
-  return std::ranges::any_of(list_blob_roles(slice.certificate()), [&](BlobRole role) {
-    const Copies& copies = get_copies(slice, role);
-    return needs_copies(membership, copies, is_solve_output(role)) ||
-           std::ranges::any_of(copies, std::bind_front(is_obsolete, std::cref(membership)));
-  });
+RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& slice,
+                           BlobRole role) {
+  const Copies& copies = get_copies(slice, role);
+  if (!needs_copies(membership, copies)) {
+    const bool can_unlist = std::ranges::any_of(copies, [&](const auto& copy) {
+      return membership.is_retired(copy) ||
+             (is_obsolete(membership, copy) && has_live_replacements(membership, copies));
+    });
+    return can_unlist ? RepairKind::kCopy : RepairKind::kNone;
+  }
+  if (has_live_copy(membership, copies)) return RepairKind::kCopy;
+  return is_solve_output(role) && has_live_copy(membership, slice.start_state_copies())
+             ? RepairKind::kSolve
+             : RepairKind::kReplay;
+}
+
+bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& copy) {
+  return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
+}
+
+std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
+                                         int slice_index, BlobRole role) {
+  return rank_eligible_nodes(
+      membership, fmt::format("{}/{}/{}", run_id, slice_index, is_solve_output(role)), {});
 }
 
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
@@ -64,8 +86,8 @@ pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
   for (const auto& copy : get_copies(slice, role)) {
     request.add_source_names(copy.name());
   }
+  request.set_may_replay(true);
   if (is_solve_output(role)) {
-    request.set_may_replay(true);
     *request.mutable_start_state() = certificate.start_state();
     for (const auto& copy : slice.start_state_copies()) {
       request.add_start_state_source_names(copy.name());
@@ -95,7 +117,8 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
   const bool is_first_save = !preferred_names.empty();
   Copies& copies = get_mutable_copies(slice_, role);
   erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });
-  if (!needs_copies(membership, copies, is_solve_output(role) || is_first_save)) {
+  if (!needs_copies(membership, copies)) {
+    if (!has_live_replacements(membership, copies)) return true;
     int surplus_count = copies.size() - kMaxListedCopyCount;
     erase_copies(copies, [&](const auto& copy) {
       return is_obsolete(membership, copy) ||
@@ -104,24 +127,39 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
     return true;
   }
 
-  const Progress& progress = progress_[role];
+  Progress& progress = progress_[role];
   if (!context_.runtime.has_elapsed(progress.refused_at, kRetryPeriod)) return false;
   std::set<std::string> domains = get_trusted_domains(membership, copies);
   std::vector<std::string> names = list_candidates(role, preferred_names);
   std::erase_if(names, [&](const auto& name) {
     return domains.contains(membership.get_failure_domain(name));
   });
-  if (names.empty()) return false;
-  // Each candidate gets twice as many attempts as the one before, so that a slow transfer or a
-  // recomputation finishes somewhere, and a broken node is passed over.
+  if (names.empty()) {
+    if (is_first_save) return false;
+    ++progress.failure_count;
+    progress.refused_at = context_.runtime.get_time();
+    return false;
+  }
+  pb::CopyRequest request = make_copy_request(slice_, role);
+  if (is_first_save) {
+    // The slice itself regenerates what it has lost.
+    request.clear_start_state();
+    request.set_may_replay(false);
+    request.add_source_names(context_.runtime.get_name());
+  }
+  // Each candidate gets twice as many attempts as the one before, so that a slow transfer
+  // finishes somewhere, and a broken node is passed over.
   const bool has_source = is_first_save || has_live_copy(membership, copies);
-  const size_t skipped_count = std::bit_width(progress.failure_count / (has_source ? 3 : 100));
+  const size_t skipped_count = std::bit_width(progress.failure_count / (has_source ? 3 : 10));
   std::ranges::rotate(names, names.begin() + skipped_count % names.size());
   for (const std::string& name : names) {
     if (!domains.insert(membership.get_failure_domain(name)).second) continue;
-    request_copy(role, name, is_first_save);
+    request_copy(role, name, request);
     // Without a source, one node recomputes the blob and the next copies it.
     if (domains.size() >= kRequiredCopyCount || !has_source) break;
+  }
+  if (std::exchange(progress.verified_skipped_count, skipped_count) != skipped_count) {
+    verify_untrusted_copies(role);
   }
   return false;
 }
@@ -141,9 +179,8 @@ std::vector<std::string> SliceReplicator::list_candidates(
   if (domains.size() >= kRequiredCopyCount && progress_[role].failure_count == 0) return names;
 
   // With output and start state in three failure domains, a double loss costs one fine solve.
-  const std::string key =
-      fmt::format("{}/{}/{}", run_id_, slice_.certificate().slice_index(), is_solve_output(role));
-  std::vector<std::string> others = rank_eligible_nodes(membership, key, {});
+  std::vector<std::string> others =
+      rank_copy_nodes(membership, run_id_, slice_.certificate().slice_index(), role);
   std::erase_if(others, [&](const auto& name) { return std::ranges::count(names, name) > 0; });
   const std::set<std::string> used_domains = get_trusted_domains(
       membership,
@@ -155,34 +192,34 @@ std::vector<std::string> SliceReplicator::list_candidates(
   return names;
 }
 
-void SliceReplicator::request_copy(BlobRole role, const std::string& name, bool is_first_save) {
+// A draining node, or one in a domain that has a copy, is no candidate. Its copy would stay listed
+// as a source even if it is missing.
+void SliceReplicator::verify_untrusted_copies(BlobRole role) {
+  pb::CopyRequest request;
+  request.set_digest(get_blob(slice_.certificate(), role).digest());
+  for (const pb::NodeReference& copy : get_copies(slice_, role)) {
+    if (context_.membership.is_alive(copy) && !is_trusted(context_.membership, copy)) {
+      request_copy(role, copy.name(), request);
+    }
+  }
+}
+
+void SliceReplicator::request_copy(BlobRole role, const std::string& name,
+                                   const pb::CopyRequest& request) {
   Progress& progress = progress_[role];
   if (!progress.called_names.insert(name).second) return;
   pb::Envelope message = make_envelope(run_id_);
-  pb::CopyRequest& request = *message.mutable_copy_request();
-  request = make_copy_request(slice_, role);
-  if (is_first_save) {
-    // The slice itself regenerates what it has lost.
-    request.clear_start_state();
-    request.set_may_replay(false);
-    request.add_source_names(context_.runtime.get_name());
-  }
+  *message.mutable_copy_request() = request;
   const auto handle_reply = [this, role, name, &progress](const pb::Envelope* reply) {
     progress.called_names.erase(name);
     change_call_.request();
     const bool is_stored = reply && reply->copy_result().is_stored();
     progress.failure_count += !is_stored;
     if (!reply) return;
+    progress.has_refusal |= !is_stored;
     Copies& copies = get_mutable_copies(slice_, role);
     erase_copies(copies, [&](const auto& copy) { return copy.name() == reply->sender().name(); });
     if (is_stored) *copies.Add() = reply->sender();
-    // No source had the start state. A copy that is not trusted may never be asked for again, and
-    // would then stay listed and keep the repair going.
-    if (!is_stored && role == BlobRole::kStartState) {
-      erase_copies(copies, [&](const auto& copy) {
-        return context_.membership.is_alive(copy) && !is_trusted(context_.membership, copy);
-      });
-    }
     // The reply may be ahead of the roster, in which case the copy is not trusted yet.
     if (!is_stored || !is_trusted(context_.membership, reply->sender())) {
       progress.refused_at = context_.runtime.get_time();

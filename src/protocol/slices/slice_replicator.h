@@ -14,7 +14,17 @@ namespace parareal {
 
 inline constexpr size_t kRequiredCopyCount = 2;
 
-bool needs_repair(const Membership& membership, const pb::SavedSlice& slice);
+// What the repair of one blob needs at least: a transfer or a change of its list of copies, one
+// fine solve, or a replay of the run.
+enum class RepairKind : uint8_t { kNone, kCopy, kSolve, kReplay };
+
+RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& slice,
+                           BlobRole role);
+// Whether the copy's node is alive, and has verified it since its last restart or loss of a blob.
+bool is_confirmed_copy(const Membership& membership, const pb::NodeReference& copy);
+// The eligible nodes, in the order in which they are asked for a new copy.
+std::vector<std::string> rank_copy_nodes(const Membership& membership, const std::string& run_id,
+                                         int slice_index, BlobRole role);
 // The request that brings one of the slice's blobs from its listed copies.
 pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role);
 
@@ -31,21 +41,35 @@ class SliceReplicator {
                   DeferredCall& change_call);
 
   // Returns whether the copies are complete. Call at least once per kRetryPeriod until then.
-  // Preferences mark a first save, whose source is this node.
-  bool advance(const Preferences& preferences = {});
+  // This is the first save, whose source is this node.
+  bool advance(const Preferences& preferences);
+  // As `advance`, for a later repair of one blob.
+  bool advance_repair(BlobRole role) { return replicate(role, {}); }
+  void set_start_state_copies(const Copies& copies) {
+    *slice_.mutable_start_state_copies() = copies;
+  }
+  // The number of failed requests, which selects the nodes that are asked next.
+  size_t get_failure_count(BlobRole role) { return progress_[role].failure_count; }
+  void set_failure_count(BlobRole role, size_t count) { progress_[role].failure_count = count; }
+  // Whether a node has answered that it cannot get the blob.
+  bool has_refusal(BlobRole role) { return progress_[role].has_refusal; }
   const pb::SavedSlice& get_slice() const { return slice_; }
 
  private:
   struct Progress {
     std::set<std::string> called_names;
     size_t failure_count = 0;
+    bool has_refusal = false;
+    // The number of candidates that had been passed over at the last verify_untrusted_copies.
+    size_t verified_skipped_count = 0;
     Instant refused_at = kDistantPast;
   };
 
   bool replicate(BlobRole role, const std::vector<std::string>& preferred_names);
   std::vector<std::string> list_candidates(BlobRole role,
                                            const std::vector<std::string>& preferred_names);
-  void request_copy(BlobRole role, const std::string& name, bool is_first_save);
+  void request_copy(BlobRole role, const std::string& name, const pb::CopyRequest& request);
+  void verify_untrusted_copies(BlobRole role);
 
   NodeContext& context_;
   std::string run_id_;

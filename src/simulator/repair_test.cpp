@@ -1,0 +1,203 @@
+// Repairs of saved states. Where no client takes part, the tests look only at the disks.
+#include <gtest/gtest.h>
+
+#include "protocol/slices/saved_blobs.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RepairScenario : public Scenario {
+ public:
+  // Returns once the run is complete, and its unsaved blobs have expired.
+  explicit RepairScenario(const ScenarioOptions& options) : Scenario(options) {
+    submit_job();
+    get_cluster().wait_for_outcome(get_run_id(), 24h);
+    get_loop().run_for(1min);
+    status = wait_until_complete();
+  }
+
+  std::vector<int> find_copies(const pb::Blob& blob) {
+    std::vector<int> indexes;
+    for (SimulatedNode& node : get_cluster().get_nodes()) {
+      if (node.get_disk().has_durable_blob(blob.digest())) indexes.push_back(node.get_index());
+    }
+    return indexes;
+  }
+
+  int count_blobs_with(size_t copy_count) {
+    int blob_count = 0;
+    for (const pb::SavedSlice& slice : status.slices()) {
+      for (const BlobRole role : list_blob_roles(slice.certificate())) {
+        blob_count += find_copies(get_blob(slice.certificate(), role)).size() == copy_count;
+      }
+    }
+    return blob_count;
+  }
+
+  void wait_until_repaired(Duration timeout) {
+    get_cluster().wait_until_clear(
+        [&] { return count_blobs_with(0) + count_blobs_with(1) == 0 ? "" : "copies are missing"; },
+        timeout);
+  }
+
+  void destroy_node(int index) {
+    get_node(index).crash(CrashKind::kPowerLoss);
+    get_node(index).get_disk().restore_image({});
+  }
+
+  void corrupt_copies(const pb::Blob& blob) {
+    for (const int index : find_copies(blob)) {
+      get_node(index).get_disk().corrupt_blob(blob.digest());
+      get_node(index).scrub_blobs();
+    }
+  }
+
+  const pb::Certificate& get_last_certificate() const {
+    return status.slices().rbegin()->certificate();
+  }
+
+  pb::RunStatus status;
+};
+
+TEST(RepairTest, SurvivingCopiesAreCopiedWhileRecomputationsCannotRun) {
+  RepairScenario scenario({.problem = {.step_count = 6400, .slice_count = 128}});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.set_worker_defect(WorkerDefect::kHangs);
+  for (const int index : scenario.find_copies(scenario.status.slices(1).certificate().output()))
+    scenario.destroy_node(index);
+  scenario.get_loop().run_for(1min);
+  EXPECT_GT(scenario.count_blobs_with(0), 16);
+  EXPECT_EQ(scenario.count_blobs_with(1), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RepairTest, DrainCopiesTheStartStatesOfNodesThatWereUnreachable) {
+  RepairScenario scenario({.problem = {.step_count = 4000, .slice_count = 40}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (SimulatedNode& node : cluster.get_nodes()) node.set_worker_defect(WorkerDefect::kHangs);
+  const std::vector<int> indexes =
+      scenario.find_copies(scenario.status.slices(0).certificate().start_state());
+  ASSERT_EQ(indexes.size(), 2);
+  for (const int index : indexes) scenario.get_node(index).pause();
+  scenario.get_loop().run_for(7s);
+  for (const int index : indexes) {
+    cluster.execute_request(
+        make_mode_request(scenario.get_node(index).get_name(), pb::NODE_MODE_DRAINING));
+  }
+  scenario.get_loop().run_for(20s);
+  for (const int index : indexes) scenario.get_node(index).resume();
+  for (const int index : indexes) {
+    pb::ClientRequest request = make_get_request(scenario.get_run_id());
+    request.mutable_get_run()->set_referenced_node_name(scenario.get_node(index).get_name());
+    cluster.wait_until_clear(
+        [&] {
+          return cluster.execute_request(request).run().node_reference_count() == 0
+                     ? ""
+                     : "the node is referenced";
+        },
+        2min);
+  }
+  for (const int index : indexes) scenario.destroy_node(index);
+  EXPECT_EQ(scenario.count_blobs_with(0) + scenario.count_blobs_with(1), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RepairTest, StartStatesWithoutACopyAreReplayed) {
+  RepairScenario scenario({});
+  for (const pb::SavedSlice& slice : scenario.status.slices())
+    scenario.corrupt_copies(slice.certificate().start_state());
+  scenario.wait_until_repaired(5min);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// A revision that a minority made during a partition may list only disks that are retired since.
+TEST(RepairTest, FilesThatTheRecordOmitsAreListedAgainWithoutARecomputation) {
+  RepairScenario scenario({});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    node.set_worker_defect(WorkerDefect::kHangs);
+    node.crash(CrashKind::kProcess);
+    DiskImage image = node.get_disk().get_image();
+    for (auto& [key, value] : image.metadata) {
+      pb::SavedSlice slice;
+      if (!key.starts_with("saved/") || !slice.ParseFromString(value)) continue;
+      for (const BlobRole role : kBlobRoles) get_mutable_copies(slice, role).Clear();
+      value = slice.SerializeAsString();
+    }
+    node.get_disk().restore_image(std::move(image));
+    node.start();
+  }
+  scenario.get_loop().run_for(1min);
+  const pb::RunStatus status = scenario.wait_until_complete();
+  for (const pb::SavedSlice& slice : status.slices()) {
+    EXPECT_EQ(slice.start_state_copies_size(), 2);
+    EXPECT_EQ(slice.output_copies_size(), 2);
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RepairTest, HungRecomputationIsHedgedAndThenEnded) {
+  RepairScenario scenario({});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.set_worker_defect(WorkerDefect::kHangs);
+  scenario.corrupt_copies(scenario.get_last_certificate().output());
+  scenario.get_loop().run_for(1min);
+  ASSERT_EQ(scenario.count_blobs_with(0), 1);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.set_worker_defect(WorkerDefect::kNone);
+  scenario.wait_until_repaired(5min);
+  wait_for_cleanup(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RepairTest, FetchOfAStateWhoseInputIsLostGetsAnExplicitError) {
+  RepairScenario scenario({.has_input = true});
+  const pb::Blob& input = scenario.get_job().problem().model().inputs(0).blob();
+  const pb::Blob& output = scenario.get_last_certificate().output();
+  scenario.corrupt_copies(input);
+  scenario.corrupt_copies(output);
+  scenario.get_loop().run_for(10s);
+  for (const pb::Blob& blob : {input, output}) {
+    const pb::ClientResponse response = scenario.get_cluster().execute_request(
+        scenario.get_node(0), make_fetch_request(scenario.get_run_id(), blob.digest()));
+    EXPECT_NE(response.error_message().find("has no readable copy"), std::string::npos)
+        << response.error_message();
+  }
+}
+
+// The parameter is the time of a fine solve, in heartbeat intervals.
+class LongRecomputationTest : public testing::TestWithParam<int> {};
+
+TEST_P(LongRecomputationTest, ClientThatFailsOverWaitsForOneSolve) {
+  const Duration solve_duration = GetParam() * 1s;
+  RepairScenario scenario(
+      {.node_count = 8, .problem = {.slice_count = 4}, .solve_duration = solve_duration});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const pb::Certificate& certificate = scenario.get_last_certificate();
+  int early_solve_count = 0;
+  const Instant loss_time = scenario.get_loop().get_time();
+  const auto get_elapsed_time = [&] { return scenario.get_loop().get_time() - loss_time; };
+  cluster.set_task_observer(
+      [&](const TaskStart&) { early_solve_count += get_elapsed_time() < 211s; });
+  // The background repair must not be what keeps the solve going.
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).copy_request().may_replay();
+  });
+  scenario.corrupt_copies(certificate.output());
+  const pb::ClientRequest request =
+      make_fetch_request(scenario.get_run_id(), certificate.output().digest());
+  for (int index = 0;
+       cluster.execute_request(scenario.get_node(index % 8), request).error_code() != 0; ++index) {
+    ASSERT_LT(to_seconds(get_elapsed_time()), to_seconds(solve_duration + 20s));
+    ASSERT_EQ(scenario.get_violation(), "");
+    scenario.get_loop().run_for(15s);  // As if every other node were paused.
+  }
+  EXPECT_EQ(early_solve_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Repair, LongRecomputationTest, testing::Values(211, 500, 3000));
+
+}  // namespace
+}  // namespace parareal::simulator
