@@ -89,7 +89,8 @@ class TaskBench : TestStore {
     problem.mutable_model()->set_name("ocean-heat");
     *problem.mutable_model()->add_parameters() = make_integers_parameter("grid", size.grid);
     ProblemCompleter completer(loop_.get_executor(), *store, command_);
-    completer.complete_problem(problem, [&](auto result) { *job_->mutable_problem() = *result; });
+    completer.complete_problem(problem,
+                               [&](auto result) { *job_->mutable_problem() = result->problem; });
     loop_.run();
   }
   ~TaskBench() { file_thread_.stop_thread(); }

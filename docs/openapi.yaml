@@ -434,7 +434,17 @@ components:
         inherited_error_bound:
           type: number
           minimum: 0
-          description: Of the initial state. The cluster raises it to the predecessor's final bound.
+          description: >
+            Of the initial state, in this job's norm. The cluster raises it to the predecessor's
+            final bound.
+        initial_state_description:
+          type: string
+          description: >
+            The `state_description` of the run that computed `initial_state`, or empty if it is
+            unknown. A job with another clock, grid, mask or variables is refused. Not stored.
+        expected_model_id:
+          type: string
+          description: The job is refused unless this is its model's entry in the node's `models`. Not stored.
         inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
         slices: { type: integer, minimum: 1, maximum: 4096 }
@@ -526,7 +536,10 @@ components:
         record_holders: { $ref: "#/components/schemas/Strings" }
         accepted_count: { type: integer, description: The slices saved with all to their left. }
         error_bound:
-          { type: number, description: The largest bound of those slices with any inherited error. }
+          type: number
+          description: >
+            The largest bound of those slices with any inherited error. The largest finite double
+            means that no bound is known.
         own_error_bound: { type: number, description: Without it. Present if the run inherits one. }
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
@@ -554,6 +567,9 @@ components:
         state_shape:
           { type: array, items: { type: integer }, description: The last index varies fastest. }
         state_units: { type: string }
+        state_description:
+          description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.
+          type: string
         explicit_sampling: { type: boolean, description: The submitted job had `output.sampling`. }
         state_variables:
           description: In the state's order. Empty for one variable without an entry in `tolerances`.

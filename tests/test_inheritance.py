@@ -35,22 +35,31 @@ def test_state_file_passes_on_its_bound(cluster, make_job, tmp_path, options, na
     assert 0 < error <= first["error_bound"] < actual["error_bound"] < 1.01 * first["error_bound"]
 
 
-@pytest.mark.parametrize("change", ["copy", "edit", "other step"])
+@pytest.mark.parametrize("change", ["copy", "edit", "other step", "step 0"])
 def test_state_file_with_unknown_error_is_refused(cluster, make_job, tmp_path, change):
     path = cluster.read_json("serial", make_job(), "--step", 10, "--raw", tmp_path)["path"]
     if change == "copy":
         path = str(shutil.copyfile(path, tmp_path / "copy.f64"))
     elif change == "edit":
         (np.fromfile(path) * 1.001).tofile(path)
-    source = {"path": path, "step": 11 if change == "other step" else 10}
+    source = {"path": path, "step": {"other step": 11, "step 0": 0}.get(change, 10)}
     keys = {"continue_from": source, "steps": 100, "tolerance": 0}
     ensemble = {"perturbation": {"count": 1, "amplitude": 0.1}}
     for job in (make_job(**keys), make_job(**keys, ensemble=ensemble)):
         for command in (["submit"], ["run", "--in-process"]):
             assert "inherited_error_bound" in cluster.run(*command, job, exit_code=2).stderr
+    process = cluster.run("serial", make_job(**keys), "--step", 20, exit_code=2)
+    assert "inherited_error_bound" in process.stderr
     for bound in (0, 0.25):
         status = cluster.read_json("run", make_job(**keys, inherited_error_bound=bound))
         assert status["error_bound"] == pytest.approx(bound)
+
+
+def test_slices_of_an_in_process_run_include_the_inherited_error(client, make_job):
+    job_path = make_job(steps=100, slices=2, tolerance=0, inherited_error_bound=0.25)
+    slices = client.read_json("run", "--in-process", job_path)["slices"]
+    assert [entry["error_bound"] for entry in slices] == pytest.approx([0.25, 0.25])
+    assert [entry["own_error_bound"] for entry in slices] == [0, 0]
 
 
 def test_perturbed_job_with_a_first_step_is_exact(cluster, make_job):

@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "protocol/client.pb.h"
 #include "protocol/node.h"
+#include "scheme/problem/completed_problem.h"
 
 namespace parareal::api {
 
@@ -74,7 +75,8 @@ class Backend {
                             std::function<void(pb::ClientResponse)> callback) = 0;
   // Creates the model in a worker process and applies complete_problem. Fails with kInvalidArgument
   // if the model is unknown or refuses the job, or if an input blob is not in the store.
-  virtual void complete_problem(const pb::Problem& problem, Callback<pb::Problem> callback) = 0;
+  virtual void complete_problem(const pb::Problem& problem,
+                                Callback<CompletedProblem> callback) = 0;
   // Times the solvers of `job`, whose problem is complete, in a worker process of this node.
   virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;
   virtual CostSnapshot get_cost_snapshot() const = 0;

@@ -8,6 +8,7 @@
 #include "api/job_validator.h"
 #include "api/message.h"
 #include "api/node_client.h"
+#include "api/predecessor_reader.h"
 #include "api/workload.h"
 
 namespace parareal::api {
@@ -26,6 +27,7 @@ struct Service {
   Scheduler schedule;
   Workload workload{backend, schedule};
   JobValidator validator{backend};
+  PredecessorReader predecessors{backend};
   ServerStatistics statistics{};
 };
 
@@ -43,6 +45,10 @@ Endpoint get_health, get_cluster, set_node_mode, get_drain_status, get_trace;
 Endpoint get_node_metrics, get_cluster_metrics;
 // page_endpoints.cpp
 Endpoint get_page_file;
+
+// As send_node_request, for a request that answers with a run whose bounds a client will see.
+void send_run_request(Service& service, const pb::ClientRequest& request,
+                      const Callback<pb::ClientResponse>& callback);
 
 // Answers with the run's status, its expected finish if it is active, and `extra_fields`.
 void respond_with_run(Service& service, const pb::RunStatus& run, nlohmann::json extra_fields,

@@ -142,7 +142,8 @@ TEST_F(EndpointsTest, FullValidationQueueRefusesAtOnceAndThenDrains) {
   EXPECT_THAT(call_endpoint("POST", "/v1/runs", body, 503).dump(), HasSubstr("limit of 128"));
 
   backend.defers_validations = false;
-  for (const auto& callback : backend.deferred_validations) callback(make_test_problem());
+  for (const auto& callback : backend.deferred_validations)
+    callback(CompletedProblem{make_test_problem()});
   EXPECT_EQ(last_response->value().status, 200);
 }
 

@@ -21,14 +21,14 @@ class FakeBackend final : public Backend {
     callback(answer_request(request));
   }
 
-  void complete_problem(const pb::Problem& problem, Callback<pb::Problem> callback) override {
+  void complete_problem(const pb::Problem& problem, Callback<CompletedProblem> callback) override {
     if (defers_validations) return deferred_validations.push_back(std::move(callback));
     if (problem.model().name() != get_test_model().name) {
       return callback(Error{ErrorCode::kInvalidArgument, "unknown model"});
     }
-    callback(make_test_problem({.step_count = problem.step_count(),
-                                .slice_count = problem.slice_count(),
-                                .tolerance = problem.tolerance()}));
+    callback(CompletedProblem{make_test_problem({.step_count = problem.step_count(),
+                                                 .slice_count = problem.slice_count(),
+                                                 .tolerance = problem.tolerance()})});
   }
 
   void sample_solvers(const pb::Job& /*job*/, Callback<SolverSample> callback) override {
@@ -68,7 +68,7 @@ class FakeBackend final : public Backend {
   std::function<pb::ClientResponse(const pb::ClientRequest&)> answer_request =
       [](const pb::ClientRequest&) { return pb::ClientResponse(); };
   std::vector<pb::ClientRequest> requests;
-  std::vector<Callback<pb::Problem>> deferred_validations;
+  std::vector<Callback<CompletedProblem>> deferred_validations;
   std::map<Digest, std::string> blobs;
 
  private:

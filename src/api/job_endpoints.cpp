@@ -1,11 +1,14 @@
 // Submission and planning.
 #include <algorithm>
+#include <set>
 
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/plan.h"
 #include "api/predecessor.h"
 #include "common/limits.h"
+#include "common/run_id.h"
+#include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/selection/scheme_description.h"
@@ -15,14 +18,37 @@ namespace {
 
 using nlohmann::json;
 
-void submit_complete_job(Service& service, const std::string& request_id,
-                         const pb::ModelSpecification& submitted_model, const pb::Job& job,
-                         const Responder& respond) {
+struct Submission {
+  std::string request_id;
+  pb::ModelSpecification submitted_model;
+  std::optional<double> predecessor_error_bound;
+  Responder respond;
+};
+
+// Calls `proceed` if `checked` is a success, or if the request ID has a run: its predecessor or the
+// model may have changed since, and is_same_job decides.
+void refuse_new_run(Service& service, const Submission& submission, const Result<void>& checked,
+                    const std::function<void()>& proceed) {
+  if (checked) return proceed();
   pb::ClientRequest request;
-  request.mutable_submit()->set_request_id(request_id);
+  request.mutable_get_run()->set_run_id(compute_run_id(submission.request_id));
+  const auto handle_answer = [checked, proceed,
+                              respond = submission.respond](const Result<pb::ClientResponse>& run) {
+    if (run) return proceed();
+    respond(run.error().code == ErrorCode::kNotFound ? checked.error() : run.error());
+  };
+  send_node_request(service.backend, request, handle_answer);
+}
+
+void submit_complete_job(Service& service, const Submission& submission, const pb::Job& job) {
+  const Responder& respond = submission.respond;
+  pb::ClientRequest request;
+  request.mutable_submit()->set_request_id(submission.request_id);
+  if (submission.predecessor_error_bound)
+    request.mutable_submit()->set_predecessor_error_bound(*submission.predecessor_error_bound);
   *request.mutable_submit()->mutable_job() = job;
   for (const pb::ModelParameter& parameter : job.problem().model().parameters()) {
-    if (std::ranges::count(submitted_model.parameters(), parameter.key(),
+    if (std::ranges::count(submission.submitted_model.parameters(), parameter.key(),
                            &pb::ModelParameter::key) == 0) {
       request.mutable_submit()->add_defaulted_parameter_keys(parameter.key());
     }
@@ -32,8 +58,34 @@ void submit_complete_job(Service& service, const std::string& request_id,
     if (!run.has_job()) *run.mutable_job() = job;
     respond_with_run(service, run, {{"warnings", get_problem_warnings(job.problem())}}, respond);
   };
-  send_node_request(service.backend, request,
-                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  send_run_request(service, request, forward_errors<pb::ClientResponse>(respond, handle_answer));
+}
+
+void validate_and_submit_job(Service& service, const Submission& submission, const pb::Job& job) {
+  const auto handle_jobs = [&service, submission](std::vector<pb::Job> jobs) {
+    const Result<void> checked = consume_job_conditions(jobs.front());
+    refuse_new_run(service, submission, checked, [&service, submission, jobs] {
+      submit_complete_job(service, submission, jobs.front());
+    });
+  };
+  service.validator.complete_jobs(
+      {job}, forward_errors<std::vector<pb::Job>>(submission.respond, handle_jobs));
+}
+
+// Reads each of `run_ids`, and applies it to the jobs that continue it.
+void apply_predecessors(Service& service, std::set<std::string> run_ids, std::vector<pb::Job> jobs,
+                        const Callback<std::vector<pb::Job>>& callback) {
+  if (run_ids.empty()) return callback(std::move(jobs));
+  const std::string run_id = run_ids.extract(run_ids.begin()).value();
+  auto handle_run = [&service, run_id, run_ids = std::move(run_ids), jobs = std::move(jobs),
+                     callback](const Result<std::optional<pb::RunStatus>>& predecessor) mutable {
+    if (!predecessor) return callback(predecessor.error());
+    for (pb::Job& job : jobs) {
+      if (job.predecessor_run_id() == run_id) apply_predecessor(*predecessor, job);
+    }
+    apply_predecessors(service, std::move(run_ids), std::move(jobs), callback);
+  };
+  service.predecessors.read_predecessor(run_id, std::move(handle_run));
 }
 
 struct PlanRequest {
@@ -84,16 +136,21 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   const Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
 
-  const auto handle_jobs = [&service, request_id, model = job->problem().model(),
-                            respond](const std::vector<pb::Job>& jobs) {
-    submit_complete_job(service, request_id, model, jobs.front(), respond);
+  using OptionalRun = std::optional<pb::RunStatus>;
+  const auto handle_predecessor = [&service, request_id, given_job = *job,
+                                   respond](const OptionalRun& predecessor) {
+    pb::Job bounded_job = given_job;
+    apply_predecessor(predecessor, bounded_job);
+    const Submission submission{
+        request_id, given_job.problem().model(),
+        predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt, respond};
+    refuse_new_run(service, submission, check_initial_state(bounded_job, predecessor),
+                   [&service, submission, bounded_job] {
+                     validate_and_submit_job(service, submission, bounded_job);
+                   });
   };
-  const auto handle_job = [&service, respond, handle_jobs](const pb::Job& bounded_job) {
-    service.validator.complete_jobs({bounded_job},
-                                    forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
-  };
-  set_inherited_error_bound(service.backend, request_id, *job,
-                            forward_errors<pb::Job>(respond, handle_job));
+  service.predecessors.read_predecessor(job->predecessor_run_id(),
+                                        forward_errors<OptionalRun>(respond, handle_predecessor));
   return {};
 }
 
@@ -109,11 +166,21 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 
-  const auto handle_jobs = [&service, options, respond](const std::vector<pb::Job>& jobs) {
+  using Jobs = std::vector<pb::Job>;
+  const auto handle_jobs = [&service, options, respond](Jobs jobs) {
+    for (size_t index = 0; index < jobs.size(); ++index) {
+      if (const Result<void> checked = consume_job_conditions(jobs[index]); !checked)
+        return respond(add_job_index(checked.error(), index, jobs.size()));
+    }
     respond_with_plan(service.workload, jobs, options, respond);
   };
-  service.validator.complete_jobs(std::move(plan->jobs),
-                                  forward_errors<std::vector<pb::Job>>(respond, handle_jobs));
+  const auto validate_jobs = [&service, respond, handle_jobs](Jobs jobs) {
+    service.validator.complete_jobs(std::move(jobs), forward_errors<Jobs>(respond, handle_jobs));
+  };
+  std::set<std::string> predecessor_ids;
+  for (const pb::Job& job : plan->jobs) predecessor_ids.insert(job.predecessor_run_id());
+  apply_predecessors(service, std::move(predecessor_ids), std::move(plan->jobs),
+                     forward_errors<Jobs>(respond, validate_jobs));
   return {};
 }
 

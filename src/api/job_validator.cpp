@@ -13,13 +13,15 @@ namespace {
 constexpr size_t kMaxRunningValidationCount = 2;
 
 // A node that is down or draining counts, since it may return.
-Result<pb::Problem> check_slots_per_solve(pb::Problem problem, const pb::ClusterStatus& cluster) {
+Result<CompletedProblem> check_slots_per_solve(CompletedProblem completed,
+                                               const pb::ClusterStatus& cluster) {
+  const pb::Problem& problem = completed.problem;
   int max_slot_count = 0;
   for (const pb::MemberStatus& member : cluster.members()) {
     if (member.mode() == pb::NODE_MODE_REMOVED) continue;
     max_slot_count = std::max(max_slot_count, member.solve_slot_count());
   }
-  if (problem.slots_per_solve() <= max_slot_count) return problem;
+  if (problem.slots_per_solve() <= max_slot_count) return completed;
   return make_error(ErrorCode::kInvalidArgument,
                     "slots_per_solve={} does not fit on any node; expected at most {}, the largest "
                     "solve_slots in the cluster",
@@ -56,11 +58,11 @@ Error attribute_validation_error(const Error& error, const std::string& model_na
 }
 
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
-                                const Callback<pb::Problem>& callback) {
+                                const Callback<CompletedProblem>& callback) {
   const std::string model_name = submitted_problem.model().name();
   backend.complete_problem(submitted_problem, [&backend, model_name,
-                                               callback](Result<pb::Problem> problem) {
-    if (problem && problem->slots_per_solve() <= 1) return callback(std::move(problem));
+                                               callback](Result<CompletedProblem> problem) {
+    if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
     get_cluster_status(backend, [problem, model_name,
                                  callback](const Result<pb::ClusterStatus>& cluster) {
       if (!problem)
@@ -89,18 +91,22 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    complete_and_check_problem(
-        backend_, batch->jobs[batch->completed_count].problem(),
-        [this, batch](Result<pb::Problem> problem) { handle_result(batch, std::move(problem)); });
+    complete_and_check_problem(backend_, batch->jobs[batch->completed_count].problem(),
+                               [this, batch](Result<CompletedProblem> problem) {
+                                 handle_result(batch, std::move(problem));
+                               });
   }
 }
 
-void JobValidator::handle_result(const std::shared_ptr<Batch>& batch, Result<pb::Problem> problem) {
+void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
+                                 Result<CompletedProblem> problem) {
   --running_count_;
   if (!problem) {
     batch->callback(add_job_index(problem.error(), batch->completed_count, batch->jobs.size()));
   } else {
-    *batch->jobs[batch->completed_count++].mutable_problem() = *std::move(problem);
+    pb::Job& job = batch->jobs[batch->completed_count++];
+    *job.mutable_problem() = std::move(problem->problem);
+    *job.mutable_state_description() = std::move(problem->state_description);
     if (batch->completed_count == batch->jobs.size()) {
       batch->callback(std::move(batch->jobs));
     } else {

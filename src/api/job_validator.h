@@ -27,7 +27,7 @@ class JobValidator {
   };
 
   void start_validations();
-  void handle_result(const std::shared_ptr<Batch>& batch, Result<pb::Problem> problem);
+  void handle_result(const std::shared_ptr<Batch>& batch, Result<CompletedProblem> problem);
 
   Backend& backend_;
   std::deque<std::shared_ptr<Batch>> queue_;

@@ -2,87 +2,121 @@
 
 #include <algorithm>
 
-#include "api/node_client.h"
-#include "common/run_id.h"
 #include "job/initial_error.h"
+#include "job/job_conditions.h"
 #include "scheme/certificate/inherited_error.h"
+#include "scheme/model/state_description.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::api {
 namespace {
 
-using OptionalBound = std::optional<double>;
-
-OptionalBound get_given_bound(const pb::Job& job) {
-  return job.has_inherited_error_bound() ? OptionalBound(job.inherited_error_bound())
-                                         : std::nullopt;
+int64_t get_last_step_index(const pb::RunStatus& run) {
+  return run.job().problem().first_step_index() + run.job().problem().step_count();
 }
 
-// Steps increase along a chain, so a walk over such predecessors ends.
-bool has_completed_before(const pb::RunStatus& predecessor, const pb::Job& job) {
-  const pb::Problem& earlier = predecessor.job().problem();
-  const int64_t step_count = job.problem().first_step_index() - earlier.first_step_index();
-  return predecessor.state() == pb::RUN_STATE_COMPLETE && !predecessor.slices().empty() &&
-         step_count > 0 && step_count <= earlier.step_count();
+// The saved slice whose steps lead to `step_index`.
+std::optional<int> find_saved_slice_index(const pb::RunStatus& run, int64_t step_index) {
+  const pb::Problem& problem = run.job().problem();
+  if (step_index <= problem.first_step_index() || step_index > get_last_step_index(run))
+    return std::nullopt;
+  const int slice_index = find_slice_index(problem, step_index - 1);
+  return slice_index < run.slices_size() ? std::optional(slice_index) : std::nullopt;
 }
 
-double compute_inherited_bound(const pb::Job& job, const pb::RunStatus& predecessor,
-                               double predecessor_inherited_bound) {
-  std::vector<pb::Certificate> certificates;
-  for (const pb::SavedSlice& slice : predecessor.slices())
-    certificates.push_back(slice.certificate());
-  const pb::Problem& problem = predecessor.job().problem();
-  const double bound =
-      compute_total_error_bounds(problem, predecessor_inherited_bound, certificates).back();
-  return std::max(job.inherited_error_bound(), convert_error_bound(bound, problem, job.problem()));
+// Null unless a saved slice ends at `step_index`.
+const pb::Blob* find_saved_state(const pb::RunStatus& run, int64_t step_index) {
+  const std::optional<int> slice_index = find_saved_slice_index(run, step_index);
+  if (!slice_index) return nullptr;
+  const StepRange steps = get_step_range(run.job().problem(), *slice_index);
+  if (steps.first_step_index + steps.step_count != step_index) return nullptr;
+  return &run.slices(*slice_index).certificate().output();
+}
+
+bool starts_from_saved_state(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Blob* state = find_initial_state(job.problem());
+  const pb::Blob* saved_state = find_saved_state(predecessor, job.problem().first_step_index());
+  return state != nullptr && saved_state != nullptr && state->digest() == saved_state->digest();
+}
+
+// A modified state is valid with a given bound, but the state of another step is not.
+Result<void> check_state_step(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const int64_t step_index = job.problem().first_step_index();
+  const pb::Blob* state = find_initial_state(job.problem());
+  const pb::Blob* saved_state = find_saved_state(predecessor, step_index);
+  if (state == nullptr || saved_state == nullptr || state->digest() == saved_state->digest())
+    return {};
+  for (const pb::SavedSlice& slice : predecessor.slices()) {
+    if (slice.certificate().output().digest() != state->digest()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.inputs.initial_state is the output of slice_index={} of run {}; "
+                      "expected sha256={}, its state at first_step={}",
+                      slice.certificate().slice_index(), predecessor.run_id(),
+                      format_hex(saved_state->digest()), step_index);
+  }
+  return {};
 }
 
 }  // namespace
 
-pb::ClientRequest make_predecessor_request(const std::string& run_id) {
-  pb::ClientRequest request;
-  request.mutable_get_run()->set_run_id(run_id);
-  request.mutable_get_run()->set_include_job(true);
-  request.mutable_get_run()->set_include_slices(true);
-  return request;
+std::vector<double> list_total_error_bounds(const pb::RunStatus& run, double inherited_bound) {
+  std::vector<pb::Certificate> certificates;
+  for (const pb::SavedSlice& slice : run.slices()) certificates.push_back(slice.certificate());
+  return compute_total_error_bounds(run.job().problem(), inherited_bound, certificates);
 }
 
-void read_inherited_error_bound(Backend& backend, const pb::Job& job,
-                                const Callback<OptionalBound>& callback) {
-  if (job.predecessor_run_id().empty()) return callback(get_given_bound(job));
-  const auto handle_answer = [&backend, job, callback](const Result<pb::ClientResponse>& answer) {
-    if (!answer && answer.error().code != ErrorCode::kNotFound) return callback(answer.error());
-    if (!answer || !has_completed_before(answer->run(), job)) return callback(get_given_bound(job));
-    const auto handle_bound = [job, run = answer->run(),
-                               callback](const Result<OptionalBound>& bound) {
-      if (!bound) return callback(bound.error());
-      callback(OptionalBound(compute_inherited_bound(job, run, bound->value_or(0))));
-    };
-    const pb::Job& earlier_job = answer->run().job();
-    if (earlier_job.has_inherited_error_bound()) return handle_bound(get_given_bound(earlier_job));
-    read_inherited_error_bound(backend, earlier_job, handle_bound);
-  };
-  send_node_request(backend, make_predecessor_request(job.predecessor_run_id()), handle_answer);
+std::optional<double> find_predecessor_bound(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Job& earlier_job = predecessor.job();
+  const auto slice_index = find_saved_slice_index(predecessor, job.problem().first_step_index());
+  if (!slice_index || lacks_inherited_error_bound(earlier_job)) return std::nullopt;
+  const std::vector<double> bounds =
+      list_total_error_bounds(predecessor, earlier_job.inherited_error_bound());
+  return convert_error_bound(bounds.back(), earlier_job.problem(), job.problem());
 }
 
-void set_inherited_error_bound(Backend& backend, const std::string& request_id, const pb::Job& job,
-                               const Callback<pb::Job>& callback) {
-  const auto handle_bound = [&backend, request_id, job,
-                             callback](const Result<OptionalBound>& bound) {
-    if (!bound) return callback(bound.error());
-    pb::Job bounded_job = job;
-    if (bound->has_value() || job.awaits_predecessor())
-      bounded_job.set_inherited_error_bound(bound->value_or(0));
-    const Result<void> checked = require_inherited_error_bound(bounded_job);
-    if (checked) return callback(bounded_job);
-    pb::ClientRequest request;
-    request.mutable_get_run()->set_run_id(compute_run_id(request_id));
-    send_node_request(
-        backend, request, [job, checked, callback](const Result<pb::ClientResponse>& run) {
-          if (run) return callback(job);
-          callback(run.error().code == ErrorCode::kNotFound ? checked.error() : run.error());
-        });
-  };
-  read_inherited_error_bound(backend, job, handle_bound);
+// Steps increase along a chain, so this also refuses a cycle.
+Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Problem& earlier_problem = predecessor.job().problem();
+  const int64_t step_index = job.problem().first_step_index();
+  const int64_t last_step_index = get_last_step_index(predecessor);
+  const int64_t min_step_index =
+      job.awaits_predecessor() ? last_step_index : earlier_problem.first_step_index() + 1;
+  if (step_index < min_step_index || step_index > last_step_index ||
+      job.problem().model().name() != earlier_problem.model().name()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "first_step={} and model.name={} do not continue run {}; expected {} and {}",
+                      step_index, job.problem().model().name(), predecessor.run_id(),
+                      last_step_index, earlier_problem.model().name());
+  }
+  return job.awaits_predecessor() ? Result<void>() : check_state_step(job, predecessor);
+}
+
+void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job& job) {
+  if (job.predecessor_run_id().empty()) return;
+  const bool has_saved_state = predecessor && starts_from_saved_state(job, *predecessor);
+  const bool has_final_state =
+      has_saved_state && job.problem().first_step_index() == get_last_step_index(*predecessor);
+  job.set_has_other_initial_state(!job.awaits_predecessor() && !has_final_state);
+  // The bound of a queued job is provisional.
+  if (job.awaits_predecessor()) job.set_inherited_error_bound(job.inherited_error_bound());
+  if (!predecessor) return;
+  *job.mutable_initial_state_description() = get_state_description(predecessor->job());
+  const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
+  if (bound && (has_saved_state || job.has_inherited_error_bound()))
+    job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));
+}
+
+Result<void> check_initial_state(const pb::Job& job,
+                                 const std::optional<pb::RunStatus>& predecessor) {
+  if (!job.predecessor_run_id().empty() && !job.awaits_predecessor() &&
+      find_initial_state(job.problem()) == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job has predecessor_run_id={} but no model.inputs.initial_state; "
+                      "expected that input, or awaits_predecessor to start from the final state",
+                      job.predecessor_run_id());
+  }
+  if (predecessor) RETURN_IF_ERROR(check_continuity(job, *predecessor));
+  return require_inherited_error_bound(job);
 }
 
 }  // namespace parareal::api

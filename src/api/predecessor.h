@@ -1,24 +1,32 @@
-// What a continuation needs to know of the run that it continues.
+// What a continuation takes from the run that it continues, and what it must share with that run.
+// Each `predecessor` comes from a PredecessorReader.
 #pragma once
 
 #include <optional>
-#include <string>
+#include <vector>
 
-#include "api/backend.h"
+#include "common/result.h"
+#include "protocol/client.pb.h"
 
 namespace parareal::api {
 
-// Asks for the run's job and slices.
-pb::ClientRequest make_predecessor_request(const std::string& run_id);
+// For each slice of `run`, which has its job and all saved slices, the bound with
+// `inherited_bound`.
+std::vector<double> list_total_error_bounds(const pb::RunStatus& run, double inherited_bound);
 
-// The inherited_error_bound of `job`: its own value, raised to the final bound of its predecessor
-// if that run still exists and is complete. Empty if there is neither.
-void read_inherited_error_bound(Backend& backend, const pb::Job& job,
-                                const Callback<std::optional<double>>& callback);
+// The bound of the predecessor's state at the job's first step, in the job's norm. Empty if that
+// step is not saved, or if the error that the predecessor inherits is unknown.
+std::optional<double> find_predecessor_bound(const pb::Job& job, const pb::RunStatus& predecessor);
 
-// Sets that bound in a submitted job. Refuses an initial state with an unknown error, unless
-// `request_id` already has a run, whose predecessor may have been deleted since.
-void set_inherited_error_bound(Backend& backend, const std::string& request_id, const pb::Job& job,
-                               const Callback<pb::Job>& callback);
+// Fails if the job's model name, first step or initial state does not continue `predecessor`.
+Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor);
+
+// Sets the job's initial_state_description and has_other_initial_state, and raises its
+// inherited_error_bound. That bound stays absent if the error of the initial state is unknown.
+void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job& job);
+
+// The checks of a submitted job, after apply_predecessor, that need no model.
+Result<void> check_initial_state(const pb::Job& job,
+                                 const std::optional<pb::RunStatus>& predecessor);
 
 }  // namespace parareal::api

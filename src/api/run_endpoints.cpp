@@ -5,7 +5,6 @@
 
 #include "api/endpoints.h"
 #include "api/limits.h"
-#include "api/predecessor.h"
 #include "api/status_json.h"
 #include "common/limits.h"
 #include "job/json_reader.h"
@@ -62,16 +61,21 @@ json format_run_list(const pb::ClientResponse& list, const WorkloadForecast& for
   return {{"runs", std::move(documents)}};
 }
 
-// Derives the inherited error of a continuation that was stored without it.
-void describe_job(Backend& backend, const pb::Job& job, const Callback<json>& callback) {
-  if (job.has_inherited_error_bound()) return callback(format_job_details(job));
-  read_inherited_error_bound(
-      backend, job, [job = job, callback](const Result<std::optional<double>>& bound) mutable {
-        if (!bound) return callback(bound.error());
-        if (const double value = bound->value_or(0); value > 0)
-          job.set_inherited_error_bound(value);
-        callback(format_job_details(job));
-      });
+// Applies add_inherited_error to the runs from `run_index` on, one at a time.
+void add_inherited_errors(Service& service, const std::shared_ptr<pb::ClientResponse>& list,
+                          int run_index, const std::function<void()>& callback) {
+  while (run_index < list->runs_size() && !list->runs(run_index).has_unknown_initial_error())
+    ++run_index;
+  if (run_index == list->runs_size()) return callback();
+  const auto handle_run = [&service, list, run_index, callback](Result<pb::RunStatus> run) {
+    if (run) {
+      *list->mutable_runs(run_index) = *std::move(run);
+    } else {
+      list->mutable_runs(run_index)->set_is_unavailable(true);
+    }
+    add_inherited_errors(service, list, run_index + 1, callback);
+  };
+  service.predecessors.add_inherited_error(list->runs(run_index), handle_run);
 }
 
 struct SlicePoll {
@@ -102,8 +106,8 @@ void poll_slices(Service& service, const SlicePoll& poll) {
     service.schedule(std::min(interval, std::chrono::ceil<milliseconds>(poll.deadline - now)),
                      [&service, poll] { poll_slices(service, poll); });
   };
-  send_node_request(service.backend, poll.request,
-                    forward_errors<pb::ClientResponse>(poll.respond, handle_answer));
+  send_run_request(service, poll.request,
+                   forward_errors<pb::ClientResponse>(poll.respond, handle_answer));
 }
 
 struct BlobDownload {
@@ -137,6 +141,21 @@ void start_download(Service& service, const BlobDownload& download) {
 
 }  // namespace
 
+void send_run_request(Service& service, const pb::ClientRequest& request,
+                      const Callback<pb::ClientResponse>& callback) {
+  const auto handle_run = [callback](Result<pb::RunStatus> run) {
+    if (!run) return callback(run.error());
+    pb::ClientResponse answer;
+    *answer.mutable_run() = *std::move(run);
+    callback(std::move(answer));
+  };
+  const auto handle_answer = [&service, handle_run](Result<pb::ClientResponse> answer) {
+    if (!answer) return handle_run(answer.error());
+    service.predecessors.add_inherited_error(std::move(*answer->mutable_run()), handle_run);
+  };
+  send_node_request(service.backend, request, handle_answer);
+}
+
 void respond_with_run(Service& service, const pb::RunStatus& run, json extra_fields,
                       const Responder& respond) {
   const auto send_response = [&service, run, extra_fields = std::move(extra_fields), respond] {
@@ -164,9 +183,12 @@ Result<void> list_runs(Service& service, const Request& request, const Responder
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
 
-  const auto handle_list = [&service, node_name, respond](const pb::ClientResponse& list) {
-    respond(make_json_response(
-        format_run_list(list, service.workload.predict_finish_times(), !node_name.empty())));
+  const auto handle_list = [&service, node_name, respond](pb::ClientResponse answer) {
+    const auto list = std::make_shared<pb::ClientResponse>(std::move(answer));
+    add_inherited_errors(service, list, /*run_index=*/0, [&service, list, node_name, respond] {
+      respond(make_json_response(
+          format_run_list(*list, service.workload.predict_finish_times(), !node_name.empty())));
+    });
   };
   pb::ClientRequest::ListRuns options;
   options.set_referenced_node_name(node_name);
@@ -204,11 +226,10 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
       service.workload.refresh_cache(
           [&service, finish] { service.workload.sample_untimed_runs(finish); });
     };
-    if (!includes_job) return send_response(json::object());
-    describe_job(service.backend, answer.run().job(), forward_errors<json>(respond, send_response));
+    send_response(includes_job ? format_job_details(answer.run().job()) : json::object());
   };
-  send_node_request(service.backend, node_request,
-                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  send_run_request(service, node_request,
+                   forward_errors<pb::ClientResponse>(respond, handle_answer));
   return {};
 }
 
@@ -220,8 +241,8 @@ Result<void> cancel_run(Service& service, const Request& request, const Responde
   const auto handle_answer = [&service, respond](const pb::ClientResponse& answer) {
     respond_with_run(service, answer.run(), json::object(), respond);
   };
-  send_node_request(service.backend, node_request,
-                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  send_run_request(service, node_request,
+                   forward_errors<pb::ClientResponse>(respond, handle_answer));
   return {};
 }
 

@@ -116,17 +116,20 @@ json format_job_details(const pb::Job& job) {
                          {"shape", variable.shape()},
                          {"scale", get_variable_scale(job.problem(), variable.name())}});
   }
-  return {{"job", format_job(job)},
-          {"explicit_sampling", job.is_sampling_explicit()},
-          {"model_version", job.problem().model().version()},
-          {"problem", format_hex(serialize_canonical_problem(job.problem()))},
-          {"lipschitz_bounds", job.problem().error_bounds().lipschitz_bounds()},
-          {"rounding_bounds", job.problem().error_bounds().rounding_bounds()},
-          {"state_size_bytes", job.problem().state_size_bytes()},
-          {"state_shape", job.problem().state_shape()},
-          {"state_units", job.problem().state_units()},
-          {"state_variables", variables},
-          {"error_budgets", job.problem().error_bounds().budgets()}};
+  json details{{"job", format_job(job)},
+               {"explicit_sampling", job.is_sampling_explicit()},
+               {"model_version", job.problem().model().version()},
+               {"problem", format_hex(serialize_canonical_problem(job.problem()))},
+               {"lipschitz_bounds", job.problem().error_bounds().lipschitz_bounds()},
+               {"rounding_bounds", job.problem().error_bounds().rounding_bounds()},
+               {"state_size_bytes", job.problem().state_size_bytes()},
+               {"state_shape", job.problem().state_shape()},
+               {"state_units", job.problem().state_units()},
+               {"state_variables", variables},
+               {"error_budgets", job.problem().error_bounds().budgets()}};
+  if (job.has_state_description())
+    details["state_description"] = format_hex(job.state_description().SerializeAsString());
+  return details;
 }
 
 json format_activity(const pb::RunStatus& run) {

@@ -81,7 +81,8 @@ void ApiBackend::send_request(const pb::ClientRequest& request,
   services_.host.handle_client_request(request, std::move(callback));
 }
 
-void ApiBackend::complete_problem(const pb::Problem& problem, api::Callback<pb::Problem> callback) {
+void ApiBackend::complete_problem(const pb::Problem& problem,
+                                  api::Callback<CompletedProblem> callback) {
   services_.problem_completer.complete_problem(problem, std::move(callback));
 }
 

@@ -28,7 +28,8 @@ class ApiBackend final : public api::Backend {
   bool is_ready() const override;
   void send_request(const pb::ClientRequest& request,
                     std::function<void(pb::ClientResponse)> callback) override;
-  void complete_problem(const pb::Problem& problem, api::Callback<pb::Problem> callback) override;
+  void complete_problem(const pb::Problem& problem,
+                        api::Callback<CompletedProblem> callback) override;
   Result<std::unique_ptr<api::BlobUpload>> create_blob_upload(const Digest& digest,
                                                               int64_t size_bytes) override;
   void read_blob(const Digest& digest, size_t maximum_size_bytes,

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/predecessor.h"
+#include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "protocol/core/failure.h"
 #include "scheme/model/model_instance.h"
@@ -13,20 +14,6 @@ namespace {
 constexpr std::chrono::milliseconds kPollPeriod{250};
 // A transfer may outlast one attempt, but a node with a faulty disk never finishes it.
 constexpr int kMaxFetchAttemptCount = 3;
-
-// Steps increase along a chain, so this also refuses a cycle.
-Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor) {
-  const pb::Problem& earlier_problem = predecessor.job().problem();
-  const int64_t step_index = earlier_problem.first_step_index() + earlier_problem.step_count();
-  if (job.problem().first_step_index() != step_index ||
-      job.problem().model().name() != earlier_problem.model().name()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "first_step={} and model.name={} do not continue run {}; expected {} and {}",
-                      job.problem().first_step_index(), job.problem().model().name(),
-                      predecessor.run_id(), step_index, earlier_problem.model().name());
-  }
-  return {};
-}
 
 // The job that a client would submit now that `predecessor` is complete.
 Result<pb::Job> resolve_initial_state(const pb::Job& job, const pb::RunStatus& predecessor) {
@@ -100,20 +87,28 @@ void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
                                 "failed with " + predecessor.failure().code());
   }
   if (!predecessor.has_job()) return end_attempt(run.run_id());
-  if (const Result<void> checked = check_continuity(run.job(), predecessor); !checked) {
+  if (const Result<void> checked = api::check_continuity(run.job(), predecessor); !checked) {
     return fail_run(run.run_id(), "invalid_continuation", checked.error().message);
   }
   if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
-  const Result<pb::Job> job = resolve_initial_state(run.job(), predecessor);
+  predecessors_.complete_predecessor(predecessor,
+                                     std::bind_front(&ContinuationStarter::resolve_job, this, run));
+}
+
+// The state and its bound come from one read, since the predecessor may be deleted at any time.
+void ContinuationStarter::resolve_job(const pb::RunStatus& run,
+                                      const Result<pb::RunStatus>& predecessor) {
+  if (!predecessor) return end_attempt(run.run_id());
+  Result<pb::Job> job = resolve_initial_state(run.job(), *predecessor);
   if (!job) return fail_run(run.run_id(), "invalid_continuation", job.error().message);
-  const auto handle_bound = [this, run_id = run.run_id(),
-                             job = *job](const Result<std::optional<double>>& bound) {
-    if (!bound) return end_attempt(run_id);
-    pb::Job bounded_job = job;
-    bounded_job.set_inherited_error_bound(bound->value_or(0));
-    fetch_inputs(run_id, bounded_job, /*input_index=*/0);
-  };
-  api::read_inherited_error_bound(backend_, *job, handle_bound);
+  if (!api::find_predecessor_bound(*job, *predecessor)) {
+    return fail_run(run.run_id(), "invalid_continuation",
+                    fmt::format("the error that run {} inherits is unknown; expected a job with "
+                                "its final state and inherited_error_bound",
+                                predecessor->run_id()));
+  }
+  api::apply_predecessor(*predecessor, *job);
+  fetch_inputs(run.run_id(), *job, /*input_index=*/0);
 }
 
 void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job& job,
@@ -140,11 +135,16 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
 }
 
 void ContinuationStarter::handle_validation(const std::string& run_id,
-                                            const Result<std::vector<pb::Job>>& jobs) {
+                                            Result<std::vector<pb::Job>> jobs) {
   if (!jobs) return decline_run(run_id, jobs.error());
+  pb::Job& job = jobs->front();
+  // The model may have changed while the run was queued.
+  if (const Result<void> checked = consume_job_conditions(job); !checked)
+    return decline_run(run_id, checked.error());
   pb::ClientRequest request;
-  *request.mutable_dequeue_run()->mutable_problem() = jobs->front().problem();
-  request.mutable_dequeue_run()->set_inherited_error_bound(jobs->front().inherited_error_bound());
+  *request.mutable_dequeue_run()->mutable_problem() = job.problem();
+  *request.mutable_dequeue_run()->mutable_state_description() = job.state_description();
+  request.mutable_dequeue_run()->set_inherited_error_bound(job.inherited_error_bound());
   dequeue_run(run_id, std::move(request));
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "api/job_validator.h"
+#include "api/predecessor_reader.h"
 
 namespace parareal {
 
@@ -26,8 +27,9 @@ class ContinuationStarter {
   void read_run(const std::string& run_id);
   void read_predecessor(const pb::RunStatus& run);
   void handle_predecessor(const pb::RunStatus& run, const pb::ClientResponse& response);
+  void resolve_job(const pb::RunStatus& run, const Result<pb::RunStatus>& predecessor);
   void fetch_inputs(const std::string& run_id, const pb::Job& job, int input_index);
-  void handle_validation(const std::string& run_id, const Result<std::vector<pb::Job>>& jobs);
+  void handle_validation(const std::string& run_id, Result<std::vector<pb::Job>> jobs);
 
   void decline_run(const std::string& run_id, const Error& error);
   void fail_run(const std::string& run_id, const std::string& code, const std::string& message);
@@ -37,6 +39,7 @@ class ContinuationStarter {
   boost::asio::steady_timer timer_;
   api::Backend& backend_;
   api::JobValidator validator_{backend_};
+  api::PredecessorReader predecessors_{backend_};
   std::set<std::string> attempted_run_ids_;
   std::map<std::string, int> fetch_attempt_counts_;  // By run ID.
 };

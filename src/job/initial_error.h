@@ -5,8 +5,11 @@
 
 namespace parareal {
 
-// Fails if `job` starts from a given state after step 0 and has no inherited_error_bound, because
+// Fails if `job` starts from a state of an earlier solve and has no inherited_error_bound, because
 // its bounds would then omit the error of the earlier steps.
 Result<void> require_inherited_error_bound(const pb::Job& job);
+
+// Whether `job` continues a run, and does not record the error that it inherits.
+bool lacks_inherited_error_bound(const pb::Job& job);
 
 }  // namespace parareal

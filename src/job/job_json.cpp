@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/hex.hpp>
 #include <cmath>
 #include <limits>
 
@@ -177,6 +178,16 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
   }
 }
 
+void read_conditions(JsonReader& reader, pb::Job& job) {
+  job.set_expected_model_id(reader.get_text("expected_model_id", kMaxParameterTextSizeBytes, ""));
+  const std::string key = "initial_state_description";
+  if (reader.get_value(key) != nullptr &&
+      !parse_hex_message(reader.get_text(key, kMaxParameterTextSizeBytes),
+                         *job.mutable_initial_state_description())) {
+    reader.refuse_value(key, "the state_description of a run's status");
+  }
+}
+
 void read_cost(JsonReader table, pb::Job& job) {
   job.set_step_cost_us(table.get_number("step_cost_us", 0, kMaxStepCostUs, 0));
   job.set_cost_mode(
@@ -234,6 +245,7 @@ Result<pb::Job> parse_job(const json& document) {
   job.set_max_gang_size(static_cast<int>(reader.get_integer("max_gang_size", 1, kMaxSlotCount, 0)));
   job.set_is_sampling_explicit(document.contains(json::json_pointer("/output/sampling")));
   read_predecessor(reader, job);
+  read_conditions(reader, job);
   read_cost(reader.get_object("cost"), job);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
@@ -259,6 +271,11 @@ json format_job(const pb::Job& job) {
   if (job.awaits_predecessor()) document["awaits_predecessor"] = true;
   if (job.has_inherited_error_bound())
     document["inherited_error_bound"] = job.inherited_error_bound();
+  if (job.has_initial_state_description()) {
+    document["initial_state_description"] =
+        format_hex(job.initial_state_description().SerializeAsString());
+  }
+  if (!job.expected_model_id().empty()) document["expected_model_id"] = job.expected_model_id();
   if (job.inherits_output()) document["inherits_output"] = true;
   if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;
@@ -276,6 +293,14 @@ json format_job(const pb::Job& job) {
     document["scheme"] = format_parameters(problem.scheme_options());
   }
   return document;
+}
+
+bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLite& message) {
+  try {
+    return message.ParseFromString(boost::algorithm::unhex(hex_text));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return false;
+  }
 }
 
 std::string_view format_priority(pb::Priority priority) {

@@ -19,6 +19,9 @@ Result<pb::Job> parse_job(const nlohmann::json& document);
 // parse_job and complete_problem restore `job` from the result, given the same model version.
 nlohmann::json format_job(const pb::Job& job);
 
+// The inverse of format_hex for a serialized message. Returns false if `hex_text` is invalid.
+bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLite& message);
+
 std::string_view format_priority(pb::Priority priority);
 
 }  // namespace parareal

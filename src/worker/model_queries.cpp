@@ -52,8 +52,8 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
   });
 }
 
-Result<pb::Problem> extract_problem(const Result<pb::WorkerResponse>& response) {
-  if (response) return response->problem();
+Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {
+  if (response) return CompletedProblem{response->problem(), response->state_description()};
   const Error& error = response.error();
   if (error.message.ends_with(kOutOfMemoryDescription))
     return Error{ErrorCode::kResourceExhausted, error.message};
@@ -171,7 +171,7 @@ void ProblemCompleter::handle_worker_death(Submission submission, const Error& e
 }
 
 void ProblemCompleter::finish_submission(const Submission& submission,
-                                         Result<pb::Problem> problem) {
+                                         Result<CompletedProblem> problem) {
   --running_count_;
   start_submissions();
   submission.callback(std::move(problem));

@@ -9,6 +9,7 @@
 
 #include "common/cost_model.h"
 #include "protocol/job.pb.h"
+#include "scheme/problem/completed_problem.h"
 #include "storage/blob_store.h"
 #include "worker/worker_process.h"
 
@@ -27,7 +28,7 @@ void sample_job(const boost::asio::any_io_executor& executor, const BlobStore& s
 // Applies complete_problem to submitted problems, few at a time. Use it on `executor` only.
 class ProblemCompleter {
  public:
-  using Callback = std::function<void(Result<pb::Problem>)>;
+  using Callback = std::function<void(Result<CompletedProblem>)>;
 
   ProblemCompleter(boost::asio::any_io_executor executor, const BlobStore& store,
                    WorkerCommand command);
@@ -49,7 +50,7 @@ class ProblemCompleter {
   void start_submissions();
   void start_attempt(const Submission& submission);
   void handle_worker_death(Submission submission, const Error& error);
-  void finish_submission(const Submission& submission, Result<pb::Problem> problem);
+  void finish_submission(const Submission& submission, Result<CompletedProblem> problem);
 
   const boost::asio::any_io_executor executor_;
   const BlobStore& store_;

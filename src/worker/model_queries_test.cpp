@@ -41,10 +41,10 @@ class ProblemCompleterTest : public testing::Test, protected TestStore {
     problem_.mutable_model()->set_name("faulty");
   }
 
-  std::vector<Result<pb::Problem>> complete_copies(int copy_count) {
+  std::vector<Result<CompletedProblem>> complete_copies(int copy_count) {
     boost::asio::io_context loop;
     ProblemCompleter completer(loop.get_executor(), *store, {TEST_MODEL_DIRECTORY, executable_});
-    std::vector<Result<pb::Problem>> results;
+    std::vector<Result<CompletedProblem>> results;
     for (int index = 0; index < copy_count; ++index) {
       completer.complete_problem(problem_, [&](const auto& result) { results.push_back(result); });
     }
@@ -77,8 +77,8 @@ TEST_F(ProblemCompleterTest, EveryQueuedProblemIsCompleted) {
   const auto results = complete_copies(5);
   ASSERT_EQ(results.size(), 5);
   for (const auto& problem : results) {
-    EXPECT_EQ(problem->model().version(), "3");
-    EXPECT_EQ(problem->state_size_bytes(), 16);
+    EXPECT_EQ(problem->problem.model().version(), "3");
+    EXPECT_EQ(problem->problem.state_size_bytes(), 16);
   }
 }
 

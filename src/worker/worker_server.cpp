@@ -16,6 +16,7 @@
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
+#include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
@@ -140,9 +141,7 @@ class WorkerServer {
       case pb::WorkerRequest::kRunTask:
         return run_task(request.run_task(), response);
       case pb::WorkerRequest::kCompleteProblem:
-        RETURN_IF_ERROR(model_);
-        *response.mutable_problem() = problem_;
-        return complete_problem(**model_, *response.mutable_problem());
+        return complete_and_describe_problem(response);
       case pb::WorkerRequest::kSampleSolvers:
         return take_sample(response);
       case pb::WorkerRequest::kPayCost:
@@ -180,6 +179,16 @@ class WorkerServer {
                                           make_file_reader(request.inputs(), channel_));
     RETURN_IF_ERROR(verify_inputs(*inputs));
     return instance;
+  }
+
+  Result<void> complete_and_describe_problem(pb::WorkerResponse& response) {
+    RETURN_IF_ERROR(model_);
+    *response.mutable_problem() = problem_;
+    RETURN_IF_ERROR(complete_problem(**model_, *response.mutable_problem()));
+    Result<pb::StateDescription> description = describe_state(**model_);
+    RETURN_IF_ERROR(description);
+    *response.mutable_state_description() = *std::move(description);
+    return {};
   }
 
   Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {

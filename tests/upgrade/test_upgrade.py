@@ -38,6 +38,18 @@ def expect_version_failure(cluster, run):
     del run["slice_sha256s"][status["accepted_count"] :]
 
 
+def expect_inherited_error(cluster, run):
+    """The status of a continuation in 156272f has only the run's own bound."""
+    status = cluster.read_json("status", run["status"]["run_id"])
+    if "predecessor_run_id" not in status:
+        return
+    inherited_bound = cluster.read_json("status", status["predecessor_run_id"])["error_bound"]
+    own_bound = run["status"]["error_bound"]
+    total_bound = pytest.approx(inherited_bound + own_bound, rel=1e-3)
+    run["status"] |= {"own_error_bound": own_bound, "error_bound": total_bound}
+    assert cluster.list_slices(status["run_id"])[-1]["error_bound"] == total_bound
+
+
 @pytest.fixture(
     scope="module", params=sorted(RELEASE_DIRECTORY.glob("*.json")), ids=lambda p: p.stem
 )
@@ -56,6 +68,8 @@ def upgrade(request, tmp_path_factory):
         for run in upgrade.runs:
             if run["status"]["name"].endswith(name_suffix):
                 expect_version_failure(cluster, run)
+            if request.param.stem == "156272f":
+                expect_inherited_error(cluster, run)
         yield upgrade
 
 

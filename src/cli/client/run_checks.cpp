@@ -1,7 +1,5 @@
 #include "cli/client/run_checks.h"
 
-#include <boost/algorithm/hex.hpp>
-
 #include "job/job_json.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
@@ -10,14 +8,6 @@
 
 namespace parareal::cli {
 namespace {
-
-bool parse_problem(const std::string& hex_text, pb::Problem& problem) {
-  try {
-    return problem.ParseFromString(boost::algorithm::unhex(hex_text));
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return false;
-  }
-}
 
 // The certificate that slice 0 continues. Only the model knows an initial state that is no input.
 pb::Certificate make_initial_certificate(const pb::Problem& problem, const pb::Certificate& first) {
@@ -59,13 +49,18 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   Result<pb::Job> job = parse_job(status.at("job"));
   RETURN_IF_ERROR(job);
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));
+  if (status.contains("state_description") &&
+      !parse_hex_message(status.at("state_description"), *job->mutable_state_description())) {
+    return make_error(ErrorCode::kDataLoss, "the state_description of run {} is invalid",
+                      status.at("run_id").get<std::string>());
+  }
   pb::Problem& problem = *job->mutable_problem();
   problem.mutable_model()->set_version(status.at("model_version"));
   if (!status.contains("problem")) return job;
 
   const nlohmann::json listed_job = format_job(*job);
   const auto scheme_options = problem.scheme_options();
-  const bool is_parsed = parse_problem(status.at("problem"), problem);
+  const bool is_parsed = parse_hex_message(status.at("problem"), problem);
   *problem.mutable_scheme_options() = scheme_options;
   const std::string digest = status.at("problem_sha256");
   if (is_parsed && format_hex(compute_problem_digest(problem)) == digest &&

@@ -6,6 +6,8 @@
 #include "cli/jobs/model_inheritance.h"
 #include "common/file.h"
 #include "common/limits.h"
+#include "job/initial_error.h"
+#include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
@@ -39,7 +41,15 @@ Result<Continuation> read_state_file(const json& source,
   }
   Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}, {}};
   std::memcpy(start.state.data(), bytes->data(), bytes->size());
-  start.bound = read_state_bound({path, step_index, compute_digest(start.state)});
+  start.file_record = read_state_record({path, step_index, compute_digest(start.state)});
+  if (!start.file_record) return start;
+  const pb::Job& record = *start.file_record;
+  start.description = record.state_description();
+  if (record.problem().first_step_index() == step_index) {
+    start.bound = {record.inherited_error_bound(), record.problem()};
+  } else {
+    start.description.clear_clock();  // The job moves the state in time, as after a spin-up.
+  }
   return start;
 }
 
@@ -56,21 +66,23 @@ Result<Continuation> download_final_state(const RemoteRun& run) {
   RETURN_IF_ERROR(earlier_job);
   const pb::Problem& problem = earlier_job->get_problem();
   const int64_t step_index = problem.first_step_index() + problem.step_count();
-  if (run_state != "complete")
-    return Continuation{step_index, {}, *std::move(earlier_job), run.get_id()};
+  Continuation start{step_index, {}, *earlier_job, run.get_id()};
+  start.description = get_state_description(earlier_job->job);
+  if (run_state != "complete") return start;
   const Result<std::vector<SavedSlice>> slices =
       list_checked_slices(run, problem, /*is_complete=*/true);
   RETURN_IF_ERROR(slices);
   Result<std::vector<double>> state =
       run.download_blob(slices->back().certificate.output(), slices->back().holder_urls);
   RETURN_IF_ERROR(state);
+  start.state = *std::move(state);
+  if (lacks_inherited_error_bound(earlier_job->job)) return start;
   const double error_bound =
       compute_total_error_bounds(problem, earlier_job->job.inherited_error_bound(),
                                  list_certificates(*slices))
           .back();
-  StateBound bound{error_bound, problem};
-  return Continuation{step_index, *std::move(state), *std::move(earlier_job), run.get_id(),
-                      std::move(bound)};
+  start.bound = {error_bound, problem};
+  return start;
 }
 
 // Loosens neither the default of `tolerance` nor a value that `document` gives.
@@ -140,6 +152,11 @@ Result<std::optional<Continuation>> read_continuation(json& document,
 Result<void> apply_continuation(Continuation continuation, json& document, LoadedJob& job) {
   document.erase("continue_from");
   document["first_step"] = continuation.step_index;
+  // Any other file at step 0 is an initial condition, which has no error.
+  if (continuation.earlier_job || continuation.file_record) {
+    document["initial_state_description"] =
+        format_hex(continuation.description.SerializeAsString());
+  }
   if (continuation.state.empty()) {
     document["awaits_predecessor"] = true;
     document["model"].emplace("inputs", json::object());

@@ -16,6 +16,8 @@ struct Continuation {
   std::optional<LoadedJob> earlier_job;  // Absent for a state file.
   std::string run_id;                    // Empty for a state file.
   std::optional<StateBound> bound{};     // Of `state`, if it is known.
+  pb::StateDescription description{};    // Of `state`, as far as it is known.
+  std::optional<pb::Job> file_record{};  // The attribute of a state file.
 };
 
 // Empty if `document` has no `continue_from`. A path is relative to `job_directory`. Adds the

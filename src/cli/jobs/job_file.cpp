@@ -62,7 +62,10 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
     const Result<netcdf::ModelInputs> inputs =
         caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
-    RETURN_IF_ERROR(apply_initial_date(*inputs, document));
+    RETURN_IF_ERROR(continuation && !continuation->earlier_job
+                        ? apply_state_file_clock(*inputs, continuation->step_index,
+                                                 continuation->file_record, document)
+                        : apply_initial_date(*inputs, document));
     if (continuation) RETURN_IF_ERROR(apply_continuation(*std::move(continuation), document, job));
   }
   Result<pb::Job> parsed_job = parse_job(document);

@@ -4,11 +4,15 @@
 #include <mutex>
 
 #include "cli/client/run_checks.h"
+#include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
+#include "job/job_conditions.h"
 #include "ocean_heat/ocean_heat.h"
+#include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
 #include "worker/model_loader.h"
 
@@ -21,6 +25,22 @@ Result<void> store_input(const pb::ModelInput& input, LoadedJob& job) {
   RETURN_IF_ERROR(values);
   job.arrays.emplace(input.blob().digest(), *values);
   return {};
+}
+
+Error refuse_model_files(const LoadedJob& job, std::string_view property) {
+  return job.attribute_error(make_error(
+      ErrorCode::kConflict,
+      "this host's files of the model {} differ from those of the run in the {}; restore "
+      "them, or fetch the saved states with --raw alone",
+      job.get_problem().model().name(), property));
+}
+
+Result<void> complete_job(ModelInstance& model, pb::Job& job) {
+  RETURN_IF_ERROR(complete_problem(model, *job.mutable_problem()));
+  Result<pb::StateDescription> description = describe_state(model);
+  RETURN_IF_ERROR(description);
+  *job.mutable_state_description() = *std::move(description);
+  return consume_job_conditions(job);
 }
 
 }  // namespace
@@ -133,10 +153,31 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   Result<std::unique_ptr<ModelInstance>> instance =
       ModelInstance::create(**model, job.get_problem(), inputs, read_input);
   if (!instance) return job.attribute_error(instance.error());
-  if (job.get_problem().has_scheme()) return instance;
-  const Result<void> completed = complete_problem(**instance, *job.job.mutable_problem());
+  if (job.get_problem().has_scheme()) {
+    const int64_t size_bytes = (*instance)->get_info().value_count * int64_t{sizeof(double)};
+    if (size_bytes == job.get_problem().state_size_bytes()) return instance;
+    return refuse_model_files(job, "size of the state");
+  }
+  const Result<void> completed = complete_job(**instance, job.job);
   if (!completed) return job.attribute_error(completed.error());
   return instance;
+}
+
+Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job,
+                                                        ModelInstance& model) {
+  Result<std::vector<ModelField>> fields = model.describe_fields();
+  RETURN_IF_ERROR(fields);
+  if (const char* property =
+          find_label_difference(get_state_description(job.job),
+                                describe_state(*fields, model.get_info().step_duration_s))) {
+    return refuse_model_files(job, property);
+  }
+  if (!job.job.has_state_description() && !is_model_reentrant(job) &&
+      get_model_id(model.get_model()) != get_model_id(job.get_problem())) {
+    print_warnings(job.source, {"the run has other model files than this host, and its release "
+                                "stored no description to check the times and coordinates with"});
+  }
+  return fields;
 }
 
 }  // namespace parareal::cli

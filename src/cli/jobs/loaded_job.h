@@ -61,4 +61,8 @@ bool is_model_reentrant(const LoadedJob& job);
 // Unless the model is reentrant, the process must hold no other instance.
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job);
 
+// The fields of `model`, with which to label the states of the complete `job`. Fails if they or the
+// model's clock are not those with which the job was completed.
+Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job, ModelInstance& model);
+
 }  // namespace parareal::cli

@@ -6,11 +6,11 @@
 #include <cmath>
 #include <set>
 
-#include "cli/support/console.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
 #include "netcdf/input_options.h"
 #include "ocean_heat/ocean_heat.h"
+#include "scheme/model/state_description.h"
 
 namespace parareal::cli {
 namespace {
@@ -89,43 +89,32 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
   return {};
 }
 
-// The step duration and the fields that locate the state in space and time.
-Result<json> describe_axes(LoadedJob& job) {
-  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
+// Earlier releases stored no description, so it comes from this host's version of the model.
+Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
+  earlier_job.job.mutable_problem()->mutable_model()->clear_version();
+  const Result<std::unique_ptr<ModelInstance>> model = create_model(earlier_job);
   RETURN_IF_ERROR(model);
-  const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
-  RETURN_IF_ERROR(fields);
-  json axes = json::array({(*model)->get_info().step_duration_s});
-  for (const ModelField& field : *fields) {
-    if (field.role == PARAREAL_FIELD_INTEGRAL) continue;
-    axes.push_back(
-        {field.name, field.units, field.shape, format_hex(compute_digest(field.values))});
-  }
-  return axes;
+  const Result<pb::StateDescription> description = describe_state(**model);
+  RETURN_IF_ERROR(description);
+  document["initial_state_description"] = format_hex(
+      describe_stored_state(earlier_job.get_problem(), *description).SerializeAsString());
+  return {};
 }
 
-Result<void> check_plugin_keys(const KeySet& changed_keys, LoadedJob& earlier_job,
-                               const json& document, const LoadedJob& job) {
+// Whoever completes the job checks its clock and fields. Doing so here adds the changed keys to an
+// error.
+Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
+                               const LoadedJob& job) {
   if (changed_keys.empty()) return {};
-  const std::string key_list = fmt::format("model.{}", fmt::join(changed_keys, ", model."));
-  if (!is_model_installed(earlier_job)) {
-    print_note(
-        fmt::format("warning: {}: the model is not installed here, so the effect of {} on "
-                    "its step duration and grid is not checked",
-                    job.source, key_list));
-    return {};
-  }
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
-  LoadedJob later_job{"with the changed " + key_list, *std::move(parsed_job), job.arrays, {}};
+  LoadedJob later_job{fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model.")),
+                      *std::move(parsed_job),
+                      job.arrays,
+                      {}};
   later_job.part_source = job.part_source;
-  const Result<json> later_axes = describe_axes(later_job);
-  RETURN_IF_ERROR(later_axes);
-  earlier_job.job.mutable_problem()->mutable_model()->clear_version();
-  const Result<json> earlier_axes = describe_axes(earlier_job);
-  RETURN_IF_ERROR(earlier_axes);
-  if (*later_axes == *earlier_axes) return {};
-  return refuse_keys(changed_keys, earlier_job, "clock or grid");
+  RETURN_IF_ERROR(create_model(later_job));
+  return {};
 }
 
 // Empty if `job` has no such input.
@@ -187,7 +176,10 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   job.part_source = earlier_job.part_source;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
-  return check_plugin_keys(changed_keys, earlier_job, document, job);
+  if (!is_model_installed(earlier_job)) return {};
+  if (!earlier_job.job.has_state_description())
+    RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));
+  return check_plugin_keys(changed_keys, document, job);
 }
 
 }  // namespace parareal::cli

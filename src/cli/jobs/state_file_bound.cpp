@@ -3,7 +3,9 @@
 #include <linux/limits.h>
 #include <sys/xattr.h>
 
-#include "protocol/job.pb.h"
+#include "cli/jobs/ocean_job.h"
+#include "job/initial_error.h"
+#include "job/job_conditions.h"
 
 namespace parareal::cli {
 namespace {
@@ -12,8 +14,12 @@ constexpr const char* kAttributeName = "user.parareal.error_bound";
 
 }  // namespace
 
-void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem) {
+void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem,
+                       const pb::Job& job) {
+  if (lacks_inherited_error_bound(job)) return;
   pb::Job record;
+  *record.mutable_state_description() = get_state_description(job);
+  record_ocean_clock(job.problem(), record);
   record.set_inherited_error_bound(error_bound);
   pb::Problem& summary = *record.mutable_problem();
   summary.set_first_step_index(file.step_index);
@@ -25,18 +31,15 @@ void write_state_bound(const StateFile& file, double error_bound, const pb::Prob
   setxattr(file.path.c_str(), kAttributeName, bytes.data(), bytes.size(), 0);
 }
 
-std::optional<StateBound> read_state_bound(const StateFile& file) {
+std::optional<pb::Job> read_state_record(const StateFile& file) {
   std::string bytes(XATTR_SIZE_MAX, '\0');
   const ssize_t size_bytes =
       getxattr(file.path.c_str(), kAttributeName, bytes.data(), bytes.size());
   pb::Job record;
   if (size_bytes < 0 || !record.ParseFromString(bytes.substr(0, size_bytes))) return std::nullopt;
   const auto& inputs = record.problem().model().inputs();
-  if (record.problem().first_step_index() != file.step_index || inputs.empty() ||
-      inputs[0].blob().digest() != file.digest) {
-    return std::nullopt;
-  }
-  return StateBound{record.inherited_error_bound(), record.problem()};
+  if (inputs.empty() || inputs[0].blob().digest() != file.digest) return std::nullopt;
+  return record;
 }
 
 }  // namespace parareal::cli

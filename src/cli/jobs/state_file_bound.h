@@ -1,13 +1,13 @@
 // The error bound of a raw state file. It is an extended attribute, because the file's bytes and
 // the names in its directory are a fixed format. The value is a pb::Job that has only the bound,
-// its norm, and the step and digest of the state.
+// its norm, the step, digest and description of the state, and the clock keys of ocean-heat.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 
 #include "common/digest.h"
-#include "scheme/scheme.pb.h"
+#include "protocol/job.pb.h"
 
 namespace parareal::cli {
 
@@ -22,10 +22,12 @@ struct StateBound {
   pb::Problem problem;  // Defines the norm of `error_bound`.
 };
 
-// Does nothing on a file system without extended attributes.
-void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem);
+// `job` computed the state, and `problem` defines the norm of `error_bound`. Does nothing if the
+// job's inherited error is unknown, or on a file system without extended attributes.
+void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem,
+                       const pb::Job& job);
 
-// Empty unless a bound was written for this step and digest.
-std::optional<StateBound> read_state_bound(const StateFile& file);
+// Empty unless the attribute was written for the digest of `file`, at any step.
+std::optional<pb::Job> read_state_record(const StateFile& file);
 
 }  // namespace parareal::cli

@@ -91,10 +91,14 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
   RETURN_IF_ERROR(chain);
   SavedResult& last = chain->results.back();
   if (output_options.needs_model()) RETURN_IF_ERROR(last.load_model());
+  std::vector<pb::Job> earlier_jobs;
+  for (const SavedResult& result : chain->results) {
+    if (&result != &last) earlier_jobs.push_back(result.get_job().job);
+  }
   const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
-      output_options,
-      {last.get_job(), last.get_model(), last.get_run().get_id(),
-       static_cast<int>(last.get_slices().size()), last.is_partial(), chain->earlier_runs});
+      output_options, {last.get_job(), last.get_model(), last.get_run().get_id(),
+                       static_cast<int>(last.get_slices().size()), last.is_partial(),
+                       chain->earlier_runs, std::move(earlier_jobs)});
   RETURN_IF_ERROR(output);
   last.unload_model();
 

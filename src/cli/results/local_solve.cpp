@@ -96,14 +96,19 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
                         {"slice_count", problem.slice_count()},
                         {"accepted_count", run.certificates.size()},
                         {"work_ratio", compute_work_ratio(problem, run.certificates)},
-                        {"error_bound", 0.0},
                         {"slices", nlohmann::json::array()}};
-  for (const pb::Certificate& certificate : run.certificates) {
-    status["slices"].push_back(format_certificate(certificate));
-    status["error_bound"] =
-        std::max(status["error_bound"].get<double>(), certificate.error_bound());
+  const double inherited_bound = job.job.inherited_error_bound();
+  double own_bound = 0;
+  double total_bound = inherited_bound;
+  for (const netcdf::CertifiedSlice& slice : certify_slices(job.job, run.certificates, problem)) {
+    nlohmann::json& entry = status["slices"].emplace_back(format_certificate(slice.certificate));
+    entry["error_bound"] = slice.error_bound;
+    if (inherited_bound > 0) entry["own_error_bound"] = slice.certificate.error_bound();
+    own_bound = std::max(own_bound, slice.certificate.error_bound());
+    total_bound = std::max(total_bound, slice.error_bound);
   }
-  if (job.job.inherited_error_bound() > 0) status["own_error_bound"] = status["error_bound"];
+  status["error_bound"] = total_bound;
+  if (inherited_bound > 0) status["own_error_bound"] = own_bound;
   if (run.failure) {
     status["error"] = {{"code", run.failure->code()}, {"message", run.failure->message()}};
   }
@@ -113,6 +118,8 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
 }  // namespace
 
 Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
+  if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
+    return job.attribute_error(checked.error());
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();

@@ -180,7 +180,8 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
   RETURN_IF_ERROR(finish_netcdf_files(slices));
   if (raw_directory_) {
     for (const auto& [slice_index, file] : raw_files_) {
-      write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound, raw_problem_);
+      write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound, raw_problem_,
+                        raw_jobs_.lower_bound(slice_index)->second);
     }
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
@@ -197,6 +198,10 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
 
 Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   raw_problem_ = source.job.get_problem();
+  int last_slice_index = -1;
+  for (const pb::Job& job : source.earlier_jobs)
+    raw_jobs_[last_slice_index += job.problem().slice_count()] = job;
+  raw_jobs_[last_slice_index + raw_problem_.slice_count()] = source.job.job;
   std::set<std::string> file_names;
   const auto steps_by_slice = list_steps_by_slice(options_.steps, source);
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
@@ -217,7 +222,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
       options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
   RETURN_IF_ERROR(series_list);
   for (const netcdf::Series series : *series_list) {
-    Result<std::vector<ModelField>> fields = source.model->describe_fields();
+    Result<std::vector<ModelField>> fields = describe_checked_fields(source.job, *source.model);
     RETURN_IF_ERROR(fields);
     const fs::path path = options_.netcdf_path;
     Result<SeriesFile> file = SeriesFile::create(

@@ -55,6 +55,7 @@ struct ResultSource {
   int slice_count;       // Of the slices that are available.
   bool is_partial = false;
   std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
+  std::vector<pb::Job> earlier_jobs{};             // One for each of `earlier_runs`.
 };
 
 // Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.
@@ -93,6 +94,7 @@ class ResultOutput {
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
   pb::Problem raw_problem_;
+  std::map<int, pb::Job> raw_jobs_;          // By the index of their last slice.
   std::multimap<int, StateFile> raw_files_;  // By slice index.
   std::map<netcdf::Series, SeriesFile> netcdf_files_;
   std::optional<ChainAssembler> assembler_;

@@ -38,7 +38,9 @@ Result<RunDescription> describe_run(SavedResult& result,
   RunDescription description{{result.get_run().get_id(), problem, 0, 0}, json::object()};
   if (!options.needs_model()) return description;
   RETURN_IF_ERROR(result.load_model());
-  const Result<std::vector<ModelField>> fields = result.get_model()->describe_fields();
+  const Result<std::vector<ModelField>> fields =
+      options.netcdf_path.empty() ? std::vector<ModelField>()
+                                  : describe_checked_fields(result.get_job(), *result.get_model());
   description.run.step_duration_s = result.get_model()->get_info().step_duration_s;
   result.unload_model();
   RETURN_IF_ERROR(fields);

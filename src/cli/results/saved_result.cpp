@@ -48,6 +48,8 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<pb::Job> job = parse_stored_job(result.status_);
   RETURN_IF_ERROR(job);
   result.job_.job = *std::move(job);
+  // Any slices would belong to the job with which the run has started since, and to its bound.
+  if (result.job_.job.awaits_predecessor()) return result;
   Result<std::vector<SavedSlice>> slices =
       list_checked_slices(run, result.job_.get_problem(), !result.is_partial());
   RETURN_IF_ERROR(slices);

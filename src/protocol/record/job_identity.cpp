@@ -1,9 +1,11 @@
 #include "protocol/record/job_identity.h"
 
+#include <algorithm>
 #include <set>
 #include <string>
 
 #include "scheme/model/model_instance.h"
+#include "scheme/model/state_description.h"
 #include "scheme/output/interval.h"
 
 namespace parareal {
@@ -31,6 +33,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_inherits_output();
   copy.clear_inherits_edges();
   copy.clear_is_sampling_explicit();
+  copy.clear_state_description();
+  copy.clear_has_other_initial_state();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
   problem.set_step_count(original.step_count());
@@ -74,9 +78,43 @@ pb::Job apply_stored_defaults(pb::Job job, const pb::Job& stored_job) {
   return job;
 }
 
+// The cluster raises the bound of a continuation to that of its predecessor, at some time.
+bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  const pb::Job& job = submission.job();
+  const double bound = job.inherited_error_bound();
+  const double stored_bound = stored_job.inherited_error_bound();
+  // A state file may have lost its bound, and release 156272f stored none.
+  if (job.problem().first_step_index() > 0 && find_initial_state(job.problem()) != nullptr &&
+      (!job.has_inherited_error_bound() ||
+       (!stored_job.has_inherited_error_bound() && !submission.has_predecessor_error_bound()))) {
+    return true;
+  }
+  if (submission.has_predecessor_error_bound()) {
+    return std::max(bound, submission.predecessor_error_bound()) ==
+           std::max(stored_bound, submission.predecessor_error_bound());
+  }
+  const bool may_be_raised =
+      !stored_job.predecessor_run_id().empty() && !stored_job.awaits_predecessor();
+  return may_be_raised ? bound <= stored_bound : bound == stored_bound;
+}
+
+// A queued job starts from its predecessor's final state, and from no other.
+bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
+  const bool has_same_id = job.predecessor_run_id() == stored_job.predecessor_run_id();
+  if (job.awaits_predecessor() || stored_job.awaits_predecessor())
+    return has_same_id && !job.has_other_initial_state() && !stored_job.has_other_initial_state();
+  // Release 0dc9f34 stored no predecessor.
+  return has_same_id ||
+         (stored_job.predecessor_run_id().empty() && !stored_job.has_inherited_error_bound());
+}
+
 }  // namespace
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
+  if (!has_same_predecessor(submission.job(), stored_job) ||
+      !has_same_error_bound(submission, stored_job)) {
+    return false;
+  }
   std::set<std::string> added_keys(submission.defaulted_parameter_keys().begin(),
                                    submission.defaulted_parameter_keys().end());
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
@@ -85,7 +123,6 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   std::set<std::string> ignored_input_names;
   // The predecessor identifies an initial state that one of the jobs does not have yet.
   if (submission.job().awaits_predecessor() || stored_job.awaits_predecessor()) {
-    if (submission.job().predecessor_run_id() != stored_job.predecessor_run_id()) return false;
     ignored_input_names.insert(kInitialStateInputName);
   }
   const std::string stored_fields = serialize_submitted_fields(stored_job, {}, ignored_input_names);

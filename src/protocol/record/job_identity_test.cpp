@@ -59,6 +59,8 @@ TEST(JobIdentityTest, DefaultSamplingMatchesAStoredDefault) {
 
 TEST(JobIdentityTest, InheritedOutputAndEdgesAreIgnoredOnlyIfTheStoredJobPredatesThem) {
   pb::Job stored_job;
+  stored_job.mutable_problem()->set_first_step_index(100);
+  stored_job.mutable_problem()->mutable_model()->add_inputs()->set_name("initial_state");
   pb::ModelInput& input = *stored_job.mutable_problem()->mutable_model()->add_inputs();
   input.set_name("boundary_temperature");
   pb::ClientRequest::Submit submission;

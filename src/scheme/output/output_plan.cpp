@@ -17,28 +17,6 @@ constexpr double kMaxRecordCount = 1'000'000;
 constexpr double kMaxYearCount = 500'000;
 constexpr double kMaxCalendarStepCount = 1e15;
 
-Result<pb::OutputClock> make_clock(const std::vector<ModelField>& fields, double step_duration_s) {
-  constexpr std::string_view kUnitsPrefix = "seconds since ";
-  pb::OutputClock clock;
-  if (!(step_duration_s > 0)) return clock;
-  clock.set_step_duration_s(step_duration_s);
-  Date date;
-  const auto field = std::ranges::find(fields, PARAREAL_FIELD_START_TIME, &ModelField::role);
-  if (field != fields.end() && !field->values.empty()) {
-    const auto parsed_date = field->units.starts_with(kUnitsPrefix)
-                                 ? parse_date(field->units.substr(kUnitsPrefix.size()))
-                                 : std::nullopt;
-    if (!parsed_date) {
-      return make_error(ErrorCode::kModelFailure, "field {} has units={:?}; expected \"{}DATE\"",
-                        field->name, field->units, kUnitsPrefix);
-    }
-    date = *parsed_date;
-    clock.set_start_time_s(field->values.front() + std::exchange(date.time_of_day_s, 0));
-  }
-  clock.set_day_number(Calendar(Calendar::kNoLeap).get_day_number(date));
-  return clock;
-}
-
 Result<void> validate_interval(const pb::Problem& problem, std::string_view key,
                                const pb::OutputInterval& interval, double max_period_count) {
   const pb::OutputClock& clock = problem.output_plan().clock();
@@ -135,6 +113,28 @@ Result<void> check_records_exist(const pb::Problem& problem) {
 }
 
 }  // namespace
+
+Result<pb::OutputClock> make_clock(const std::vector<ModelField>& fields, double step_duration_s) {
+  constexpr std::string_view kUnitsPrefix = "seconds since ";
+  pb::OutputClock clock;
+  if (!(step_duration_s > 0)) return clock;
+  clock.set_step_duration_s(step_duration_s);
+  Date date;
+  const auto field = std::ranges::find(fields, PARAREAL_FIELD_START_TIME, &ModelField::role);
+  if (field != fields.end() && !field->values.empty()) {
+    const auto parsed_date = field->units.starts_with(kUnitsPrefix)
+                                 ? parse_date(field->units.substr(kUnitsPrefix.size()))
+                                 : std::nullopt;
+    if (!parsed_date) {
+      return make_error(ErrorCode::kModelFailure, "field {} has units={:?}; expected \"{}DATE\"",
+                        field->name, field->units, kUnitsPrefix);
+    }
+    date = *parsed_date;
+    clock.set_start_time_s(field->values.front() + std::exchange(date.time_of_day_s, 0));
+  }
+  clock.set_day_number(Calendar(Calendar::kNoLeap).get_day_number(date));
+  return clock;
+}
 
 void apply_default_sampling(const PararealModelInfo& info, pb::Problem& problem) {
   if (!problem.output_request().has_means() || problem.output_request().has_sampling()) return;

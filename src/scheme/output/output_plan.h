@@ -18,6 +18,9 @@ struct PlannedRecord {
   int64_t sample_count;  // In this slice; at least 1.
 };
 
+// Fails if the start time among `fields` has invalid units.
+Result<pb::OutputClock> make_clock(const std::vector<ModelField>& fields, double step_duration_s);
+
 // Gives means without output.sampling one sample per step, or per day if the model permits it.
 void apply_default_sampling(const PararealModelInfo& info, pb::Problem& problem);
 // Whether that could have given the sampling of `request`.

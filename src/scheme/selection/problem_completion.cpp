@@ -4,6 +4,7 @@
 
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
+#include "scheme/model/state_description.h"
 #include "scheme/output/output_plan.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/method_choice.h"
@@ -57,8 +58,7 @@ void set_split_limits(const ModelInstance& model, pb::Problem& problem) {
   }
 }
 
-Result<void> set_state_layout(std::span<const ModelField> fields, int64_t value_count,
-                              pb::Problem& problem) {
+Result<void> set_state_layout(std::span<const ModelField> fields, pb::Problem& problem) {
   const std::span variables =
       fields.first(std::ranges::count(fields, PARAREAL_FIELD_STATE, &ModelField::role));
   for (const pb::VariableTolerance& entry : problem.variable_tolerances()) {
@@ -67,12 +67,7 @@ Result<void> set_state_layout(std::span<const ModelField> fields, int64_t value_
                       "unknown key tolerances.{}; the model describes no such state variable",
                       entry.name());
   }
-  std::vector<int64_t> shape = variables.front().shape;
-  if (std::ranges::count(variables, shape, &ModelField::shape) != std::ssize(variables)) {
-    shape = {value_count};
-  } else if (variables.size() > 1) {
-    shape.insert(shape.begin(), std::ssize(variables));
-  }
+  const std::vector<int64_t> shape = get_state_shape(fields);
   problem.mutable_state_shape()->Assign(shape.begin(), shape.end());
   problem.set_state_units(variables.size() == 1 ? variables.front().units : "");
   problem.clear_state_variables();
@@ -103,7 +98,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   problem.set_state_size_bytes(model.get_info().value_count * int64_t{sizeof(double)});
   const Result<std::vector<ModelField>> fields = model.describe_fields();
   RETURN_IF_ERROR(fields);
-  RETURN_IF_ERROR(set_state_layout(*fields, model.get_info().value_count, problem));
+  RETURN_IF_ERROR(set_state_layout(*fields, problem));
   apply_default_sampling(model.get_info(), problem);
   RETURN_IF_ERROR(complete_output_plan(*fields, model.get_info().step_duration_s, problem));
   set_budgets(problem.scheme().upfront_budget(), problem);

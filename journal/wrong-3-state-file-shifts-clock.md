@@ -1,0 +1,21 @@
+# A continuation from a state file shifted the clock
+
+**Found by** independent tests of the numerics and of own models, run by models. A job that continued a `--raw` file with
+another `dt_s` labelled its states with wrong times. With no key changed, one whose first run had a `first_step` took its
+`start_date` from `initial_temperature`, which that run had not, and was 4 K off with `error_bound = 0`.
+
+**Cause.** The file's attribute held only a bound, so nothing could be compared with the run that wrote it.
+
+**Fix.** The attribute now holds the run's `StateDescription` (see `wrong-4-unchecked-continuations.md`) and the
+`start_date` and `time_offset_s` of `ocean-heat`. The job inherits these two keys, and carries the description to whoever
+completes it, the node or a local solve. Each file of `fetch --chain --raw` has the clock of its own run. Without the
+attribute, a default `start_date` is ambiguous, so the job must give it.
+
+**Rejected.** One default `start_date` for both jobs would change the results and request IDs of existing job files.
+
+**Cost.** A job that deliberately moves a state to another grid or model needs a copy without the attribute.
+
+**What remains.** A file without the attribute is only bytes, and a changed `dt_s` cannot be detected. The same holds
+for files that 8fb0f03 wrote, and for the clock of a plug-in's run that it stored without `[output]`.
+
+**Test.** The state file tests in `tests/test_continuation_checks.py`.

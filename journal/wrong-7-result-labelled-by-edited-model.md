@@ -1,0 +1,22 @@
+# `fetch` labelled a result with an edited model
+
+**Found by** independent tests of the clients and of own models, run by models. After an edit of the client's model that kept
+its `version`, `fetch --output` wrote wrong times, exchanged variables or memory from beyond the state, and `fetch --step`
+never ended.
+
+**Cause.** The client took the fields and the step duration from its own model, and compared only `version`.
+
+**Fix.** `create_model` refuses a model whose state has another size than the stored run's. Before a NetCDF file is
+labelled, `describe_checked_fields` compares the model with the run's `StateDescription` (see
+`wrong-4-unchecked-continuations.md`), for every run of a chain. Commands that write no labels still accept other files
+that reproduce the saved states.
+
+**Rejected.** Refusing all other files would make stored runs unreadable after each rebuild.
+
+**Cost.** After an edit that changes the labels, even one that adds an integral, a NetCDF file of an earlier run needs the
+earlier files. `--raw` needs none.
+
+**What remains.** A run of 8fb0f03 or earlier records only its size, shape, several variables and, with `[output]`, its
+clock. These are compared; for the rest, `fetch` warns if the model's files differ.
+
+**Test.** `tests/test_result_labels.py`.

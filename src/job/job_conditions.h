@@ -1,0 +1,15 @@
+// What a job requires of the model that completes it. Nodes and local solves check it alike.
+#pragma once
+
+#include "common/result.h"
+#include "protocol/job.pb.h"
+
+namespace parareal {
+
+// Of a complete job. For one of an earlier release, it has only what the problem records.
+pb::StateDescription get_state_description(const pb::Job& job);
+
+// Checks the conditions of the complete `job`, and removes them whether or not they hold.
+Result<void> consume_job_conditions(pb::Job& job);
+
+}  // namespace parareal
