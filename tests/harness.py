@@ -139,14 +139,14 @@ class Client:
         )
 
     def run(self, *arguments, exit_code=0, **popen_options):
-        """Asserts the exit code, and returns a CompletedProcess."""
+        """Asserts the exit code unless `exit_code` is None, and returns a CompletedProcess."""
         with self.start(*arguments, **popen_options) as process:
             try:
                 stdout, stderr = process.communicate(timeout=TIMEOUT_S)
             finally:
                 process.kill()
-        assert process.returncode == exit_code, f"{arguments}:\n{stdout}\n{stderr}"
-        return subprocess.CompletedProcess(arguments, exit_code, stdout, stderr)
+        assert exit_code in (None, process.returncode), f"{arguments}:\n{stdout}\n{stderr}"
+        return subprocess.CompletedProcess(arguments, process.returncode, stdout, stderr)
 
     def read_json_lines(self, *arguments, **options):
         lines = self.run(*arguments, "--json", **options).stdout.splitlines()

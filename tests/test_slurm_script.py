@@ -19,26 +19,33 @@ MOCKS = {
 }
 
 
-def test_killed_allocation_leaves_complete_results_and_no_credentials(make_job, tmp_path):
-    for name, script in MOCKS.items():
-        (tmp_path / name).write_text(f"#!/bin/bash\n{script}\n")
-        (tmp_path / name).chmod(0o755)
+@contextlib.contextmanager
+def start_night(directory, mocks, jobs, **variables):
+    """Runs the script with the output directory `directory`/results, and kills it afterwards."""
+    for name, script in mocks.items():
+        (directory / name).write_text(f"#!/bin/bash\n{script}\n")
+        (directory / name).chmod(0o755)
     environment = os.environ | {
-        "PATH": f"{tmp_path}:{BINARY_DIRECTORY}:{os.environ['PATH']}",
-        "TMPDIR": str(tmp_path),
+        "PATH": f"{directory}:{BINARY_DIRECTORY}:{os.environ['PATH']}",
+        "TMPDIR": str(directory),
         "SLURM_JOB_ID": str(os.getpid()),
         "SLURM_JOB_NODELIST": "host[1-3]",
         "SLURM_CPUS_PER_TASK": "1",
         "PARAREAL_INIT_OPTIONS": "--listen-on-host",
     }
-    output_directory = tmp_path / "results"
-    jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
-    command = ["bash", REPOSITORY / "packaging/slurm/night.sbatch", output_directory, *jobs]
-    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
+    command = ["bash", REPOSITORY / "packaging/slurm/night.sbatch", directory / "results", *jobs]
+    with subprocess.Popen(command, env=environment | variables, start_new_session=True) as process:
         try:
-            wait_until(lambda: (output_directory / "short.nc").exists() or process.poll())
+            yield process
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
+
+
+def test_killed_allocation_leaves_complete_results_and_no_credentials(make_job, tmp_path):
+    output_directory = tmp_path / "results"
+    jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
+    with start_night(tmp_path, MOCKS, jobs) as process:
+        wait_until(lambda: (output_directory / "short.nc").exists() or process.poll())
     file_names = {path.name for path in output_directory.rglob("*") if path.is_file()}
     assert file_names == {"short.nc", "host1.toml", "host2.toml", "host3.toml"}

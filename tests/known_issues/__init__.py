@@ -1,0 +1,1 @@
+"""Expected failures: one or more tests for each known issue of README.md."""

@@ -1,0 +1,98 @@
+"""Copies that stay on a disk for too long, vanish too early, or are reported wrongly."""
+
+import faults
+from harness import parse_node_indexes, poll_until, wait_until
+
+from .support import (
+    HEARTBEAT_OPTIONS,
+    RECOVERY_TIMEOUT_S,
+    TINY_JOB,
+    assert_promise,
+    complete_on_node,
+    kill_nodes,
+    known_issue,
+    upload_job_input,
+)
+
+
+@known_issue("promise-7")
+def test_inputs_of_refused_submission_leave_the_disks(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    kill_nodes(cluster, 2, 3)
+    assert cluster.post_job(job, "refused").status == 503
+    cluster.stop_nodes()  # Ends the 10 minutes for which an upload is kept.
+    cluster.start_nodes()
+    is_removed = poll_until(lambda: not faults.find_copies(cluster, digest), 2 * RECOVERY_TIMEOUT_S)
+    assert_promise(is_removed, f"the input is on the nodes {faults.find_copies(cluster, digest)}")
+
+
+@known_issue("promise-7")
+def test_copies_that_drains_replace_leave_the_disks(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1})
+    (event,) = cluster.get_accepted_events(run_id)
+    cluster.run("cluster", "drain", event["holders"][0])
+    cluster.run("cluster", "resume", event["holders"][0])
+
+    def count_copies():
+        return len(faults.find_copies(cluster, event["sha256"]))
+
+    assert_promise(
+        poll_until(lambda: count_copies() == 2, 2 * RECOVERY_TIMEOUT_S),
+        f"copy_count={count_copies()}",
+    )
+
+
+@known_issue("promise-7")
+def test_upload_outlives_deleted_run_with_the_same_input(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    run_id = complete_on_node(cluster, 0, job)
+    upload_job_input(cluster, 0)
+    cluster.run("delete", run_id)
+    is_removed = poll_until(lambda: 0 not in faults.find_copies(cluster, digest), timeout_s=60)
+    assert_promise(not is_removed, "the upload is removed in less than its 10 minutes")
+
+
+@known_issue("promise-6")
+def test_holders_omits_node_that_returned_with_old_disk(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.kill_node(2)
+    snapshot_directory = faults.snapshot_disk(cluster, 2)
+    cluster.start_nodes()
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 20})
+    cluster.kill_node(2)
+    for event in cluster.get_accepted_events(run_id):
+        wait_until(lambda event=event: {0, 1} <= set(faults.find_copies(cluster, event["sha256"])))
+    faults.restore_disk(cluster, 2, snapshot_directory)
+    cluster.start_nodes()
+
+    def list_false_reports():
+        return [
+            event["slice_index"]
+            for event in cluster.get_accepted_events(run_id)
+            if "node-2" in event["holders"]
+            and 2 not in faults.find_copies(cluster, event["sha256"])
+        ]
+
+    assert_promise(
+        poll_until(lambda: not list_false_reports(), RECOVERY_TIMEOUT_S),
+        f"node-2 lacks the slices {list_false_reports()}",
+    )
+
+
+@known_issue("promise-6")
+def test_isolated_node_does_not_serve_deleted_run(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    run_id = complete_on_node(cluster, 0)
+    event = cluster.get_accepted_events(run_id)[0]
+    holder_index = parse_node_indexes(event["holders"])[0]
+    faults.isolate_nodes(cluster, holder_index)
+    cluster.make_client((holder_index + 1) % 3).run("delete", run_id)
+    cluster.wait_until_connected([holder_index])
+    response = cluster.send_request(
+        holder_index, "GET", f"/v1/runs/{run_id}/blobs/{event['sha256']}"
+    )
+    assert_promise(response.status != 200, "the deleted run's slice is served")

@@ -1,0 +1,43 @@
+"""Errors that lack their cause, or name the wrong slice."""
+
+import re
+
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+from .support import HEARTBEAT_OPTIONS, assert_promise, known_issue, submit_to_node
+
+
+@known_issue("promise-12", is_race=True)
+def test_run_error_has_output_of_model(start_cluster, model_directory, model_environment):
+    compile_slab_plugin(model_directory, 'fputs("cannot open forcing.dat", stderr); _exit(1);')
+    for _ in range(8):
+        cluster = start_cluster(3, *HEARTBEAT_OPTIONS, environment=model_environment)
+        run_id = submit_to_node(cluster, 0, SLAB_JOB | {"slices": 1})
+        message = cluster.wait_for_state(run_id, "failed")["error"]["message"]
+        assert_promise("forcing.dat" in message, message)
+        cluster.stop_nodes()
+
+
+@known_issue("promise-12", is_race=True)
+def test_invalid_forcing_record_fails_no_earlier_slice(start_cluster):
+    cluster = start_cluster(3)
+
+    def upload_array(values, *shape):
+        return cluster.upload_array(values) | {"shape": shape}
+
+    inputs = {
+        "surface_temperature_times": upload_array([month / 12 for month in range(12)], 12),
+        "surface_temperature_range": upload_array([10, 21], 2),
+        "longitude": upload_array(range(16), 16),
+        "latitude": upload_array(range(20, 32), 12),
+        "depth": upload_array([5, 15], 2),
+        "initial_temperature": upload_array([15] * 384, 2, 12, 16),
+    }
+    for month in range(12):  # July is outside the range. Only the slices from 18 on load it.
+        name = f"surface_temperature.part{month}".removesuffix(".part0")
+        inputs[name] = upload_array([35 if month == 6 else 10 + month] * 192, 1, 12, 16)
+    job = {"steps": 48000, "slices": 40, "model": {"dt_s": 600, "inputs": inputs}}
+    response = cluster.post_job(job | {"cost": {"mode": "sleep", "step_cost_us": 300}})
+    if response.status == 200:
+        message = cluster.wait_for_state(response.body["run_id"], "failed")["error"]["message"]
+        assert_promise(int(re.search(r"slice_index=(\d+)", message)[1]) >= 18, message)

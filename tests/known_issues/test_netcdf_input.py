@@ -1,0 +1,112 @@
+"""Input files that are misread. A refusal keeps the promise too."""
+
+import numpy as np
+import pytest
+import xarray
+from harness import format_toml
+from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records
+
+from .support import assert_promise, known_issue
+
+AXES = {"lat": np.arange(30.0, 40), "lon": np.arange(-40.0, -28)}
+
+
+@pytest.fixture
+def solve_input(client, tmp_path):
+    """Returns the temperatures [depth][y][x] after `step_count` steps, or None after a refusal."""
+
+    def solve_dataset(dataset, inputs, step_count, **model):
+        dataset.to_netcdf(tmp_path / "input.nc")
+        job_path, result_path = tmp_path / "job.toml", tmp_path / "result.nc"
+        job_path.write_text(
+            format_toml({"steps": 1, "slices": 1, "model": model | {"inputs": inputs}})
+        )
+        process = client.run(
+            "serial", job_path, "--step", step_count, "--output", result_path, exit_code=None
+        )
+        assert process.returncode in (0, 2), process.stderr
+        print(process.stderr)
+        return (
+            None if process.returncode else xarray.load_dataset(result_path).temperature.values[0]
+        )
+
+    return solve_dataset
+
+
+@known_issue("input-1")
+@pytest.mark.parametrize(
+    ("first_stamp", "date"),
+    [("2019-01", "2019-03-16 12:00:00"), ("2019-01-10", "2019-01-12 12:00:00")],
+    ids=["monthly", "daily"],
+)
+def test_end_stamped_means_without_bounds_apply_to_their_period(solve_input, first_stamp, date):
+    """`date` is the centre of the period that ends at the stamp with index 3."""
+    dataset = make_records(np.datetime64(first_stamp) + np.arange(6), 10 + np.arange(6))
+    model = STILL_LAYER | {"start_date": date, "restoring_time_days": 1.0000001}
+    temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
+    assert_promise(temperature is None or np.allclose(temperature, 13, atol=0.01), temperature)
+
+
+@known_issue("input-4")
+def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
+    flux_w_m2, hours = 20, np.arange(1, 49)
+    stamps = np.datetime64("2019-01-01T00") + hours
+    attributes = {
+        "units": "J m**-2",
+        "standard_name": "surface_net_downward_shortwave_flux",
+        "GRIB_stepType": "accum",
+    }
+    dataset = make_records(stamps, flux_w_m2 * 3600 * hours, **attributes).squeeze(
+        "depth", drop=True
+    )
+    model = STILL_LAYER | {"start_date": "2019-01-02 11:30:00", "dt_s": 600}
+    start, end = (
+        solve_input(dataset, {"surface_heat_flux": make_input()}, count, **model)
+        for count in (0, 1)
+    )
+    if end is not None:
+        heat_capacity_j_m2_k = 10 * 4.1e6
+        applied_flux_w_m2 = np.nanmean(end - start) * heat_capacity_j_m2_k / 600
+        assert_promise(abs(applied_flux_w_m2 - flux_w_m2) < 0.1, f"flux_w_m2={applied_flux_w_m2}")
+
+
+@known_issue("input-5")
+@pytest.mark.parametrize(
+    "missing_cells", [np.s_[:, 3:6, 1:4], np.s_[1, 4:7, 5:8]], ids=["at-coast", "below-surface"]
+)
+def test_missing_initial_values_do_not_turn_water_into_land(solve_input, missing_cells):
+    dataset = make_dataset(20, depth=(5.0, 15.0), **AXES)
+    dataset.thetao[:, :, 0] = np.nan
+    dataset["deptho"] = (
+        ("lat", "lon"),
+        200 * dataset.thetao.values[0],
+        {"units": "m", "positive": "down"},
+    )
+    dataset.thetao[missing_cells] = np.nan
+    inputs = {"initial_temperature": make_input(), "bathymetry": make_input("deptho")}
+    temperature = solve_input(dataset, inputs, 0)
+    assert_promise(
+        temperature is None or np.isfinite(temperature[missing_cells]).all(),
+        "cells above the sea floor are land",
+    )
+
+
+@known_issue("input-9")
+def test_given_currents_are_not_changed_by_over_half(solve_input):
+    """The closed edges block the mean of a sheared eastward current."""
+    dataset = make_dataset(AXES["lon"] + 50, **AXES)
+    velocity_m_s = 0.1 + 0.3 * np.linspace(-1, 1, 10)[:, None] + np.zeros(dataset.thetao.shape)
+    dataset["uo"] = (dataset.thetao.dims, velocity_m_s, {"units": "m/s"})
+    inputs = {
+        "initial_temperature": make_input(),
+        "surface_temperature": make_input(),
+        "eastward_velocity": make_input("uo"),
+    }
+    temperature = solve_input(dataset, inputs, 1, dt_s=600, horizontal_diffusivity_m2_s=0)
+    if temperature is not None:
+        cell_width_m = 6371e3 * np.radians(1) * np.cos(np.radians(35))
+        applied_m_s = (dataset.thetao.values - temperature)[0, 5, 6] * cell_width_m / 600
+        assert_promise(
+            applied_m_s > velocity_m_s[0, 5, 6] / 2,
+            f"velocity_m_s={applied_m_s}; expected {velocity_m_s[0, 5, 6]}",
+        )

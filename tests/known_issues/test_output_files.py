@@ -1,0 +1,114 @@
+"""Result files that are mixed, mislabelled, replaced or left behind."""
+
+import contextlib
+import signal
+
+import pytest
+import xarray
+from harness import SLOW_JOB, Client, wait_until
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+from .support import TINY_JOB, assert_promise, known_issue, start_command
+
+
+@known_issue("wrong-14")
+def test_step_files_of_two_runs_are_not_mixed(cluster, make_job, tmp_path):
+    long_id, short_id = (
+        cluster.complete_run(make_job(**TINY_JOB | {"steps": steps})) for steps in (40, 20)
+    )
+    cluster.run("fetch", long_id, "--every", 5, "--raw", tmp_path / "raw")
+    process = cluster.run(
+        "fetch", short_id, "--every", 5, "--raw", tmp_path / "raw", exit_code=None
+    )
+    paths = list(tmp_path.glob("raw/step_*"))
+    assert_promise(process.returncode == 2 or len(paths) == 4, paths)
+
+
+@known_issue("wrong-14")
+def test_step_files_of_partial_run_keep_their_label(cluster, make_job, tmp_path):
+    raw_directory = tmp_path / "raw"
+    cancelled_id = cluster.submit(make_job(**SLOW_JOB))
+    cluster.wait_for_slices(cancelled_id, 1)
+    cluster.run("cancel", cancelled_id)
+    cluster.run("fetch", cancelled_id, "--partial", "--every", 5, "--raw", raw_directory)
+    assert (raw_directory / "PARTIAL").exists()
+    cluster.run(
+        "fetch", cluster.complete_run(make_job(**TINY_JOB)), "--raw", raw_directory, exit_code=None
+    )
+    paths = list(raw_directory.glob("step_*"))
+    assert_promise((raw_directory / "PARTIAL").exists() or not paths, paths)
+
+
+@known_issue("wrong-14")
+def test_raw_output_keeps_start_state_of_its_job(client, make_job, tmp_path):
+    client.run("serial", make_job(**TINY_JOB), "--raw", tmp_path / "raw")
+    state_path = tmp_path / "raw/slice_00003.f64"
+    start_state = state_path.read_bytes()
+    job_path = make_job(
+        **TINY_JOB, continue_from={"path": str(state_path), "step": 40}, inherited_error_bound=0
+    )
+    process = client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
+    assert_promise(state_path.read_bytes() == start_state, process)
+
+
+@known_issue("wrong-14")
+def test_snapshots_of_another_job_do_not_remain_beside_means(client, make_job, tmp_path):
+    output = {"means": 10, "sampling": 1}
+    means_path, snapshots_path = tmp_path / "study.nc", tmp_path / "study.snapshots.nc"
+    client.run(
+        "serial", make_job(**TINY_JOB, output=output | {"snapshots": 10}), "--output", means_path
+    )
+    assert snapshots_path.exists()
+    job_path = make_job(**TINY_JOB | {"steps": 80, "output": output})
+    process = client.run("serial", job_path, "--output", means_path, exit_code=None)
+    assert_promise(not snapshots_path.exists() or snapshots_path.name in process.stderr, process)
+
+
+@pytest.fixture
+def start_paused_solve(model_directory, model_environment, make_job, tmp_path):
+    """Starts `serial`, and returns once it solves. The solve waits for the file "resumed"."""
+    fine_body = f"""fclose(fopen("{tmp_path}/solving", "w"));
+                    while (access("{tmp_path}/resumed", F_OK) != 0) usleep(10000);"""
+    compile_slab_plugin(model_directory, fine_body)
+    client = Client(environment=model_environment | {"TMPDIR": tmp_path})
+    with contextlib.ExitStack() as stack:
+
+        def start_solve(*options):
+            process = stack.enter_context(
+                start_command(client, "serial", make_job(**SLAB_JOB), *options)
+            )
+            wait_until((tmp_path / "solving").exists)
+            (tmp_path / "solving").unlink()
+            return process
+
+        yield start_solve
+
+
+@known_issue("promise-14")
+def test_concurrent_commands_write_into_one_new_directory(start_paused_solve, tmp_path):
+    processes = [start_paused_solve("--step", step, "--raw", tmp_path / "raw") for step in (3, 5)]
+    (tmp_path / "resumed").touch()
+    errors = [process.communicate()[1] for process in processes]
+    assert_promise([process.returncode for process in processes] == [0, 0], errors)
+
+
+@known_issue("promise-14")
+def test_killed_command_leaves_no_temporary_output(start_paused_solve, tmp_path):
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    process = start_paused_solve("--output", output_directory / "result.nc")
+    process.send_signal(signal.SIGHUP)
+    (tmp_path / "resumed").touch()
+    process.wait()
+    names = {path.name for path in output_directory.iterdir()}
+    assert_promise(names <= {"result.nc"}, names)
+
+
+@known_issue("promise-14")
+def test_cf_time_axis_has_unit_of_time(model_directory, model_environment, make_job, tmp_path):
+    compile_slab_plugin(model_directory)
+    Client(environment=model_environment).run(
+        "serial", make_job(**SLAB_JOB), "--output", tmp_path / "result.nc"
+    )
+    attributes = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)["time"].attrs
+    assert_promise(attributes.get("axis") != "T" or " since " in attributes["units"], attributes)
