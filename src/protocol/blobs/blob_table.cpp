@@ -161,7 +161,9 @@ void BlobTable::resume_pins(const Digest& digest) {
 
 void BlobTable::retain_recovered_blobs() {
   const Runtime& runtime = context_.runtime;
-  if (!context_.is_ready || !context_.is_caught_up) recovery_progress_time_ = runtime.get_time();
+  if (!context_.is_ready || !context_.is_caught_up || context_.has_record_backlog) {
+    recovery_progress_time_ = runtime.get_time();
+  }
   if (runtime.has_elapsed(recovery_progress_time_, kRecoveredBlobTimeout)) {
     recovered_digests_.clear();
   }

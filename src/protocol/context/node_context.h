@@ -47,6 +47,8 @@ struct NodeContext {
   // The disk is new, or the node has collected the other members' runs since this process started.
   // Until then it may have forgotten a run for which it voted.
   bool is_caught_up;
+  // Records are waiting for their background work, which includes pinning their copies again.
+  bool has_record_backlog = false;
 };
 
 }  // namespace parareal

@@ -18,23 +18,36 @@ constexpr Intervals kPromptPeriod{2};
 constexpr Intervals kPredecessorPollPeriod{30};
 // The shortest time between two batches. Each costs every holder a call and an fsync.
 constexpr Intervals kBatchPeriod{0.5};
-// One refusal per kRetryPeriod, from every surviving holder.
-constexpr int kMaxInputRefusalCount = 30;
+// After a partition or a start, nodes with the run's version seem dead until gossip has caught up.
+constexpr int kMinVersionFailureCount = static_cast<int>(kRepairDelay.count / kPromptPeriod.count);
 constexpr double kMillisecondsPerDay = 86'400'000;
+
+// In a minority, the nodes that seem dead may be computing the run.
+std::optional<pb::Failure> find_majority_version_failure(const Membership& membership,
+                                                         const pb::Problem& problem) {
+  const Members roster = membership.get_roster();
+  const int64_t live_count = std::ranges::count_if(
+      roster, [&](const pb::Member* member) { return membership.is_alive(*member); });
+  if (2 * live_count <= std::ssize(roster)) return std::nullopt;
+  return find_version_failure(membership, problem);
+}
 
 }  // namespace
 
 RecordReplica::RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies,
-                             TickSchedule& ticks, RecordState state, bool is_caught_up)
+                             TickSchedule& ticks, MaintenanceQueue& maintenance, RecordState state,
+                             bool is_caught_up)
     : context_(context),
-      blobs_(blobs),
-      copies_(copies),
       ticks_(ticks),
+      maintenance_(maintenance),
       state_(std::move(state)),
       advance_call_(context.runtime, [this] { advance(); }),
       sync_(context, blobs, state_, is_caught_up, advance_call_),
       repair_(context, state_, advance_call_),
-      published_at_(context.runtime.get_time()) {
+      inputs_(context, copies, state_, sync_, [this](bool is_stored) {
+        if (is_stored) maintenance_.record_progress(state_.get_run_id());
+        advance_call_.request();
+      }) {
   ticks_.resume(state_.get_run_id());
 }
 
@@ -79,6 +92,7 @@ void RecordReplica::handle_report(const pb::Envelope& message) {
     reported_failure_ = make_duplicate_run_failure();
   } else if (report.has_failure()) {
     reported_failure_ = report.failure();
+    failure_reported_at_ = context_.runtime.get_time();
   } else if (report.has_saved_slice() && is_created(state_.get_summary())) {
     pb::SavedSlice& slice = batched_slices_.emplace_back(report.saved_slice());
     slice.set_revision(1);
@@ -122,27 +136,38 @@ void RecordReplica::handle_tick() {
   if (maintained_at_ != kDistantPast && context_.runtime.has_elapsed(maintained_at_, kCallTimeout))
     prompted_at_ = context_.runtime.get_time();
   const bool is_retry_due = context_.runtime.restart_if_elapsed(maintained_at_, kRetryPeriod);
-  if (is_retry_due) store_inputs();
-  if (is_retry_due || has_view_changed || are_ticks_suspended_ || !sync_.is_idle() ||
-      !decisions_.empty())
-    advance();
+  if (is_retry_due && (inputs_.is_copying() || !context_.catalog.has_ended(state_.get_run_id()))) {
+    inputs_.request_missing_inputs();
+  }
+  if (is_retry_due || has_view_changed || !sync_.is_idle() || !decisions_.empty()) advance();
+}
+
+void RecordReplica::start_maintenance() {
+  was_copying_at_admission_ = is_copying(is_acting_holder());
+  if (!inputs_.is_copying() && context_.catalog.has_ended(state_.get_run_id())) {
+    inputs_.request_missing_inputs();
+  }
+  advance();
+}
+
+bool RecordReplica::has_pending_requests() const {
+  return !sync_.has_no_confirmations() || !decisions_.empty() || !batched_handlers_.empty();
 }
 
 bool RecordReplica::has_expired() const {
   const pb::RunSummary* published = context_.catalog.find(state_.get_run_id());
-  if (!published || !sync_.has_no_confirmations() || !decisions_.empty() ||
-      !batched_handlers_.empty()) {
-    return false;
-  }
+  if (!published || has_pending_requests()) return false;
   return published->is_deleted() ||
          (!is_holder(*published, context_.membership.get_self_reference()) &&
           !is_newer_summary(state_.get_summary(), *published));
 }
 
 void RecordReplica::advance() {
-  // The register was published for as long as ticks were suspended.
-  if (are_ticks_suspended_) published_at_ = context_.runtime.get_time();
   commit_batch_if_due();
+  // First, since all background work depends on it.
+  sync_.check_catch_up();
+  const bool may_maintain = !context_.catalog.has_ended(state_.get_run_id()) ||
+                            maintenance_.is_admitted(state_.get_run_id());
   const pb::RunSummary& summary = state_.get_summary();
   const bool exists = is_created(summary) && context_.is_ready;
   const bool is_acting = exists && is_acting_holder();
@@ -150,7 +175,11 @@ void RecordReplica::advance() {
   if (exists && count_surviving_holders(context_.membership, summary) == 0) {
     context_.catalog.merge(summary, /*is_rumor=*/true);
   }
-  if (exists && sync_.is_caught_up() && decisions_.empty() && needs_decision(is_acting)) {
+  if (exists && may_maintain && summary.state() == pb::RUN_STATE_RUNNING) {
+    check_model_version(is_acting);
+  }
+  if (exists && may_maintain && sync_.is_caught_up() && decisions_.empty() &&
+      needs_decision(is_acting)) {
     decide(std::bind_front(&RecordReplica::apply_due_change, this), [this](std::optional<int>) {
       // Whatever is still due cannot be done now, such as a deletion on one wrong clock.
       if (needs_decision(is_acting_holder())) failed_decision_time_ = context_.runtime.get_time();
@@ -158,26 +187,52 @@ void RecordReplica::advance() {
   }
   advance_decision();
   if (is_acting && !summary.is_deleted()) {
-    if (sync_.is_caught_up()) repair_.advance();
+    if (sync_.is_caught_up() && (may_maintain || !repair_.is_idle())) repair_.advance();
     // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
-  sync_.advance(is_acting);
+  const BackgroundSync background =
+      is_acting ? BackgroundSync::kUpdatePeers : BackgroundSync::kCatchUp;
+  sync_.advance(may_maintain ? background : BackgroundSync::kNone);
+  update_schedule(is_acting);
+}
 
-  are_ticks_suspended_ = can_suspend_ticks(is_acting);
-  if (are_ticks_suspended_) {
-    ticks_.suspend(state_.get_run_id(), is_acting ? get_expiry_time_ms() : std::nullopt);
+void RecordReplica::update_schedule(bool is_acting) {
+  const std::string& run_id = state_.get_run_id();
+  if (!context_.catalog.has_ended(run_id)) {
+    maintenance_.release(run_id, /*should_retry=*/false);
+    return ticks_.resume(run_id);
+  }
+  if (std::exchange(observed_change_count_, state_.get_change_count()) !=
+      state_.get_change_count()) {
+    maintenance_.record_progress(run_id);
+  }
+  maintenance_.set_calling(run_id, sync_.is_calling());
+  std::optional<int64_t> deadline_ms;
+  if (!maintenance_.is_admitted(run_id)) {
+    maintenance_.request_admission(run_id);
+  } else if (!sync_.is_calling() && decisions_.empty() &&
+             (was_copying_at_admission_ || !is_copying(is_acting))) {
+    const bool should_retry = !is_maintained(is_acting);
+    maintenance_.release(run_id, should_retry);
+    if (is_acting && !should_retry) deadline_ms = get_expiry_time_ms();
+  }
+  if (maintenance_.is_admitted(run_id) || has_pending_requests() || is_copying(is_acting)) {
+    ticks_.resume(run_id);
   } else {
-    ticks_.resume(state_.get_run_id());
+    ticks_.suspend(run_id, deadline_ms);
   }
 }
 
-bool RecordReplica::can_suspend_ticks(bool is_acting) const {
+bool RecordReplica::is_copying(bool is_acting) const {
+  return inputs_.is_copying() || (is_acting && !repair_.is_idle());
+}
+
+bool RecordReplica::is_maintained(bool is_acting) const {
   const pb::RunSummary& summary = state_.get_summary();
-  if (summary.state() == pb::RUN_STATE_RUNNING || !context_.is_ready) return false;
-  const pb::RunSummary* published = context_.catalog.find(summary.run_id());
-  return published && !is_newer_summary(summary, *published) && !has_expired() && sync_.is_idle() &&
-         sync_.has_inputs() && (!is_acting || repair_.is_idle()) && decisions_.empty() &&
+  const pb::RunSummary& published = *context_.catalog.find(summary.run_id());
+  return !is_newer_summary(summary, published) && !is_newer_summary(published, summary) &&
+         !has_expired() && sync_.is_idle() && !inputs_.needs_inputs() && !is_copying(is_acting) &&
          context_.runtime.has_elapsed(failed_decision_time_, kRetryPeriod);
 }
 
@@ -192,15 +247,18 @@ bool RecordReplica::needs_decision(bool is_acting) {
   const pb::RunSummary& summary = state_.get_summary();
   // A decision confirms the register and so publishes it. Its proposer has usually done that.
   const pb::RunSummary* published = context_.catalog.find(summary.run_id());
-  if (published && !is_newer_summary(summary, *published)) published_at_ = runtime.get_time();
+  if (published && !is_newer_summary(summary, *published)) {
+    unpublished_since_.reset();
+  } else if (!unpublished_since_) {
+    unpublished_since_ = runtime.get_time();
+  }
   if (!runtime.has_elapsed(failed_decision_time_, kRetryPeriod)) return false;
-  if (runtime.has_elapsed(published_at_, kCallTimeout)) return true;
+  if (unpublished_since_ && runtime.has_elapsed(*unpublished_since_, kCallTimeout)) return true;
   if (summary.is_deleted()) return false;
 
   const bool is_running = summary.state() == pb::RUN_STATE_RUNNING;
   // A failure is proposed by whichever holder learns of it.
-  if (is_running && (reported_failure_ || state_.get_conflict_index() || is_input_lost()))
-    return true;
+  if (is_running && (find_failure() || inputs_.has_overdue_input())) return true;
   if (!is_acting) return false;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
@@ -242,7 +300,8 @@ void RecordReplica::advance_decision() {
   is_deciding_ = true;
   confirm([this, handle_outcome](std::optional<int> saved_count) {
     pb::Register value = state_.get_register();
-    if (!saved_count || !is_created(value.summary()) || !decisions_.front().change(value)) {
+    if (!saved_count || !is_created(value.summary()) ||
+        !decisions_.front().change(value, sync_.get_latest_wall_time_ms())) {
       is_deciding_ = false;
       end_decision(saved_count);
       return;
@@ -266,45 +325,47 @@ void RecordReplica::end_decision(std::optional<int> saved_count) {
   advance_call_.request();
 }
 
-bool RecordReplica::apply_due_change(pb::Register& value) const {
-  if (value.summary().is_deleted()) return false;
-  const int64_t now_ms = context_.runtime.get_environment().get_wall_time_ms();
-  std::optional<pb::Failure> failure = reported_failure_;
-  if (is_input_lost()) {
-    failure = make_failure(
-        "input_lost",
-        fmt::format("every copy of model.inputs.{} is lost; submit again", refused_input_name_));
-  }
+std::optional<pb::Failure> RecordReplica::find_failure() const {
   if (const std::optional<int> index = state_.get_conflict_index()) {
-    failure = make_nondeterminism_failure(*index);
+    return make_nondeterminism_failure(*index);
   }
-  if (failure && set_outcome(value, pb::RUN_STATE_FAILED, now_ms, *failure)) return true;
+  if (std::optional<pb::Failure> failure = inputs_.find_loss()) return failure;
+  // A worker failure rests on the reporter's view of the live nodes. It is reported again for as
+  // long as it holds. The other failures are properties of the job.
+  if (reported_failure_ && (reported_failure_->code() != "worker_failure" ||
+                            !context_.runtime.has_elapsed(failure_reported_at_, kQuorumTimeout))) {
+    return reported_failure_;
+  }
+  if (version_failure_count_ < kMinVersionFailureCount) return std::nullopt;
+  return find_majority_version_failure(context_.membership, state_.get_job().problem());
+}
+
+bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) const {
+  if (value.summary().is_deleted()) return false;
+  const std::optional<pb::Failure> failure = find_failure();
+  if (failure && set_outcome(value, pb::RUN_STATE_FAILED, wall_time_ms, *failure)) return true;
   if (sync_.get_confirmed_count() == std::ssize(state_.get_slices()) &&
-      set_outcome(value, pb::RUN_STATE_COMPLETE, now_ms)) {
+      set_outcome(value, pb::RUN_STATE_COMPLETE, wall_time_ms)) {
     return true;
   }
   // One wrong clock must not delete a result.
   const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
   if (expiry_time_ms && sync_.have_clocks_passed(*expiry_time_ms))
-    return set_deleted(value, now_ms);
-  // A new holder copies the inputs from the others, so enough of those must have them.
-  const bool are_inputs_safe = sync_.has_inputs_on_quorum() || is_input_lost();
-  return is_acting_holder() && are_inputs_safe && change_holders(value);
+    return set_deleted(value, wall_time_ms);
+  return is_acting_holder() && change_holders(value);
 }
 
 bool RecordReplica::change_holders(pb::Register& value) const {
-  if (!reconfigure_replicas(value, context_.membership)) return false;
+  if (!reconfigure_replicas(value, context_.membership) ||
+      !inputs_.allows_holder_change(value.summary())) {
+    return false;
+  }
   // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
   return sync_.has_majority_of(value.summary()) ||
          std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
            return context_.membership.needs_replacement(holder) &&
                   !is_holder(value.summary(), holder);
          });
-}
-
-// A request also fails if it does not arrive. The replies that precede a decision tell these apart.
-bool RecordReplica::is_input_lost() const {
-  return input_refusal_count_ > kMaxInputRefusalCount && !sync_.has_inputs_on_any_holder();
 }
 
 std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
@@ -314,11 +375,16 @@ std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
          static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
 }
 
-void RecordReplica::check_model_version() {
-  // A node that has just started may have an old roster, so the first observation does not count.
-  const auto failure = find_version_failure(context_.membership, state_.get_job().problem());
-  if (std::exchange(has_version_changed_, failure.has_value()) && failure)
-    reported_failure_ = failure;
+void RecordReplica::check_model_version(bool is_acting) {
+  if (!context_.runtime.restart_if_elapsed(version_checked_at_, kPromptPeriod)) return;
+  if (!is_acting ||
+      !find_majority_version_failure(context_.membership, state_.get_job().problem())) {
+    version_failure_count_ = 0;
+    return;
+  }
+  confirm([this](std::optional<int> saved_count) {
+    version_failure_count_ = saved_count ? version_failure_count_ + 1 : 0;
+  });
 }
 
 void RecordReplica::request_start() {
@@ -327,7 +393,6 @@ void RecordReplica::request_start() {
           ? context_.runtime.restart_if_elapsed(start_requested_at_, kPromptPeriod)
           : context_.runtime.restart_if_elapsed(predecessor_polled_at_, kPredecessorPollPeriod);
   if (!is_due) return;
-  check_model_version();
   pb::Envelope message = make_envelope(state_.get_run_id());
   message.mutable_start_run_request();
   context_.messenger.send(find_slice_owner(context_.membership, state_.get_run_id(),
@@ -348,7 +413,6 @@ void RecordReplica::prompt_frontier() {
       !context_.runtime.restart_if_elapsed(prompted_at_, kPromptPeriod)) {
     return;
   }
-  check_model_version();
   pb::Envelope message = make_envelope(state_.get_run_id(), saved_count);
   message.mutable_progress()->set_saved_count(sync_.get_confirmed_count());
   message.mutable_progress()->set_definition_hash(state_.get_definition_hash());
@@ -356,35 +420,6 @@ void RecordReplica::prompt_frontier() {
   context_.messenger.send(find_slice_owner(context_.membership, state_.get_run_id(),
                                            state_.get_register().definition(), saved_count),
                           std::move(message));
-}
-
-void RecordReplica::store_inputs() {
-  for (const pb::ModelInput& input : state_.get_job().problem().model().inputs()) {
-    if (blobs_.is_pinned(state_.get_run_id(), input.blob().digest())) continue;
-    pb::CopyRequest request;
-    request.set_digest(input.blob().digest());
-    bool are_survivors_alive = true;
-    for (const pb::NodeReference& holder : state_.get_summary().holders()) {
-      request.add_source_names(holder.name());
-      are_survivors_alive &=
-          context_.membership.is_alive(holder) || context_.membership.is_retired(holder);
-    }
-    // Holders that start together ask different sources.
-    auto& names = *request.mutable_source_names();
-    std::rotate(names.begin(),
-                names.begin() + compute_hash(context_.runtime.get_name()) % names.size(),
-                names.end());
-    const auto handle_result = [this, name = input.name(), are_survivors_alive](bool is_present) {
-      if (is_present) {
-        input_refusal_count_ = 0;
-      } else if (are_survivors_alive) {
-        ++input_refusal_count_;
-        refused_input_name_ = name;
-      }
-    };
-    copies_.make_copy(state_.get_run_id(), request, /*must_persist=*/true,
-                      guard_.wrap(handle_result));
-  }
 }
 
 }  // namespace parareal

@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "protocol/record/input_replicator.h"
+#include "protocol/record/maintenance_queue.h"
 #include "protocol/record/record_repair.h"
 #include "protocol/record/record_sync.h"
 #include "protocol/record/tick_schedule.h"
@@ -17,10 +19,11 @@ namespace parareal {
 class RecordReplica {
  public:
   // Edits the register; returns false if it needs no edit. May be called several times.
-  using Change = std::function<bool(pb::Register& value)>;
+  // `wall_time_ms` is the latest clock of a majority, so one slow clock shortens no retention.
+  using Change = std::function<bool(pb::Register& value, int64_t wall_time_ms)>;
 
   RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies, TickSchedule& ticks,
-                RecordState state, bool is_caught_up);
+                MaintenanceQueue& maintenance, RecordState state, bool is_caught_up);
 
   const RecordState& get_state() const { return state_; }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
@@ -38,6 +41,8 @@ class RecordReplica {
   void handle_vote_request(const pb::Envelope& message);
   void handle_report(const pb::Envelope& message);
   void handle_tick();
+  // The MaintenanceQueue has admitted this record.
+  void start_maintenance();
   // Whether the run is deleted or this node is no longer one of its holders.
   bool has_expired() const;
   void erase() { state_.erase(); }
@@ -52,33 +57,38 @@ class RecordReplica {
   void commit_batch_if_due();
   void advance();
   bool is_acting_holder() const;
-  // Whether the `advance` that has just run left nothing that a tick could continue.
-  bool can_suspend_ticks(bool is_acting) const;
+  bool is_copying(bool is_acting) const;
+  bool has_pending_requests() const;
+  // Updates the record's entries in the TickSchedule and the MaintenanceQueue after an `advance`.
+  void update_schedule(bool is_acting);
+  // Whether the admitted `advance` that has just run left nothing to retry.
+  bool is_maintained(bool is_acting) const;
   // Whether apply_due_change may have something to do, or the register is not published.
   bool needs_decision(bool is_acting);
   void advance_decision();
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
-  bool apply_due_change(pb::Register& value) const;
+  bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
   bool change_holders(pb::Register& value) const;
-  bool is_input_lost() const;
+  std::optional<pb::Failure> find_failure() const;
   std::optional<int64_t> get_expiry_time_ms() const;
   void prompt_frontier();
   void request_start();
-  void check_model_version();
-  void store_inputs();
+  void check_model_version(bool is_acting);
 
   NodeContext& context_;
-  BlobTable& blobs_;
-  BlobRestorer& copies_;
   TickSchedule& ticks_;
+  MaintenanceQueue& maintenance_;
   RecordState state_;
   DeferredCall advance_call_;
   RecordSync sync_;
   RecordRepair repair_;
-  // When the catalog last had this replica's register.
-  Instant published_at_;
-  bool are_ticks_suspended_ = false;  // As of the last `advance`.
+  InputReplicator inputs_;
+  // Since when the catalog has been seen to lack this replica's register.
+  std::optional<Instant> unpublished_since_;
+  // Such copies have outlasted an earlier admission, and continue without one.
+  bool was_copying_at_admission_ = false;
+  uint64_t observed_change_count_ = 0;
 
   std::vector<RecordSync::ConfirmationHandler> batched_handlers_;
   std::vector<pb::SavedSlice> batched_slices_;
@@ -90,11 +100,12 @@ class RecordReplica {
   Instant failed_decision_time_ = kDistantPast;
   // The view and register versions at which the holders last needed no change.
   std::pair<uint64_t, uint64_t> checked_holder_versions_;
-  int input_refusal_count_ = 0;
-  std::string refused_input_name_;
   uint64_t highest_round_ = 0;
   std::optional<pb::Failure> reported_failure_;
-  bool has_version_changed_ = false;  // At the last prompt.
+  Instant failure_reported_at_ = kDistantPast;
+  // The consecutive checks that found a version failure and reached a majority.
+  int version_failure_count_ = 0;
+  Instant version_checked_at_ = kDistantPast;
   int prompted_saved_count_ = 0;
   Instant start_requested_at_ = kDistantPast;
   Instant predecessor_polled_at_ = kDistantPast;

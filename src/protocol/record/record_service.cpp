@@ -1,5 +1,7 @@
 #include "protocol/record/record_service.h"
 
+#include <algorithm>
+
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/job_identity.h"
@@ -21,7 +23,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
     const std::string run_id = stored.decided().summary().run_id();
     if (!is_valid_register(stored.decided(), run_id)) continue;
     replicas_[run_id] = std::make_unique<RecordReplica>(
-        context, blobs, copies, ticks_,
+        context, blobs, copies, ticks_, maintenance_,
         RecordState(context.metadata, std::move(stored), stored_state),
         /*is_caught_up=*/false);
   }
@@ -40,9 +42,20 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   set_handler(pb::Envelope::kRecordReport, &RecordService::handle_report);
   set_handler(pb::Envelope::kForwardedRequest, &RecordService::handle_forwarded_request);
   context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
-    if (replicas_.contains(summary.run_id())) ticks_.resume(summary.run_id());
+    const std::string& run_id = summary.run_id();
+    if (replicas_.contains(run_id) || lacks_register(run_id)) maintenance_.enqueue(run_id);
   });
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
+    if (lacks_register(run_id)) maintenance_.enqueue(run_id);
+  }
   runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
+}
+
+size_t RecordService::get_active_record_count() const {
+  return maintenance_.count_queued_records() +
+         std::ranges::count_if(ticks_.get_run_ids(), [&](const std::string& run_id) {
+           return !maintenance_.is_queued(run_id);
+         });
 }
 
 std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
@@ -75,19 +88,74 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 }
 
 void RecordService::handle_tick() {
+  maintenance_.handle_tick();
   if (ticks_.take_invalidation()) {
-    for (const auto& [run_id, replica] : replicas_) ticks_.resume(run_id);
-  }
-  for (const std::string& run_id : ticks_.get_run_ids()) {
-    RecordReplica& replica = *replicas_.at(run_id);
-    if (replica.has_expired()) {
-      replica.erase();
-      replicas_.erase(run_id);
-      ticks_.suspend(run_id);
-    } else {
-      replica.handle_tick();
+    for (const auto& [run_id, replica] : replicas_) {
+      if (context_.catalog.has_ended(run_id)) maintenance_.enqueue(run_id);
     }
   }
+  for (const std::string& run_id : ticks_.get_run_ids()) {
+    if (!erase_if_expired(run_id)) replicas_.at(run_id)->handle_tick();
+  }
+  // The number of active runs is limited, so they need not wait in the queue.
+  if (context_.is_ready &&
+      context_.runtime.restart_if_elapsed(active_runs_checked_at_, kRetryPeriod)) {
+    for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
+      if (lacks_register(run_id)) fetch_register(run_id);
+    }
+  }
+}
+
+bool RecordService::erase_if_expired(const std::string& run_id) {
+  RecordReplica& replica = *replicas_.at(run_id);
+  if (!replica.has_expired()) return false;
+  replica.erase();
+  replicas_.erase(run_id);
+  ticks_.suspend(run_id);
+  maintenance_.set_calling(run_id, /*is_calling=*/false);
+  maintenance_.release(run_id, /*should_retry=*/false);
+  return true;
+}
+
+void RecordService::maintain_record(const std::string& run_id) {
+  if (lacks_register(run_id)) {
+    fetch_register(run_id);
+  } else if (!replicas_.contains(run_id)) {
+    maintenance_.release(run_id, /*should_retry=*/false);
+  } else if (!erase_if_expired(run_id)) {
+    replicas_.at(run_id)->start_maintenance();
+  }
+}
+
+bool RecordService::lacks_register(const std::string& run_id) {
+  const pb::RunSummary* published = context_.catalog.find(run_id);
+  if (!published || published->is_deleted() ||
+      !is_holder(*published, context_.membership.get_self_reference())) {
+    return false;
+  }
+  const RecordReplica* replica = find_replica(run_id);
+  return !replica || is_newer_summary(*published, replica->get_state().get_summary());
+}
+
+void RecordService::fetch_register(const std::string& run_id) {
+  std::vector<std::string> names =
+      get_live_holder_names(context_.membership, context_.catalog.find(run_id)->holders());
+  std::erase(names, context_.runtime.get_name());
+  if (names.empty()) return maintenance_.release(run_id, /*should_retry=*/true);
+  if (!fetching_run_ids_.insert(run_id).second) return;
+  pb::Envelope message = make_envelope(run_id);
+  message.mutable_run_query()->set_include_register(true);
+  const auto handle_reply = [this, run_id](const pb::Envelope* reply) {
+    fetching_run_ids_.erase(run_id);
+    if (reply) {
+      const pb::Register& decided = reply->run_information().decided();
+      if (RecordReplica* replica = open_replica(run_id, decided)) replica->adopt_register(decided);
+    }
+    // The replica's next `advance` requests the admission for its catch-up.
+    maintenance_.release(run_id, /*should_retry=*/!reply || lacks_register(run_id));
+  };
+  context_.messenger.call(names[context_.runtime.pick_index(names.size())], std::move(message),
+                          handle_reply);
 }
 
 RecordReplica* RecordService::find_replica(const std::string& run_id) {
@@ -98,15 +166,15 @@ RecordReplica* RecordService::find_replica(const std::string& run_id) {
 RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::Register& decided) {
   if (RecordReplica* replica = find_replica(run_id)) return replica;
   const pb::RunSummary* published = context_.catalog.find(run_id);
-  if (!is_valid_register(decided, run_id) ||
+  if (!is_valid_register(decided, run_id) || context_.catalog.is_deleted(run_id) ||
       !is_holder(decided.summary(), context_.membership.get_self_reference()) ||
       (published && is_newer_summary(*published, decided.summary()) &&
-       (!is_created(decided.summary()) || published->is_deleted() ||
+       (!is_created(decided.summary()) ||
         !is_holder(*published, context_.membership.get_self_reference())))) {
     return nullptr;
   }
   // Before version 1 there is nothing to catch up with.
-  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_,
+  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
                                                  RecordState(context_.metadata, decided),
                                                  !is_created(decided.summary()));
   return (replicas_[run_id] = std::move(replica)).get();
@@ -127,6 +195,7 @@ bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) 
   reply.mutable_progress()->set_saved_count(replica->get_confirmed_count());
   *information.mutable_holders() = state.get_summary().holders();
   const pb::RunQuery& run_query = query.run_query();
+  if (run_query.include_register()) *information.mutable_decided() = state.get_register();
   if (run_query.include_definition() ||
       (run_query.has_submitted_at_ms() &&
        run_query.submitted_at_ms() != state.get_register().definition().submitted_at_ms())) {
@@ -143,9 +212,12 @@ void RecordService::handle_sync(const pb::Envelope& message) {
   // Version 0 makes the caller send its register. A caller that has sent one is out of date, and
   // this node may have dropped what it once had, so that caller gets no answer to count.
   pb::Envelope reply;
-  if (!message.record_sync().has_decided() &&
-      (message.record_sync().version() > 0 || !context_.catalog.find(message.run_id()))) {
+  const pb::RunSummary* published = context_.catalog.find(message.run_id());
+  if (!message.record_sync().has_decided() && !context_.catalog.is_deleted(message.run_id()) &&
+      (message.record_sync().version() > 0 || !published)) {
     reply.mutable_record_sync();
+  } else if (published) {
+    *reply.mutable_rumors()->add_runs() = *published;
   }
   context_.messenger.reply(Caller(message), std::move(reply));
 }
@@ -190,6 +262,9 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   // A replica outlives its confirmations and decisions.
   const auto answer = [this, replica, caller, request](std::optional<int> saved_count) {
     const pb::RunSummary* published = context_.catalog.find(replica->get_state().get_run_id());
+    if (published && published->is_deleted()) {
+      return send_response(caller, make_deleted_run_response(published->run_id()));
+    }
     if (published && is_newer_summary(*published, replica->get_state().get_summary())) {
       send_missing_record(caller, published->run_id());
       return;
@@ -203,18 +278,18 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       send_response(caller, std::move(response));
     }
   };
-  const int64_t now_ms = context_.runtime.get_environment().get_wall_time_ms();
   if (request.has_cancel_run()) {
     replica->decide(
-        [now_ms](pb::Register& value) {
+        [](pb::Register& value, int64_t now_ms) {
           return set_outcome(value, pb::RUN_STATE_CANCELLED, now_ms);
         },
         answer);
   } else if (request.has_delete_run()) {
-    replica->decide([now_ms](pb::Register& value) { return set_deleted(value, now_ms); }, answer);
+    replica->decide([](pb::Register& value, int64_t now_ms) { return set_deleted(value, now_ms); },
+                    answer);
   } else if (request.has_dequeue_run()) {
     replica->decide(
-        [request, now_ms](pb::Register& value) {
+        [request](pb::Register& value, int64_t now_ms) {
           return dequeue_run(value, request.dequeue_run(), now_ms);
         },
         answer);

@@ -16,7 +16,7 @@ class RecordService {
                 const StoredState& stored_state);
 
   size_t get_record_count() const { return replicas_.size(); }
-  size_t get_active_record_count() const { return ticks_.get_run_ids().size(); }
+  size_t get_active_record_count() const;
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
@@ -31,6 +31,13 @@ class RecordService {
   RecordReplica* find_replica(const std::string& run_id);
   // Creates the replica from `decided` if this node has none and should have one.
   RecordReplica* open_replica(const std::string& run_id, const pb::Register& decided);
+  // Erases the replica if it has expired, and returns whether it had.
+  bool erase_if_expired(const std::string& run_id);
+  void maintain_record(const std::string& run_id);
+  // Whether the catalog names this disk as a holder of a register that it lacks.
+  bool lacks_register(const std::string& run_id);
+  // Asks one other holder for that register. Nobody else sends it to the first live holder.
+  void fetch_register(const std::string& run_id);
 
   bool read_record(const pb::Envelope& query, pb::Envelope& reply);
   void handle_sync(const pb::Envelope& message);
@@ -47,6 +54,9 @@ class RecordService {
   BlobTable& blobs_;
   BlobRestorer& copies_;
   TickSchedule ticks_{context_};
+  MaintenanceQueue maintenance_{context_, std::bind_front(&RecordService::maintain_record, this)};
+  std::set<std::string> fetching_run_ids_;
+  Instant active_runs_checked_at_ = kDistantPast;
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
 };
 

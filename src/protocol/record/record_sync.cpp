@@ -16,8 +16,24 @@ RecordSync::RecordSync(NodeContext& context, const BlobTable& blobs, RecordState
       may_have_lost_record_(!context.is_caught_up) {}
 
 bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
-  return has_quorum(context_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
-                    [&](const Peer& peer) { return peer.wall_time_ms >= wall_time_ms; });
+  const pb::RunSummary& summary = state_.get_summary();
+  const int count =
+      count_holders(summary, context_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
+                    [&](const Peer& peer) {
+                      return peer.call_number >= first_confirmed_call_number_ &&
+                             peer.wall_time_ms >= wall_time_ms;
+                    });
+  return 2 * count > summary.holders_size();
+}
+
+int64_t RecordSync::get_latest_wall_time_ms() const {
+  int64_t time_ms = context_.runtime.get_environment().get_wall_time_ms();
+  for (const auto& [disk_id, peer] : peers_by_disk_id_) {
+    if (peer.call_number >= first_confirmed_call_number_) {
+      time_ms = std::max(time_ms, peer.wall_time_ms);
+    }
+  }
+  return time_ms;
 }
 
 bool RecordSync::has_majority_of(const pb::RunSummary& summary) const {
@@ -25,23 +41,35 @@ bool RecordSync::has_majority_of(const pb::RunSummary& summary) const {
          summary.holders_size();
 }
 
-bool RecordSync::has_inputs_on_quorum() const {
-  return has_quorum(has_inputs(), [](const Peer& peer) { return peer.has_inputs; });
+std::vector<int> RecordSync::list_missing_inputs() const {
+  std::vector<int> indexes;
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    if (get_input_presence(context_.membership.get_self_reference(), index) ==
+        InputPresence::kMissing) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
-bool RecordSync::has_inputs_on_any_holder() const {
-  return has_inputs() ||
-         std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
-           const auto peer = peers_by_disk_id_.find(holder.disk_id());
-           return peer != peers_by_disk_id_.end() && peer->second.has_inputs &&
-                  !context_.membership.is_retired(holder);
-         });
-}
-
-bool RecordSync::has_inputs() const {
-  return std::ranges::all_of(state_.get_job().problem().model().inputs(), [&](const auto& input) {
-    return blobs_.is_pinned(state_.get_run_id(), input.blob().digest());
-  });
+InputPresence RecordSync::get_input_presence(const pb::NodeReference& holder,
+                                             int input_index) const {
+  if (is_same_disk(holder, context_.membership.get_self_reference())) {
+    const Digest& digest = state_.get_job().problem().model().inputs(input_index).blob().digest();
+    return blobs_.is_pinned(state_.get_run_id(), digest) ? InputPresence::kStored
+                                                         : InputPresence::kMissing;
+  }
+  const auto entry = peers_by_disk_id_.find(holder.disk_id());
+  if (entry == peers_by_disk_id_.end()) return InputPresence::kUnknown;
+  const Peer& peer = entry->second;
+  if (context_.runtime.has_elapsed(peer.called_at, kQuorumTimeout) ||
+      peer.version != state_.get_summary().version() ||
+      peer.boot_id != context_.membership.get_boot_id(holder.name())) {
+    return InputPresence::kUnknown;
+  }
+  return std::ranges::binary_search(peer.missing_input_indexes, input_index)
+             ? InputPresence::kMissing
+             : InputPresence::kStored;
 }
 
 void RecordSync::adopt_register(const pb::Register& decided) {
@@ -78,6 +106,7 @@ void RecordSync::confirm(ConfirmationHandler handler) {
 
 void RecordSync::handle_request(const pb::Envelope& message) {
   const pb::RecordSync& request = message.record_sync();
+  if (request.is_confirmation()) peer_confirmation_time_ = context_.runtime.get_time();
   merge(request);
   pb::Envelope reply;
   pb::RecordSync& sync = *reply.mutable_record_sync();
@@ -86,7 +115,7 @@ void RecordSync::handle_request(const pb::Envelope& message) {
                         /*include_slices=*/true);
   *sync.mutable_acceptor() = state_.get_acceptor();
   sync.set_is_caught_up(is_caught_up_);
-  sync.set_has_inputs(has_inputs());
+  for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
   sync.set_wall_time_ms(context_.runtime.get_environment().get_wall_time_ms());
   reply_when_durable(Caller(message), std::move(reply));
 }
@@ -98,10 +127,13 @@ void RecordSync::reply_when_durable(Caller caller, pb::Envelope reply) {
   advance_call_.request();
 }
 
-void RecordSync::advance(bool should_update_peers) {
-  check_catch_up();
+void RecordSync::advance(BackgroundSync background) {
   std::erase_if(confirmations_, std::bind_front(&RecordSync::advance_confirmation, this));
-  uint64_t required_call_number = is_caught_up_ ? 0 : first_catch_up_call_number_;
+  if (context_.catalog.is_deleted(state_.get_run_id())) return;
+  const bool should_catch_up =
+      !is_caught_up_ && (background != BackgroundSync::kNone || !confirmations_.empty() ||
+                         !context_.runtime.has_elapsed(peer_confirmation_time_, kRetryPeriod));
+  uint64_t required_call_number = should_catch_up ? first_catch_up_call_number_ : 0;
   for (const Confirmation& confirmation : confirmations_) {
     if (confirmation.saved_count) continue;
     required_call_number = std::max(required_call_number, confirmation.first_call_number);
@@ -115,10 +147,11 @@ void RecordSync::advance(bool should_update_peers) {
     }
     Peer& peer = peers_by_disk_id_[holder.disk_id()];
     const bool is_behind = peer.synced_change_count != state_.get_change_count() ||
-                           peer.boot_id != membership.get_boot_id(holder.name()) ||
-                           !peer.is_caught_up;
-    if (peer.call_number >= required_call_number &&
-        !(is_behind && (should_update_peers || !confirmations_.empty()))) {
+                           peer.boot_id != membership.get_boot_id(holder.name());
+    const bool needs_update = confirmations_.empty()
+                                  ? is_behind && background == BackgroundSync::kUpdatePeers
+                                  : is_behind || !peer.is_caught_up;
+    if (peer.call_number >= required_call_number && !needs_update) {
       continue;
     }
     is_idle_ = false;
@@ -126,6 +159,11 @@ void RecordSync::advance(bool should_update_peers) {
       call_peer(holder, peer);
     }
   }
+}
+
+bool RecordSync::is_calling() const {
+  return std::ranges::any_of(peers_by_disk_id_,
+                             [](const auto& entry) { return entry.second.is_calling; });
 }
 
 pb::RecordSync RecordSync::describe_state(uint64_t peer_version,
@@ -157,14 +195,19 @@ void RecordSync::call_peer(const pb::NodeReference& holder, Peer& peer) {
   // The first call only learns what the peer has.
   *message.mutable_record_sync() =
       describe_state(peer.version, peer.revisions, peer.call_number > 0);
+  message.mutable_record_sync()->set_is_confirmation(!confirmations_.empty());
   peer.is_calling = true;
-  const auto handler = [this, holder, &peer,
+  const auto handler = [this, holder, &peer, called_at = context_.runtime.get_time(),
                         call_number = ++call_count_](const pb::Envelope* reply) {
     peer.is_calling = false;
     if (reply && reply->has_record_sync() && is_same_disk(reply->sender(), holder)) {
+      peer.called_at = called_at;
       handle_reply(peer, call_number, *reply);
     } else {
       peer.failed_at = context_.runtime.get_time();
+    }
+    if (reply && !reply->rumors().runs().empty()) {
+      context_.catalog.merge(reply->rumors().runs(0), /*is_rumor=*/false);
     }
     advance_call_.request();
   };
@@ -186,7 +229,8 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
   peer.saved_count = std::ranges::find(peer.revisions, 0) - peer.revisions.begin();
   peer.is_caught_up = sync.is_caught_up();
   peer.wall_time_ms = sync.wall_time_ms();
-  peer.has_inputs = sync.has_inputs();
+  peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),
+                                    sync.missing_input_indexes().end());
 
   const bool is_equal =
       peer.version == state_.get_summary().version() &&
@@ -244,13 +288,16 @@ bool RecordSync::advance_confirmation(Confirmation& confirmation) {
                                          advance_call_.make_requester());
     }
   }
-  if (!result && !context_.runtime.has_elapsed(confirmation.requested_at, kQuorumTimeout)) {
+  // The other holders have dropped a deleted run's record, or soon will.
+  if (!result && !context_.runtime.has_elapsed(confirmation.requested_at, kQuorumTimeout) &&
+      !context_.catalog.is_deleted(state_.get_run_id())) {
     return false;
   }
   if (result) {
     confirmed_count_ = std::max(confirmed_count_, *result);
     context_.catalog.merge(state_.get_summary(), /*is_rumor=*/true);
   }
+  first_confirmed_call_number_ = confirmation.first_call_number;
   // Not deferred: the handler reads the register at the confirmed version.
   confirmation.handler(result);
   return true;

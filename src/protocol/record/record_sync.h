@@ -14,6 +14,11 @@
 
 namespace parareal {
 
+enum class InputPresence { kUnknown, kStored, kMissing };
+
+// What RecordSync does besides serving confirmations. Each value includes the previous one.
+enum class BackgroundSync { kNone, kCatchUp, kUpdatePeers };
+
 class RecordSync {
  public:
   // `saved_count` slices and the current register are on a majority, and no answer given before
@@ -29,18 +34,19 @@ class RecordSync {
   bool is_caught_up() const { return is_caught_up_; }
   // The largest saved count that was confirmed here.
   int get_confirmed_count() const { return confirmed_count_; }
-  // Whether a majority's clocks have passed `wall_time_ms`, as of their last replies.
+  // These two use only the replies to the confirmation whose handler is running.
+  // Whether a majority's clocks have passed `wall_time_ms`.
   bool have_clocks_passed(int64_t wall_time_ms) const;
+  // The latest of the holders' clocks.
+  int64_t get_latest_wall_time_ms() const;
 
   // Whether the holders that have caught up at this version are a majority of `summary`'s.
   bool has_majority_of(const pb::RunSummary& summary) const;
 
-  // Whether this node has stored the job's inputs.
-  bool has_inputs() const;
-  // Whether a quorum has stored them, as of their last replies.
-  bool has_inputs_on_quorum() const;
-  // The same for at least one holder that is not retired.
-  bool has_inputs_on_any_holder() const;
+  // The ascending indexes of the job's inputs that this node has not stored.
+  std::vector<int> list_missing_inputs() const;
+  // kUnknown unless the holder's current process has answered within kQuorumTimeout.
+  InputPresence get_input_presence(const pb::NodeReference& holder, int input_index) const;
 
   // Does nothing unless `decided` is newer. A replica that may have missed certificates
   // while it was no holder, or lost them with an old disk, catches up again.
@@ -51,8 +57,9 @@ class RecordSync {
   void handle_request(const pb::Envelope& message);
   // Sends `reply` once the replica's changes so far are fsynced.
   void reply_when_durable(Caller caller, pb::Envelope reply);
-  // With `should_update_peers`, also brings every live holder up to date.
-  void advance(bool should_update_peers);
+  void check_catch_up();
+  void advance(BackgroundSync background);
+  bool is_calling() const;
   // Whether the last `advance` left nothing to do.
   bool is_idle() const { return is_idle_; }
   bool has_no_confirmations() const { return confirmations_.empty(); }
@@ -69,7 +76,8 @@ class RecordSync {
     std::vector<uint32_t> revisions;
     bool is_caught_up = false;
     int64_t wall_time_ms = 0;
-    bool has_inputs = false;
+    std::vector<int> missing_input_indexes;
+    Instant called_at = kDistantPast;
     bool is_calling = false;
     Instant failed_at = kDistantPast;
   };
@@ -88,7 +96,6 @@ class RecordSync {
   void merge(const pb::RecordSync& sync);
   void call_peer(const pb::NodeReference& holder, Peer& peer);
   void handle_reply(Peer& peer, uint64_t call_number, const pb::Envelope& reply);
-  void check_catch_up();
   // Returns whether the confirmation has ended.
   bool advance_confirmation(Confirmation& confirmation);
   // Counts the holders of `summary` that have caught up at this version and satisfy `predicate`.
@@ -106,6 +113,9 @@ class RecordSync {
   bool may_have_lost_record_;
   // Replies to earlier calls do not count in the catch-up.
   uint64_t first_catch_up_call_number_ = 1;
+  Instant peer_confirmation_time_ = kDistantPast;
+  // The first call of the confirmation that ended last.
+  uint64_t first_confirmed_call_number_ = 0;
   bool is_idle_ = false;
   int confirmed_count_ = 0;
   uint64_t call_count_ = 0;

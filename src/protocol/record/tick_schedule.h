@@ -22,7 +22,7 @@ class TickSchedule {
   std::vector<std::string> get_run_ids() const { return {run_ids_.begin(), run_ids_.end()}; }
 
   // Whether the membership has changed or a deadline has passed since the last call.
-  // The caller must then resume every replica.
+  // The caller must then check every replica.
   bool take_invalidation();
 
  private:

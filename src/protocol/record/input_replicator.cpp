@@ -1,0 +1,150 @@
+#include "protocol/record/input_replicator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/core/failure.h"
+#include "protocol/placement/placement.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+namespace {
+
+constexpr Intervals kInputLossTimeout{30};
+
+bool is_own_disk_full(const Membership& membership) {
+  return membership.get_self().process().is_disk_full();
+}
+
+}  // namespace
+
+InputReplicator::InputReplicator(NodeContext& context, BlobRestorer& copies,
+                                 const RecordState& state, const RecordSync& sync,
+                                 BlobRestorer::Handler result_listener)
+    : context_(context),
+      copies_(copies),
+      state_(state),
+      sync_(sync),
+      result_listener_(std::move(result_listener)) {}
+
+void InputReplicator::request_missing_inputs() {
+  const Membership& membership = context_.membership;
+  requested_digests_.clear();
+  if (!needs_inputs()) return refusals_.clear();
+  if (!std::ranges::all_of(state_.get_summary().holders(), [&](const auto& holder) {
+        return membership.is_alive(holder) || membership.is_retired(holder);
+      })) {
+    refusals_.clear();
+  }
+  for (const int input_index : sync_.list_missing_inputs()) {
+    const Digest& digest = get_input(input_index).blob().digest();
+    requested_digests_.insert(digest);
+    copies_.make_copy(state_.get_run_id(), make_request(digest), /*must_persist=*/true,
+                      guard_.wrap(std::bind_front(&InputReplicator::handle_result, this, digest)));
+  }
+}
+
+bool InputReplicator::needs_inputs() const {
+  return !is_own_disk_full(context_.membership) && !sync_.list_missing_inputs().empty();
+}
+
+bool InputReplicator::has_overdue_input() const {
+  return !refusals_.empty() &&
+         std::ranges::any_of(sync_.list_missing_inputs(),
+                             std::bind_front(&InputReplicator::is_overdue, this));
+}
+
+std::optional<pb::Failure> InputReplicator::find_loss() const {
+  for (const int input_index : sync_.list_missing_inputs()) {
+    const auto lacks_input = [&](const pb::NodeReference& holder) {
+      return context_.membership.is_retired(holder) ||
+             sync_.get_input_presence(holder, input_index) == InputPresence::kMissing;
+    };
+    if (is_overdue(input_index) &&
+        std::ranges::all_of(state_.get_summary().holders(), lacks_input)) {
+      return make_failure("input_lost",
+                          fmt::format("every copy of model.inputs.{} is lost; submit again",
+                                      get_input(input_index).name()));
+    }
+  }
+  return std::nullopt;
+}
+
+bool InputReplicator::allows_holder_change(const pb::RunSummary& next) const {
+  const auto& holders = state_.get_summary().holders();
+  for (const pb::NodeReference& holder : holders) {
+    if (is_holder(next, holder) || context_.membership.is_retired(holder)) continue;
+    for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+      if (!can_release_input(index, holder, next.holders_size() == holders.size())) return false;
+    }
+  }
+  return true;
+}
+
+const pb::ModelInput& InputReplicator::get_input(int input_index) const {
+  return state_.get_job().problem().model().inputs(input_index);
+}
+
+pb::CopyRequest InputReplicator::make_request(const Digest& digest) const {
+  pb::CopyRequest request;
+  request.set_digest(digest);
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    request.add_source_names(holder.name());
+  }
+  // Holders that start together ask different sources.
+  auto& names = *request.mutable_source_names();
+  std::rotate(names.begin(),
+              names.begin() + compute_hash(context_.runtime.get_name()) % names.size(),
+              names.end());
+  if (!refusals_.contains(digest)) return request;
+  // A former holder may have the last copy. Each attempt asks a bounded part of the roster.
+  const Members roster = context_.membership.get_roster();
+  const size_t first_index = context_.runtime.pick_index(roster.size());
+  for (size_t offset = 0; offset < std::min(roster.size(), kMaxFullMeshSize); ++offset) {
+    const pb::Member& member = *roster[(first_index + offset) % roster.size()];
+    if (!is_holder(state_.get_summary(), make_reference(member))) {
+      request.add_source_names(member.name());
+    }
+  }
+  return request;
+}
+
+void InputReplicator::handle_result(const Digest& digest, bool is_present) {
+  requested_digests_.erase(digest);
+  if (is_present) {
+    refusals_.erase(digest);
+  } else {
+    const Instant now = context_.runtime.get_time();
+    refusals_.try_emplace(digest, Refusals{now, now}).first->second.last_time = now;
+  }
+  result_listener_(is_present);
+}
+
+bool InputReplicator::is_overdue(int input_index) const {
+  const auto refusals = refusals_.find(get_input(input_index).blob().digest());
+  return refusals != refusals_.end() && refusals->second.last_time - refusals->second.first_time >=
+                                            context_.runtime.get_duration(kInputLossTimeout);
+}
+
+bool InputReplicator::can_release_input(int input_index, const pb::NodeReference& leaving_holder,
+                                        bool is_replaced) const {
+  const Membership& membership = context_.membership;
+  const InputPresence leaving_presence = sync_.get_input_presence(leaving_holder, input_index);
+  if (leaving_presence == InputPresence::kMissing) return true;
+  int remaining_count = 0;
+  bool is_copy_pending = false;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    if (is_same_disk(holder, leaving_holder) || membership.is_retired(holder)) continue;
+    if (sync_.get_input_presence(holder, input_index) == InputPresence::kStored) {
+      ++remaining_count;
+    } else {
+      is_copy_pending |= membership.is_alive(holder) && membership.is_eligible(holder.name());
+    }
+  }
+  // A full or dead holder makes no copy, so waiting for it would only block the new holder's.
+  const int copy_count = remaining_count + (leaving_presence == InputPresence::kStored);
+  return std::cmp_greater_equal(remaining_count + is_replaced, kRequiredCopyCount) &&
+         (2 * copy_count > state_.get_summary().holders_size() || !is_copy_pending);
+}
+
+}  // namespace parareal

@@ -1,0 +1,57 @@
+// Keeps a run's inputs on this holder, and judges their copies on the other holders.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "protocol/record/record_sync.h"
+#include "protocol/slices/blob_restorer.h"
+
+namespace parareal {
+
+class InputReplicator {
+ public:
+  // `result_listener` is called after an input was stored or refused.
+  InputReplicator(NodeContext& context, BlobRestorer& copies, const RecordState& state,
+                  const RecordSync& sync, BlobRestorer::Handler result_listener);
+
+  // Level-triggered: call it once per kRetryPeriod, at least while is_copying.
+  void request_missing_inputs();
+  bool is_copying() const { return !requested_digests_.empty(); }
+  // Whether this node lacks an input for which it may have disk space.
+  bool needs_inputs() const;
+
+  // Whether the sources have refused an input for so long that it may be lost.
+  bool has_overdue_input() const;
+  // The failure "input_lost", if each surviving holder has just answered that it lacks such an
+  // input.
+  std::optional<pb::Failure> find_loss() const;
+  // Whether the inputs stay safe if `next`, which omits at most one holder, replaces the summary.
+  bool allows_holder_change(const pb::RunSummary& next) const;
+
+ private:
+  // A series of refusals during which every surviving holder was alive.
+  struct Refusals {
+    Instant first_time;
+    Instant last_time;
+  };
+
+  const pb::ModelInput& get_input(int input_index) const;
+  pb::CopyRequest make_request(const Digest& digest) const;
+  void handle_result(const Digest& digest, bool is_present);
+  bool is_overdue(int input_index) const;
+  bool can_release_input(int input_index, const pb::NodeReference& leaving_holder,
+                         bool is_replaced) const;
+
+  NodeContext& context_;
+  BlobRestorer& copies_;
+  const RecordState& state_;
+  const RecordSync& sync_;
+  BlobRestorer::Handler result_listener_;
+  std::set<Digest> requested_digests_;
+  std::map<Digest, Refusals> refusals_;
+  CallbackGuard guard_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,62 @@
+// Limits how many records of ended runs do background work at once: fetching the register, catching
+// up, changing holders, repairing and expiring. A node's outstanding calls therefore do not grow
+// with its history.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "protocol/context/node_context.h"
+
+namespace parareal {
+
+class MaintenanceQueue {
+ public:
+  // Starts the work of an admitted record, which ends with `release`.
+  using Handler = std::function<void(const std::string& run_id)>;
+
+  MaintenanceQueue(NodeContext& context, Handler handler);
+
+  // Queues the record, unless it is admitted.
+  void enqueue(const std::string& run_id);
+  // As enqueue, but does not advance a pending retry.
+  void request_admission(const std::string& run_id);
+  bool is_admitted(const std::string& run_id) const { return admitted_ids_.contains(run_id); }
+  // Does nothing unless the record is admitted. Only a few records are retried per tick.
+  void release(const std::string& run_id, bool should_retry);
+  // A record that calls its peers for a request counts against the limit without being admitted.
+  void set_calling(const std::string& run_id, bool is_calling);
+  // If no admitted record makes progress, all are released after a timeout.
+  void record_progress(const std::string& run_id);
+
+  // The records that await admission or a retry.
+  size_t count_queued_records() const { return waiting_.ids.size() + retrying_.ids.size(); }
+  bool is_queued(const std::string& run_id) const {
+    return waiting_.ids.contains(run_id) || retrying_.ids.contains(run_id);
+  }
+  void handle_tick();
+
+ private:
+  // Round robin, so that a record that is inserted again does not overtake the others.
+  struct RoundRobinSet {
+    std::string take_next();
+
+    std::set<std::string> ids;
+    std::string last_id;
+  };
+
+  void admit_records();
+
+  NodeContext& context_;
+  Handler handler_;
+  RoundRobinSet waiting_;
+  RoundRobinSet retrying_;
+  std::set<std::string> admitted_ids_;
+  std::set<std::string> calling_ids_;
+  int remaining_admission_count_ = 0;  // Until the next tick.
+  Instant progress_time_ = kDistantPast;
+  DeferredCall admission_call_;
+};
+
+}  // namespace parareal

@@ -1,0 +1,272 @@
+// The background work of run records. A read would do some of it, so the tests inspect the disks.
+#include <gtest/gtest.h>
+
+#include "protocol/record/record_state.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr TestProblemOptions kOneSlice{.step_count = 10, .slice_count = 1};
+constexpr int64_t kEightDaysMs = int64_t{8} * 86'400'000;
+
+// With nine runs on three nodes, each node is the first holder of some.
+std::vector<std::string> submit_runs(Scenario& scenario, int run_count = 9,
+                                     double retention_days = 0) {
+  pb::Job job = scenario.get_job();
+  job.set_retention_days(retention_days);
+  std::vector<std::string> run_ids(run_count);
+  for (int index = 0; index < run_count; ++index) {
+    const pb::ClientRequest request = make_submit_request(fmt::format("run-{}", index), job);
+    run_ids[index] = scenario.get_cluster().execute_request(request).run().run_id();
+  }
+  return run_ids;
+}
+
+// Empty if the disk has no record of the run.
+pb::RunSummary read_summary(SimulatedNode& node, const std::string& run_id) {
+  const auto records = load_messages<pb::StoredRecord>(node.get_disk().get_stored_state(),
+                                                       kRecordKeyPrefix + run_id);
+  return records.empty() ? pb::RunSummary() : records.front().decided().summary();
+}
+
+void expect_complete_records(Scenario& scenario, const std::vector<std::string>& run_ids) {
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    for (const std::string& run_id : run_ids) {
+      EXPECT_EQ(read_summary(node, run_id).state(), pb::RUN_STATE_COMPLETE)
+          << node.get_name() << " " << run_id;
+    }
+  }
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+void restart_with_image(SimulatedNode& node, DiskImage image) {
+  node.crash(CrashKind::kProcess);
+  node.get_disk().restore_image(std::move(image));
+  node.start();
+}
+
+const Digest& get_input_digest(const Scenario& scenario) {
+  return scenario.get_job().problem().model().inputs(0).blob().digest();
+}
+
+// As with a full disk, n2 stores metadata but no blobs.
+void submit_without_blobs_for_last_node(Scenario& scenario) {
+  scenario.get_cluster().get_network().set_filter([](const NetworkMessage& message) {
+    return message.source_index != 2 || !parse_envelope(message).has_blob_request();
+  });
+  scenario.get_cluster().execute_request(scenario.get_node(0),
+                                         make_submit_request("scenario", scenario.get_job()));
+}
+
+TEST(RecordMaintenanceTest, HolderThatWasDownAtTheCreationFetchesTheRecords) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  scenario.get_node(2).crash(CrashKind::kProcess);
+  const std::vector<std::string> run_ids = submit_runs(scenario);
+  scenario.get_loop().run_for(1min);
+  scenario.get_node(2).start();
+  scenario.get_loop().run_for(15s);
+  expect_complete_records(scenario, run_ids);
+}
+
+TEST(RecordMaintenanceTest, HolderThatWasCutOffFetchesTheRecordsAndTheirOutcomes) {
+  for (const bool misses_creation : {false, true}) {
+    Scenario scenario({.node_count = 3, .problem = kOneSlice});
+    if (misses_creation) isolate_node(scenario.get_cluster(), 2);
+    const std::vector<std::string> run_ids = submit_runs(scenario);
+    isolate_node(scenario.get_cluster(), 2);
+    scenario.get_loop().run_for(1min);
+    scenario.get_cluster().get_network().unblock_all();
+    scenario.get_loop().run_for(15s);
+    expect_complete_records(scenario, run_ids);
+  }
+}
+
+TEST(RecordMaintenanceTest, FirstHolderRestoresCopiesAfterItsRestart) {
+  Scenario scenario({.node_count = 3});
+  scenario.submit_job();
+  const pb::RunStatus run = scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  SimulatedNode& holder = scenario.get_cluster().get_node(run.record_holder_names(0));
+  // The catch-up ends after the last change of the membership.
+  scenario.get_cluster().get_network().set_filter(
+      [](const NetworkMessage& message) { return !parse_envelope(message).has_record_sync(); });
+  restart_with_image(holder, {holder.get_disk().get_image().metadata, {}});
+  scenario.get_loop().run_for(2s);
+  scenario.get_cluster().get_network().set_filter({});
+  scenario.get_loop().run_for(30s);
+  for (const pb::SavedSlice& slice : run.slices()) {
+    const auto has_output = [&](SimulatedNode& node) {
+      return node.get_disk().has_durable_blob(slice.certificate().output().digest());
+    };
+    EXPECT_GE(std::ranges::count_if(scenario.get_cluster().get_nodes(), has_output), 2);
+  }
+}
+
+TEST(RecordMaintenanceTest, HolderWithoutTheInputDoesNotBlockTheRefillOfAReplacedDisk) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice, .has_input = true});
+  submit_without_blobs_for_last_node(scenario);
+  scenario.wait_until_complete();
+  restart_with_image(scenario.get_node(1), {});
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(read_summary(scenario.get_node(1), scenario.get_run_id()).state(),
+            pb::RUN_STATE_COMPLETE);
+  EXPECT_TRUE(scenario.get_node(1).get_disk().has_durable_blob(get_input_digest(scenario)));
+}
+
+TEST(RecordMaintenanceTest, InputIsLostOnlyOnceEveryHolderHasDeniedIt) {
+  for (const bool has_intact_copy : {true, false}) {
+    Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 1h});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    cluster.get_checker().allow_record_loss();
+    submit_without_blobs_for_last_node(scenario);
+    scenario.get_loop().run_for(40s);
+    scenario.get_node(1).crash(CrashKind::kProcess);
+    scenario.get_node(0).get_disk().corrupt_blob(get_input_digest(scenario));
+    scenario.get_node(0).scrub_blobs();
+    cluster.get_network().set_filter({});
+    scenario.get_loop().run_for(1min);
+    EXPECT_EQ(scenario.get_status().failure().code(), "");
+
+    if (!has_intact_copy) scenario.get_node(1).get_disk().remove_blob(get_input_digest(scenario));
+    scenario.get_node(1).start();
+    scenario.get_loop().run_for(1min);
+    EXPECT_EQ(scenario.get_status().failure().code(), has_intact_copy ? "" : "input_lost");
+  }
+}
+
+TEST(RecordMaintenanceTest, RefusalsDoNotLoseAnInputThatAHolderHas) {
+  Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 1h});
+  submit_without_blobs_for_last_node(scenario);
+  scenario.get_cluster().get_network().set_filter([&](const NetworkMessage& message) {
+    pb::Envelope envelope = parse_envelope(message);
+    if (message.source_index != 2 || !envelope.has_blob_request()) return true;
+    envelope.mutable_blob_missing()->set_digest(get_input_digest(scenario));
+    envelope.mutable_blob_missing()->set_source_name(
+        scenario.get_node(message.destination_index).get_name());
+    scenario.get_loop().schedule(1ms, [&scenario, refusal = envelope.SerializeAsString()] {
+      scenario.get_node(2).receive_message(refusal);
+    });
+    return false;
+  });
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(scenario.get_status().failure().code(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecordMaintenanceTest, InputIsFetchedFromAFormerHolder) {
+  Scenario scenario({.node_count = 4, .has_input = true, .solve_duration = 1h});
+  scenario.submit_job();
+  scenario.get_loop().run_for(5s);
+  scenario.get_cluster().execute_request(make_mode_request("n3", pb::NODE_MODE_DRAINING));
+  scenario.get_loop().run_for(10s);
+  ASSERT_EQ(scenario.get_status().record_holder_names_size(), 3);
+  for (const int index : {0, 1, 2}) {
+    scenario.get_node(index).get_disk().corrupt_blob(get_input_digest(scenario));
+    scenario.get_node(index).scrub_blobs();
+  }
+  scenario.get_loop().run_for(1min);
+  EXPECT_TRUE(scenario.get_node(0).get_disk().has_durable_blob(get_input_digest(scenario)));
+  EXPECT_EQ(scenario.get_status().failure().code(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecordMaintenanceTest, WorkerFailureThatWasReportedInAMinorityExpires) {
+  Scenario scenario({.solve_duration = 1h});
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  pb::Envelope report;
+  network.set_observer([&](const NetworkMessage& message) { report = parse_envelope(message); });
+  scenario.submit_job();
+  scenario.get_loop().run_for(5s);
+  isolate_node(scenario.get_cluster(), 4);
+  report.set_is_reply(false);
+  report.set_run_id(scenario.get_run_id());
+  report.mutable_record_report()->mutable_failure()->set_code("worker_failure");
+  scenario.get_node(4).receive_message(report.SerializeAsString());
+  scenario.get_loop().run_for(8s);
+  network.unblock_all();
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(scenario.get_status().failure().code(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecordMaintenanceTest, SlowClockAtTheEndOfARunDoesNotShortenItsRetention) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  // The submission time is one node's clock too.
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) {
+    node.get_faults().wall_clock_offset_ms = -kEightDaysMs;
+  }
+  const std::vector<std::string> run_ids = submit_runs(scenario, 9, /*retention_days=*/7);
+  for (const int index : {1, 2}) scenario.get_node(index).get_faults() = {};
+  scenario.get_loop().run_for(1min);
+  scenario.get_node(0).get_faults() = {};
+  scenario.get_loop().run_for(1min);
+  expect_complete_records(scenario, run_ids);
+}
+
+TEST(RecordMaintenanceTest, EarlierReplyOfAFastClockExpiresNoRun) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  const std::vector<std::string> run_ids = submit_runs(scenario, 9, /*retention_days=*/7);
+  scenario.get_loop().run_for(1min);
+  scenario.get_node(1).get_faults().wall_clock_offset_ms = kEightDaysMs;
+  query_every_node(scenario.get_cluster());
+  scenario.get_node(1).get_faults() = {};
+  scenario.get_node(1).crash(CrashKind::kProcess);
+  scenario.get_node(0).get_faults().wall_clock_offset_ms = kEightDaysMs;
+  scenario.get_loop().run_for(1min);
+  expect_complete_records(scenario, run_ids);
+}
+
+TEST(RecordMaintenanceTest, LateMessageDoesNotRecreateADeletedRecord) {
+  Scenario scenario;
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  scenario.submit_job();
+  std::vector<NetworkMessage> calls;
+  network.set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (!envelope.is_reply() && envelope.record_sync().decided().summary().is_deleted()) {
+      calls.push_back(message);
+    }
+  });
+  scenario.get_cluster().execute_request(make_delete_request(scenario.get_run_id()));
+  scenario.get_loop().run_for(10s);
+  ASSERT_FALSE(calls.empty());
+  network.deliver_message(std::exchange(calls, {}).front());
+  scenario.get_loop().run_for(10s);
+  EXPECT_LE(calls.size(), 1);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
+}
+
+TEST(RecordMaintenanceTest, CallsAfterARestartDoNotGrowWithTheHistory) {
+  constexpr int kRunCount = 200;
+  Scenario scenario({.problem = kOneSlice, .solve_duration = 1ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const std::vector<std::string> run_ids = submit_runs(scenario, kRunCount);
+  scenario.get_loop().run_for(30s);
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kProcess);
+  int outstanding_count = 0;
+  int max_outstanding_count = 0;
+  cluster.get_network().set_conditions({.latency = 100ms});
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_record_sync()) outstanding_count += envelope.is_reply() ? -1 : 1;
+    max_outstanding_count = std::max(max_outstanding_count, outstanding_count);
+  });
+  for (SimulatedNode& node : cluster.get_nodes()) node.start();
+  scenario.get_loop().run_for(3s);
+
+  // A requested run does not wait for the others.
+  EXPECT_GT(scenario.sum_statistic(&NodeStatistics::active_record_count), kRunCount);
+  const pb::ClientRequest request = make_get_request(std::ranges::max(run_ids));
+  EXPECT_EQ(cluster.execute_request(scenario.get_node(0), request).run().state(),
+            pb::RUN_STATE_COMPLETE);
+  scenario.get_loop().run_for(1min);
+  EXPECT_LT(max_outstanding_count, 2 * kRunCount);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+}  // namespace
+}  // namespace parareal::simulator
