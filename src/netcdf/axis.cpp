@@ -27,10 +27,9 @@ std::optional<AxisKind> identify_axis_by_name(const std::string& name) {
   return std::nullopt;
 }
 
-// Widens a float to the decimal number that its author wrote: 0.1f to 0.1.
 double widen_decimal(double value) {
   if (round_coordinate(value) == value) return value;
-  return std::stod(fmt::to_string(static_cast<float>(value)));
+  return widen_float(static_cast<float>(value));
 }
 
 Result<UnitConversion> parse_depth_units(const Variable& variable) {
@@ -38,8 +37,10 @@ Result<UnitConversion> parse_depth_units(const Variable& variable) {
                                   variable.get_normalized_attribute("long_name");
   Result<UnitConversion> conversion =
       parse_units(Quantity::kLength, variable.get_text_attribute("units"));
-  if (conversion || (!contains_any(description, {"sigma", "scoordinate"}) &&
-                     variable.get_text_attribute("formula_terms").empty())) {
+  // A long name may also describe the levels from which the file was interpolated.
+  if (variable.get_text_attribute("formula_terms").empty() &&
+      !contains_any(conversion ? variable.get_normalized_attribute("standard_name") : description,
+                    {"sigma", "scoordinate"})) {
     return conversion;
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -49,16 +50,36 @@ Result<UnitConversion> parse_depth_units(const Variable& variable) {
                     variable.get_text_attribute("units"));
 }
 
-// Adds the bounds of a depth axis, from CF's `bounds` [n][2] or Ferret's `edges` [n + 1].
-Result<Axis> add_depth_bounds(const Variable& variable, Axis axis) {
+// Selecting levels leaves all edges in the file, because they have their own dimension.
+Result<std::vector<std::pair<double, double>>> find_enclosing_edges(
+    std::span<const double> depths_m, std::vector<double> edges_m) {
+  std::erase_if(edges_m, [](double edge_m) { return std::isnan(edge_m); });
+  std::ranges::sort(edges_m);
+  std::vector<std::pair<double, double>> bounds;
+  for (const double depth_m : depths_m) {
+    const size_t index = edges_m.size() == depths_m.size() + 1
+                             ? bounds.size() + 1
+                             : std::ranges::upper_bound(edges_m, depth_m) - edges_m.begin();
+    if (index == 0 || index == edges_m.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "no two edges enclose the level at {:g} m",
+                        depth_m);
+    }
+    bounds.emplace_back(edges_m[index - 1], edges_m[index]);
+  }
+  return bounds;
+}
+
+// Reads the bounds of a depth axis, from CF's `bounds` [n][2] or Ferret's `edges` [n + 1].
+Result<std::vector<std::pair<double, double>>> read_depth_bounds(const Variable& variable,
+                                                                 const Axis& axis) {
+  std::vector<std::pair<double, double>> pairs;
   std::optional<Variable> bounds = variable.find_bounds_variable("bounds");
-  const size_t stride = bounds ? 2 : 1;
-  if (!bounds) bounds = variable.find_related_variable(variable.get_text_attribute("edges"));
-  if (!bounds) return axis;
+  const bool has_pairs = bounds.has_value();
+  if (!bounds) bounds = variable.find_bounds_variable("edges");
+  if (!bounds) return pairs;
   Result<std::vector<double>> values =
-      stride == 2 ? variable.read_bounds(*bounds) : bounds->read_all_values();
+      has_pairs ? variable.read_bounds(*bounds) : bounds->read_all_values();
   RETURN_IF_ERROR(values);
-  if (stride == 1 && values->size() != axis.coordinates.size() + 1) return axis;
   const Result<UnitConversion> conversion = parse_depth_units(variable);
   RETURN_IF_ERROR(conversion);
   for (double& value : *values) {
@@ -66,10 +87,22 @@ Result<Axis> add_depth_bounds(const Variable& variable, Axis axis) {
     value = round_coordinate(conversion->convert(value));
   }
   // The top of the first level may lie above the surface, so the sign is that of all values.
-  const double sign = std::reduce(values->begin(), values->end()) < 0 ? -1 : 1;
+  if (std::reduce(values->begin(), values->end()) < 0) {
+    std::ranges::transform(*values, values->begin(), std::negate());
+  }
+  if (!has_pairs) return find_enclosing_edges(axis.coordinates, *std::move(values));
   for (const size_t index : axis.file_indexes) {
-    axis.bounds.push_back(
-        std::minmax({sign * (*values)[stride * index], sign * (*values)[stride * index + 1]}));
+    pairs.push_back(std::minmax({(*values)[2 * index], (*values)[2 * index + 1]}));
+  }
+  return pairs;
+}
+
+// Only the input that defines the layers needs valid bounds.
+Axis add_depth_bounds(const Variable& variable, Axis axis) {
+  if (auto bounds = read_depth_bounds(variable, axis)) {
+    axis.bounds = *std::move(bounds);
+  } else {
+    axis.bounds_error = bounds.error().message;
   }
   return axis;
 }
@@ -91,7 +124,13 @@ Result<void> convert_to_depth(const Variable& variable, std::vector<double>& coo
 Result<void> check_degrees(AxisKind kind, const Variable& variable,
                            const std::vector<double>& coordinates) {
   const std::string units = variable.get_normalized_attribute("units");
-  const bool is_rotated = variable.get_normalized_attribute("standard_name").starts_with("grid");
+  const std::string standard_name = variable.get_normalized_attribute("standard_name");
+  const std::string long_name = variable.get_normalized_attribute("long_name");
+  const bool is_rotated =
+      standard_name.empty()
+          ? long_name.starts_with("rotated") || contains_any(long_name, {"inrotated"}) ||
+                (is_one_of(variable.get_name(), {"rlon", "rlat"}) && !is_geographic(variable))
+          : standard_name.starts_with("grid") || standard_name.starts_with("projection");
   const bool has_degrees =
       units.empty() ? is_geographic(variable) : is_angle(units, {"", "e", "east", "n", "north"});
   if (is_rotated || !has_degrees) {
@@ -130,7 +169,11 @@ Axis remove_repeated_longitudes(const Axis& axis) {
   const double minimum_gap = 0.01 * sorted_gaps[(gaps.size() - 1) / 2];
   Axis result;
   for (size_t index = 0; index < gaps.size(); ++index) {
-    if (gaps[index] <= minimum_gap) continue;
+    if (gaps[index] <= minimum_gap) {
+      result.repeated_indexes.emplace_back(axis.file_indexes[(index + 1) % gaps.size()],
+                                           axis.file_indexes[index]);
+      continue;
+    }
     result.coordinates.push_back(axis.coordinates[index]);
     result.file_indexes.push_back(axis.file_indexes[index]);
   }
@@ -211,8 +254,34 @@ Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variabl
   }
   if (kind == kDepth) return add_depth_bounds(coordinate_variable, std::move(axis));
   if (kind == kLatitude) return axis;
-  std::ranges::transform(*coordinates, coordinates->begin(), wrap_longitude);
-  return unwrap_longitude_axis(remove_repeated_longitudes(make_sorted_axis(*coordinates)));
+  // Sorting twice orders repeated longitudes by their values, whatever their order in the file.
+  std::ranges::transform(axis.coordinates, axis.coordinates.begin(), wrap_longitude);
+  Axis wrapped_axis = make_sorted_axis(axis.coordinates);
+  for (size_t& index : wrapped_axis.file_indexes) index = axis.file_indexes[index];
+  return unwrap_longitude_axis(remove_repeated_longitudes(wrapped_axis));
+}
+
+std::vector<size_t> find_axis_gaps(std::span<const double> coordinates) {
+  // Of a spacing to those around it: on an axis that is even there, and on any axis.
+  constexpr double kMaxEvenRatio = 2.5;
+  constexpr double kMaxRatio = 4.5;
+  const auto get_spacing = [&](ptrdiff_t index) -> double {
+    return index >= 0 && index + 1 < std::ssize(coordinates)
+               ? coordinates[index + 1] - coordinates[index]
+               : NAN;
+  };
+  std::vector<size_t> gap_indexes;
+  for (ptrdiff_t index = 0; index + 1 < std::ssize(coordinates); ++index) {
+    const double before = get_spacing(index - 1), after = get_spacing(index + 1);
+    // A single point may lie between two gaps. A change of resolution has one coarse side.
+    const double expected = std::fmax(std::fmin(before, get_spacing(index - 2)),
+                                      std::fmin(after, get_spacing(index + 2)));
+    const bool is_even = std::abs(before / expected - 1) + std::abs(after / expected - 1) < 0.1;
+    if (get_spacing(index) > (is_even ? kMaxEvenRatio : kMaxRatio) * expected) {
+      gap_indexes.push_back(index);
+    }
+  }
+  return gap_indexes;
 }
 
 Axis make_sorted_axis(std::span<const double> coordinates) {

@@ -24,6 +24,9 @@ struct Axis {
   bool is_periodic = false;
   // The top and bottom of each level, if the file gives them. NaN marks a missing one.
   std::vector<std::pair<double, double>> bounds;
+  std::string bounds_error = {};  // Why the bounds that the file declares are unusable.
+  // The file indexes of a longitude that occurs twice: the one in `file_indexes`, and the other.
+  std::vector<std::pair<size_t, size_t>> repeated_indexes = {};
 };
 
 // Classifies a dimension by its coordinate variable, if it has one, or else by its name.
@@ -37,6 +40,10 @@ bool is_geographic(const Variable& variable);
 // Reads a depth, latitude or longitude axis. A longitude axis starts in [-180, 180) and continues
 // past 180 if it crosses the date line.
 Result<Axis> read_spatial_axis(AxisKind kind, const Variable& coordinate_variable);
+
+// Returns each index i for which a band of points is absent between the ascending `coordinates` i
+// and i + 1.
+std::vector<size_t> find_axis_gaps(std::span<const double> coordinates);
 
 // Sorts `coordinates`, whose positions are their file indexes.
 Axis make_sorted_axis(std::span<const double> coordinates);

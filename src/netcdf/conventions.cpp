@@ -243,12 +243,12 @@ Result<double> find_flux_sign(const Variable& variable, const InputOptions& opti
 std::optional<double> find_depth_sign(const Variable& variable, const InputOptions& options) {
   if (const std::optional<double> sign = find_positive_direction(variable, options)) return sign;
   const std::string standard_name = variable.get_normalized_attribute("standard_name");
-  if (standard_name.starts_with("seafloordepth")) return 1;
-  if (contains_any(standard_name, {"altitude", "height"}) ||
-      contains_any(variable.get_normalized_attribute("long_name"),
-                   {"relief", "elevation", "altitude"})) {
-    return -1;
+  const std::string long_name = variable.get_normalized_attribute("long_name");
+  const bool is_named_elevation = contains_any(long_name, {"relief", "elevation", "altitude"});
+  if (standard_name.starts_with("seafloordepth")) {
+    return is_named_elevation ? std::nullopt : std::optional(1.0);
   }
+  if (contains_any(standard_name, {"altitude", "height"}) || is_named_elevation) return -1;
   return std::nullopt;
 }
 

@@ -272,6 +272,31 @@ double Variable::get_packing_error() const {
                              : 0;
 }
 
+std::vector<double> Variable::list_converted_fill_values() const {
+  const auto lock = lock_library();
+  const std::vector<double> fill_values = get_numeric_attribute("_FillValue");
+  size_t size_bytes = 0;
+  nc_inq_type(file_id_, type_, nullptr, &size_bytes);
+  if (fill_values.empty() || type_ == NC_FLOAT || size_bytes > 4 ||
+      get_attribute_type("_FillValue") == type_) {
+    return {};
+  }
+  const double modulus = std::ldexp(1, 8 * static_cast<int>(size_bytes));
+  const bool is_unsigned =
+      unsigned_modulus_ > 0 || type_ == NC_UBYTE || type_ == NC_USHORT || type_ == NC_UINT;
+  const double minimum = is_unsigned ? 0 : -modulus / 2;
+  const double fill_value = convert_to_stored_value(fill_values.front());
+  const double rounded_value = std::round(fill_value);
+  const double wrapped_value =
+      rounded_value - modulus * std::floor((rounded_value - minimum) / modulus);
+  if (wrapped_value == fill_value) return {};
+  std::vector<double> values = {wrapped_value};
+  // A conversion that overflows 32 bits gives the smallest integer, whose lower bits are 0.
+  if (!(std::abs(fill_value) < 0x1p31)) values.insert(values.end(), {0, minimum});
+  unpack_values(values);
+  return values;
+}
+
 void Variable::mask_missing_values(std::span<double> values) const {
   std::vector<double> missing_values = get_stored_values("_FillValue");
   if (const auto fill_value = get_default_fill_value(type_);
@@ -279,6 +304,13 @@ void Variable::mask_missing_values(std::span<double> values) const {
     missing_values.push_back(*fill_value);
   }
   std::ranges::copy(get_stored_values("missing_value"), std::back_inserter(missing_values));
+  // A double variable may have a float attribute, or values that were converted from float.
+  for (size_t index = missing_values.size(); type_ == NC_DOUBLE && index-- > 0;) {
+    const auto rounded_value = static_cast<float>(missing_values[index]);
+    if (!std::isnormal(rounded_value)) continue;
+    missing_values.push_back(rounded_value == missing_values[index] ? widen_float(rounded_value)
+                                                                    : rounded_value);
+  }
   for (double& value : values) {
     value = convert_to_stored_value(value);
     const bool is_valid =
@@ -338,6 +370,8 @@ Result<std::vector<double>> Variable::read_all_values() const {
   for (const Dimension& dimension : dimensions_) count.push_back(dimension.length);
   return read_values(std::vector<size_t>(count.size()), count);
 }
+
+double widen_float(float value) { return std::stod(fmt::to_string(value)); }
 
 size_t count_values(std::span<const size_t> shape) {
   return std::reduce(shape.begin(), shape.end(), size_t{1}, std::multiplies());

@@ -21,6 +21,9 @@ struct Dimension {
   bool operator==(const Dimension&) const = default;
 };
 
+// Returns the decimal number that the author of a float wrote: 0.1 for 0.1f.
+double widen_float(float value);
+
 size_t count_values(std::span<const size_t> shape);
 
 // The default limit bounds the memory of one read to 1 GiB.
@@ -56,6 +59,9 @@ class Variable {
   // Both are in unpacked values. The range is infinite where the variable declares none.
   std::array<double, 2> get_valid_range() const;
   double get_packing_error() const;
+  // If the variable's integer type cannot hold its _FillValue, returns the unpacked values that a
+  // conversion to that type leaves in its place.
+  std::vector<double> list_converted_fill_values() const;
 
   // Reads a hyperslab and unpacks it. Fill values, missing values and infinite ones become NaN.
   // The valid range is not applied.

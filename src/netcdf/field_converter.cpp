@@ -31,7 +31,9 @@ class FieldConverter {
         mask_(field.source.get_variable(), field.options,
               convert_to_file_units(field.type.realistic_range, conversion)) {
     // 0 K is a fill value.
-    if (!field.type.plausible_range.contains(conversion.convert(0))) mask_.add_missing_value(0);
+    if (field.type.plausible_range.contains(conversion.convert(0))) return;
+    mask_.add_missing_value(0);
+    zero_ = -conversion.offset;
   }
 
   // Land becomes missing, so that mountains do not enter the mean depth of a coastal cell.
@@ -53,12 +55,13 @@ class FieldConverter {
   Result<RegriddedField> read_water_property(const WaterMask& water) {
     Result<RegriddedField> with_zeros = read_values([](double) {});
     if (!with_zeros || !has_zero_ || field_.options.missing_values) return with_zeros;
-    const bool has_declared_land = has_missing_value_;
-    mask_.add_missing_value(0);
+    // Melting ice has 273.15 K, so a large share of that value is no evidence.
+    const bool has_declared_land = has_missing_value_ || zero_ != 0;
+    mask_.add_missing_value(zero_);
     Result<RegriddedField> without_zeros = read_values([](double) {});
     RETURN_IF_ERROR(without_zeros);
     return remove_zeros_on_land(*std::move(with_zeros), *std::move(without_zeros), water,
-                                field_.type.quantity, has_declared_land);
+                                field_.type.quantity, has_declared_land, zero_);
   }
 
  private:
@@ -78,7 +81,7 @@ class FieldConverter {
     for (double& value : values) {
       has_missing_value_ |= std::isnan(value);
       if (std::isnan(value)) continue;
-      has_zero_ = has_zero_ || mask_.is_zero(value);
+      has_zero_ = has_zero_ || mask_.is_stored_as(value, zero_);
       const double converted_value = conversion_.convert(value);
       if (converted_value < minimum || converted_value > maximum) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -114,6 +117,7 @@ class FieldConverter {
   std::string units_;
   UnitConversion conversion_;
   ValueMask mask_;
+  double zero_ = 0;  // In the file's units. A conversion to K turns zeros on land into 273.15.
   bool has_zero_ = false;
   bool has_missing_value_ = false;
 };

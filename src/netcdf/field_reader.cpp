@@ -5,8 +5,10 @@
 
 #include "netcdf/batch_converter.h"
 #include "netcdf/missing_values.h"
+#include "netcdf/open_water.h"
 #include "netcdf/record_selection.h"
 #include "netcdf/running_totals.h"
+#include "netcdf/zero_fill.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -62,11 +64,13 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
       check_input_size(std::vector{std::ssize(grid[kLatitude]), std::ssize(grid[kLongitude])}));
   const WaterMask mask = make_water_mask(field.type, grid, basin);
   RecordList list;
+  double precision = 0;
   list.get_values().reserve(count_values(result.field.shape));
   for (BatchConverter converter(field, grid, mask, *records); converter.has_next_batch();) {
     auto [batch, converted] = converter.take_next_batch();
     RETURN_IF_ERROR(converted);
     ConvertedRecords& part = *converted;
+    precision = std::max(precision, part.precision);
     for (size_t index = 0; index < batch.size(); ++index) {
       const std::span values =
           std::span(part.field.values).subspan(index * mask.size(), mask.size());
@@ -77,6 +81,14 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
     }
   }
   RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
+  if (field.type.name == "initial_temperature" && !basin.bathymetry.values.empty() &&
+      !field.options.allows_missing) {
+    RETURN_IF_ERROR(check_open_water(field, grid, basin.bathymetry, list.get_values()));
+  }
+  if (field.type.quantity == Quantity::kTemperature && !field.options.missing_values) {
+    RETURN_IF_ERROR(check_zero_levels(result.field.shape, mask, list.get_records(),
+                                      list.get_values(), precision));
+  }
   RETURN_IF_ERROR(check_hourly_accumulations(field, list.get_records(), list.get_values()));
   result.field.values = std::move(list.get_values());
   return result;

@@ -11,7 +11,10 @@ AxisWeights select_index(size_t index) { return {{{index, 1}}}; }
 Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind kind,
                                             const TargetGrid& grid, IndexRange range) {
   const bool is_surface = kind == kDepth && !field.type.has_depth;
-  if (is_surface && field.source.get_length(kDepth) <= 1) return select_index(0);
+  if (is_surface && field.source.get_length(kDepth) <= 1) {
+    if (field.type.can_vary_in_time) RETURN_IF_ERROR(field.source.check_only_level());
+    return select_index(0);
+  }
   if (is_surface && !field.type.can_vary_in_time) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the variable has a depth axis; expected only latitude and longitude");
@@ -19,8 +22,7 @@ Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind ki
   const Result<Axis> axis = field.source.read_axis(kind);
   RETURN_IF_ERROR(axis);
   if (is_surface) {
-    if (compute_weights(kDepth, *axis, std::array{0.0}, {0, 1}))
-      return select_index(axis->file_indexes.front());
+    if (covers_surface(*axis)) return select_index(axis->file_indexes.front());
     return make_error(
         ErrorCode::kInvalidArgument,
         "the first level lies at {:g} m; expected a `variable` that covers the surface",
@@ -46,6 +48,7 @@ Result<GridWeights> compute_grid_weights(const OceanField& field,
     RETURN_IF_ERROR(axis_weights);
     weights[kind] = *std::move(axis_weights);
   }
+  RETURN_IF_ERROR(field.source.check_positions(weights));
   return weights;
 }
 

@@ -1,8 +1,11 @@
 #include "netcdf/gridded_variable.h"
 
 #include <algorithm>
+#include <cmath>
 #include <sstream>
 
+#include "netcdf/horizontal_positions.h"
+#include "netcdf/surface_level.h"
 #include "netcdf/text.h"
 #include "netcdf/time_axis.h"
 
@@ -35,6 +38,9 @@ Result<GriddedVariable> GriddedVariable::open(const InputOptions& options) {
   GriddedVariable result(*std::move(dataset), *std::move(variable));
   RETURN_IF_ERROR(result.identify_axes(/*may_be_section=*/options.name == "boundary_temperature"));
   RETURN_IF_ERROR(result.check_horizontal_coordinates());
+  if (const Result<Axis> axis = result.read_axis(kLongitude)) {
+    result.repeated_columns_ = axis->repeated_indexes;
+  }
   return result;
 }
 
@@ -190,6 +196,22 @@ Result<Axis> GriddedVariable::read_axis(AxisKind kind) const {
   return add_axis_context(kind, *variable, read_spatial_axis(kind, *variable));
 }
 
+Result<void> GriddedVariable::check_positions(const GridWeights& weights) const {
+  const Result<Variable> latitude = get_coordinate_variable(kLatitude);
+  RETURN_IF_ERROR(latitude);
+  const Result<Variable> longitude = get_coordinate_variable(kLongitude);
+  RETURN_IF_ERROR(longitude);
+  return check_horizontal_positions(variable_, *latitude, *longitude, list_auxiliary_coordinates(),
+                                    weights);
+}
+
+Result<void> GriddedVariable::check_only_level() const {
+  for (const Variable& coordinate : list_coordinates()) {
+    RETURN_IF_ERROR(check_surface_level(coordinate));
+  }
+  return {};
+}
+
 Result<RecordTimes> GriddedVariable::read_record_times(const InputOptions& options,
                                                        size_t first_index,
                                                        size_t record_count) const {
@@ -267,6 +289,27 @@ Result<void> GriddedVariable::read_block(const Block& block, Field& field) const
   return {};
 }
 
+// Interpolation and unfilled halos leave one of two columns at the same longitude missing or 0.
+Result<void> GriddedVariable::complete_repeated_columns(const Block& block, Field& field) const {
+  const IndexRun& run = block[kLongitude];
+  for (const auto& [index, other_index] : repeated_columns_) {
+    if (index < run.file_index || index >= run.file_index + run.length) continue;
+    Field column{{field.shape[kTime], field.shape[kDepth], field.shape[kLatitude], 1}, {}};
+    column.values.assign(count_values(column.shape), NAN);
+    RETURN_IF_ERROR(
+        read_block({block[kTime], block[kDepth], block[kLatitude], {other_index, 0, 1}}, column));
+    for (size_t row = 0; row < column.values.size(); ++row) {
+      double& value =
+          field.values[row * field.shape[kLongitude] + run.field_index + index - run.file_index];
+      if (!std::isnan(column.values[row]) &&
+          (std::isnan(value) || (value == 0 && column.values[row] != 0))) {
+        value = column.values[row];
+      }
+    }
+  }
+  return {};
+}
+
 Result<Field> GriddedVariable::read_weighted_values(GridWeights& weights) const {
   Field field;
   std::array<std::vector<IndexRun>, kAxisKindCount> runs;
@@ -281,6 +324,7 @@ Result<Field> GriddedVariable::read_weighted_values(GridWeights& weights) const 
       for (const IndexRun& latitude : runs[kLatitude]) {
         for (const IndexRun& longitude : runs[kLongitude]) {
           RETURN_IF_ERROR(read_block({time, depth, latitude, longitude}, field));
+          RETURN_IF_ERROR(complete_repeated_columns({time, depth, latitude, longitude}, field));
         }
       }
     }

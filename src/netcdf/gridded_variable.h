@@ -31,6 +31,11 @@ class GriddedVariable {
   // The date of the one record that `options` selects; empty if the file gives it none.
   Result<std::string> read_record_date(const InputOptions& options) const;
 
+  // Fails if the points that `weights` refer to do not lie where the horizontal axes say.
+  Result<void> check_positions(const GridWeights& weights) const;
+  // For a variable with at most one level. Fails if that lies away from the sea surface.
+  Result<void> check_only_level() const;
+
   // Reads only the values that `weights` refer to, and changes the weights' indexes from the
   // file's to those of the result.
   Result<Field> read_weighted_values(GridWeights& weights) const;
@@ -59,11 +64,13 @@ class GriddedVariable {
   Result<void> identify_axes(bool may_be_section);
   Result<Variable> get_coordinate_variable(AxisKind kind) const;
   Result<void> read_block(const Block& block, Field& field) const;
+  Result<void> complete_repeated_columns(const Block& block, Field& field) const;
 
   std::unique_ptr<Dataset> dataset_;
   Variable variable_;
   // The position of each axis among the variable's dimensions.
   std::array<std::optional<size_t>, kAxisKindCount> positions_;
+  std::vector<std::pair<size_t, size_t>> repeated_columns_;  // As Axis::repeated_indexes.
 };
 
 }  // namespace parareal::netcdf

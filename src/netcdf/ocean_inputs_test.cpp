@@ -207,6 +207,7 @@ TEST_F(InputsTest, OnlyRepeatedRecordsBecomeAnAnnualCycleFromJanuary) {
       "degC", [](TestPoint& point) { return std::fmod(std::floor(point["time"] / 30.5) + 6, 12); });
   file.axes.push_back({"time", make_sequence(15, 30.5, 24), {{"units", "days since 1999-07-01"}}});
   nlohmann::json& input = add_input("surface_temperature", file);
+  input["missing_value"] = nlohmann::json::array();  // January's values are 0.
   EXPECT_NEAR(read_values("surface_temperature_times").back(), 2001 + 166.0 / 365, 1e-9);
   input["time_index"] = {0, 5};
   EXPECT_NEAR(read_values("surface_temperature_times").back(), 1999 + 349.5 / 365, 1e-9);

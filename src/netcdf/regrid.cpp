@@ -10,8 +10,8 @@ namespace {
 // Points closer than this fraction of the source's spacing coincide.
 constexpr double kMatchFraction = 1e-3;
 
-// A file whose first layer starts below this depth does not cover the surface.
-constexpr double kMaxSurfaceDepthM = 30;
+// Covers the rounding of a coordinate to float.
+constexpr double kFloatMargin = 1e-4;
 
 // A point has a value if at least half of its weight is valid. A point midway between water and
 // land has exactly half, and without the margin, rounding would decide it differently at each
@@ -61,13 +61,48 @@ std::vector<Weight> compute_overlap_weights(std::span<const double> edges, doubl
 Result<void> check_coverage(AxisKind kind, std::span<const double> edges,
                             std::span<const double> target) {
   // A single point has no cell, and may have been rounded to float.
-  const double margin = edges[1] > edges[0] ? kMatchFraction * (edges[1] - edges[0]) : 1e-4;
+  const double margin = edges[1] > edges[0] ? kMatchFraction * (edges[1] - edges[0]) : kFloatMargin;
   const double start = kind == kDepth && edges.front() <= kMaxSurfaceDepthM ? 0 : edges.front();
   if (target.front() >= start - margin && target.back() <= edges.back() + margin) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the file covers {} {:g} to {:g}, but the model's grid has points from {:g} to "
                     "{:g}; restrict the grid with model.region",
                     kAxisNames[kind], start, edges.back(), target.front(), target.back());
+}
+
+// Returns the points between the gaps that surround `target`. Fails if a target point lies in one.
+Result<Axis> select_between_gaps(AxisKind kind, const Axis& axis, std::span<const double> target) {
+  const std::vector<double>& points = axis.coordinates;
+  std::vector<size_t> starts = {0};
+  for (const size_t index : find_axis_gaps(points)) starts.push_back(index + 1);
+  starts.push_back(points.size());
+  const auto compute_part_edges = [&](size_t part) {
+    return compute_edges(std::span(points).subspan(starts[part], starts[part + 1] - starts[part]));
+  };
+  size_t begin = 0, end = points.size();
+  for (size_t part = 1; part + 1 < starts.size(); ++part) {
+    const double gap_start = compute_part_edges(part - 1).back();
+    const double gap_end = compute_part_edges(part).front();
+    const auto point = std::ranges::upper_bound(target, gap_start + kFloatMargin);
+    if (point == target.end()) {
+      end = starts[part];
+      break;
+    }
+    if (*point < gap_end - kFloatMargin) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the file has a gap from {} {:g} to {:g}, so it does not cover the model's "
+          "point at {:g}; add the absent points, or restrict the grid with model.region",
+          kAxisNames[kind], gap_start, gap_end, *point);
+    }
+    if (point == target.begin()) begin = starts[part];
+  }
+  Axis selection;
+  for (size_t index = begin; index < end; ++index) {
+    selection.coordinates.push_back(points[index]);
+    selection.file_indexes.push_back(axis.file_indexes[index]);
+  }
+  return selection;
 }
 
 // A weighted sum of source values, with the weights of the valid ones and of all.
@@ -120,10 +155,19 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
                                     std::span<const double> target, IndexRange range) {
   const std::vector<double> target_edges = compute_edges(target);
   target = target.subspan(range.first, range.count);
-  const Axis axis =
+  Axis axis =
       kind == kLongitude ? align_longitude_axis(source, target.front(), target.back()) : source;
+  if (kind != kDepth) {
+    Result<Axis> selection = select_between_gaps(kind, axis, target);
+    RETURN_IF_ERROR(selection);
+    axis = *std::move(selection);
+  }
   std::vector<double> edges = compute_edges(axis.coordinates);
-  if (!axis.bounds.empty()) edges.back() = std::max(edges.back(), axis.bounds.back().second);
+  if (!axis.bounds.empty()) {
+    const double top_m = axis.bounds.front().first;
+    if (top_m <= axis.coordinates.front()) edges.front() = top_m;
+    edges.back() = std::max(edges.back(), axis.bounds.back().second);
+  }
   RETURN_IF_ERROR(check_coverage(kind, edges, target));
 
   AxisWeights weights(target.size());
@@ -138,6 +182,10 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
     for (Weight& weight : weights[index]) weight.index = axis.file_indexes[weight.index];
   }
   return weights;
+}
+
+bool covers_surface(const Axis& axis) {
+  return static_cast<bool>(compute_weights(kDepth, axis, std::array{0.0}, {0, 1}));
 }
 
 RegriddedField apply_weights(const Field& source, const GridWeights& weights) {

@@ -11,6 +11,9 @@
 
 namespace parareal::netcdf {
 
+// A file whose first layer starts below this depth does not cover the surface.
+inline constexpr double kMaxSurfaceDepthM = 30;
+
 struct Weight {
   size_t index;
   double value;
@@ -44,12 +47,15 @@ struct RegriddedField {
 std::vector<size_t> list_source_indexes(const AxisWeights& weights);
 
 // Returns the weights of the points in `range` of `target`, with file indexes of `source`. Fails if
-// one lies outside the source's outermost cells.
+// one lies outside the source's outermost cells, or in a gap of a horizontal axis.
 //
 // A target point that coincides with a source point copies it, and others are interpolated
 // linearly. A target cell that spans several source cells is their mean, except in depth.
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
                                     std::span<const double> target, IndexRange range);
+
+// Whether the first layer of a depth axis starts within kMaxSurfaceDepthM.
+bool covers_surface(const Axis& axis);
 
 // A target point is missing if missing source points hold more than half of its weight.
 RegriddedField apply_weights(const Field& source, const GridWeights& weights);

@@ -76,6 +76,14 @@ Result<std::vector<double>> select_horizontal_coordinates(const OceanField& refe
                       "model.region.{} contains 1 grid point; expected at least 2",
                       kAxisNames[kind]);
   }
+  if (const std::vector<size_t> gaps = find_axis_gaps(*coordinates); !gaps.empty()) {
+    return add_input_context(
+        reference.options,
+        make_error(ErrorCode::kInvalidArgument,
+                   "the file has a gap from {0} {1:g} to {2:g}; expected points that cover the "
+                   "region: add them, or select one side with model.region.{0}",
+                   kAxisNames[kind], (*coordinates)[gaps[0]], (*coordinates)[gaps[0] + 1]));
+  }
   if (limits) {
     const Result<void> coverage = check_region_coverage(kind, *coordinates, *limits);
     if (!coverage) return add_input_context(reference.options, coverage.error());
@@ -116,6 +124,23 @@ Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& r
 Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count) {
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
+  const auto refuse_layers = [&](const std::string& cause) {
+    return add_input_context(
+        reference.options,
+        make_error(ErrorCode::kInvalidArgument,
+                   "{}. For layers that start at the surface and end midway between the levels, "
+                   "set model.region.levels_m = {}",
+                   cause, std::span(axis->coordinates).first(level_count)));
+  };
+  if (!axis->bounds_error.empty()) {
+    return refuse_layers("the depth bounds are invalid: " + axis->bounds_error);
+  }
+  // A single level without bounds is the centre of a layer that starts at the surface.
+  if ((axis->coordinates.size() > 1 || !axis->bounds.empty()) && !covers_surface(*axis)) {
+    return refuse_layers(
+        fmt::format("the layer of the first level, at {:g} m, does not cover the surface",
+                    axis->coordinates[0]));
+  }
   if (axis->bounds.empty()) return std::vector<double>();
   std::vector<double> faces_m = {0};
   for (size_t level = 0; level < level_count; ++level) {
@@ -125,15 +150,10 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
         level == 0 || std::abs(top_m - faces_m.back()) < 0.01 * (bottom_m - top_m);
     if (!(is_adjacent && faces_m.back() < bottom_m && std::max(top_m, faces_m.back()) <= depth_m &&
           depth_m <= bottom_m)) {
-      return add_input_context(
-          reference.options,
-          make_error(
-              ErrorCode::kInvalidArgument,
-              "the level at {:g} m has the bounds {:g} to {:g} m; expected bounds that enclose it "
-              "and "
-              "adjoin those of the level above. For layers that end midway between the levels, set "
-              "model.region.levels_m = {}",
-              depth_m, top_m, bottom_m, std::span(axis->coordinates).first(level_count)));
+      return refuse_layers(fmt::format(
+          "the level at {:g} m has the bounds {:g} to {:g} m; expected bounds that enclose it and "
+          "adjoin those of the level above",
+          depth_m, top_m, bottom_m));
     }
     faces_m.push_back(bottom_m);
   }

@@ -13,6 +13,7 @@ ValueMask::ValueMask(const Variable& variable, const InputOptions& options,
       missing_values_(options.missing_values.value_or(std::vector<double>())),
       is_valid_range_confirmed_(options.use_valid_range == true),
       realistic_range_(realistic_range) {
+  if (!options.missing_values) converted_fill_values_ = variable.list_converted_fill_values();
   const bool has_overlap =
       valid_range_.first <= realistic_range.last && realistic_range.first <= valid_range_.last;
   if (!options.use_valid_range.value_or(has_overlap)) valid_range_ = kUnboundedInterval;
@@ -27,6 +28,14 @@ bool ValueMask::is_stored_as(double value, double exact_value) const {
 
 Result<void> ValueMask::mask_values(std::span<double> values) const {
   for (double& value : values) {
+    if (std::ranges::find(converted_fill_values_, value) != converted_fill_values_.end()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the variable's type cannot hold its _FillValue, so packing may have turned "
+          "missing values into {0}; pack the original again with a _FillValue such as "
+          "-32767, or set missing_value = {0}, or missing_value = [] if that is data",
+          value);
+    }
     const bool is_declared_missing = std::ranges::any_of(
         missing_values_, [&](double missing_value) { return is_stored_as(value, missing_value); });
     if (!is_declared_missing && valid_range_.contains(value)) continue;

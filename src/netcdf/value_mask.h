@@ -17,19 +17,19 @@ class ValueMask {
   ValueMask(const Variable& variable, const InputOptions& options, Interval realistic_range);
 
   void add_missing_value(double value);
-  // Whether the file stores `value` for 0.
-  bool is_zero(double value) const { return is_stored_as(value, 0); }
+  // Whether the file stores `value` for `exact_value`.
+  bool is_stored_as(double value, double exact_value) const;
 
   // Replaces the missing ones of `values`, which are unpacked, by NaN. Fails if the valid range
-  // excludes a realistic value, and the job does not say which of the two is right.
+  // excludes a realistic value, and the job does not say which of the two is right, or if a value
+  // may stand for a _FillValue that the variable's type cannot hold.
   Result<void> mask_values(std::span<double> values) const;
 
  private:
-  bool is_stored_as(double value, double exact_value) const;
-
   Interval valid_range_;
   double packing_error_;
   std::vector<double> missing_values_;
+  std::vector<double> converted_fill_values_;  // They may be data too.
   bool is_valid_range_confirmed_;
   Interval realistic_range_;
 };

@@ -9,6 +9,13 @@ namespace {
 // Measured temperatures, also when rounded to 0.01 K, have far fewer zeros.
 constexpr double kMaxTemperatureZeroShare = 0.01;
 
+// The differences from 0 beyond which a neighbour in space, or in time or depth, contradicts a
+// zero.
+constexpr double kMaxHorizontalJumpK = 5;
+constexpr double kMaxLevelJumpK = 1;
+// The share of a level's water in which zeros may be so contradicted.
+constexpr double kMaxContradictedShare = 0.25;
+
 // The shares of zeros among the values; 0 where there are no values.
 struct ZeroShares {
   double dry;
@@ -49,18 +56,50 @@ bool has_ambiguous_zeros(const RegriddedField& with_zeros, const RegriddedField&
   return false;
 }
 
-Error refuse_zeros(std::string_view cause) {
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}; set missing_value = 0 if they stand for land, and missing_value = [] if "
-                    "they are data",
-                    cause);
+// A real zero has neighbours near 0, and a fill value has those of the surrounding water.
+bool has_discontinuous_zeros(const RegriddedField& with_zeros, const RegriddedField& without_zeros,
+                             const WaterMask& mask) {
+  const size_t nx = with_zeros.shape[kLongitude];
+  const size_t column_count = with_zeros.shape[kLatitude] * nx;
+  for (size_t offset = 0; offset < with_zeros.values.size(); offset += column_count) {
+    size_t jump_count = 0, smooth_count = 0;
+    const auto is_water = [&](size_t index) {
+      return mask[index % mask.size()].wet_fraction > 0 && !std::isnan(with_zeros.values[index]);
+    };
+    const auto count_neighbour = [&](size_t index) {
+      const double nonzero_fraction = without_zeros.valid_fractions[index];
+      if (!is_water(index) || nonzero_fraction == 0) return;
+      const double mean =
+          with_zeros.values[index] * with_zeros.valid_fractions[index] / nonzero_fraction;
+      ++(std::abs(mean) > kMaxHorizontalJumpK ? jump_count : smooth_count);
+    };
+    for (size_t column = 0; column < column_count; ++column) {
+      const size_t index = offset + column;
+      const float nonzero_fraction = without_zeros.valid_fractions[index];
+      if (!is_water(index) || nonzero_fraction == with_zeros.valid_fractions[index]) continue;
+      count_neighbour(index);
+      if (nonzero_fraction > 0) continue;
+      if (column % nx > 0) count_neighbour(index - 1);
+      if (column % nx + 1 < nx) count_neighbour(index + 1);
+      if (column >= nx) count_neighbour(index - nx);
+      if (column + nx < column_count) count_neighbour(index + nx);
+    }
+    if (jump_count >= (smooth_count == 0 ? 2 : smooth_count + 4)) return true;
+  }
+  return false;
 }
 
 }  // namespace
 
 Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
                                             const WaterMask& mask, Quantity quantity,
-                                            bool has_missing_values) {
+                                            bool has_missing_values, double zero) {
+  const auto refuse_zeros = [&](std::string_view cause) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}; set missing_value = {:g} if they stand for land or absent data, and "
+                      "missing_value = [] if they are data",
+                      cause, zero);
+  };
   if (has_ambiguous_zeros(with_zeros, without_zeros, mask)) {
     return refuse_zeros(
         "the file has zeros in parts of cells, and the continued run does not record their land "
@@ -77,6 +116,10 @@ Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, Regridded
   const double wet_share = std::ranges::min(shares, {}, &ZeroShares::wet).wet;
   if (wet_share == 1) return with_zeros;
   if (!are_zeros_on_land) {
+    if (is_temperature && has_discontinuous_zeros(with_zeros, without_zeros, mask)) {
+      return refuse_zeros(fmt::format(
+          "the water has zeros next to values that differ by over {:g} K", kMaxHorizontalJumpK));
+    }
     if (!is_temperature || has_missing_values || wet_share <= kMaxTemperatureZeroShare)
       return with_zeros;
     return refuse_zeros(
@@ -99,6 +142,44 @@ Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, Regridded
     without_zeros.values[index] = with_zeros.values[index];
   }
   return without_zeros;
+}
+
+Result<void> check_zero_levels(const Shape& shape, const WaterMask& mask,
+                               std::span<const SelectedRecord> records,
+                               std::span<const double> values, double precision) {
+  const size_t column_count = shape[kLatitude] * shape[kLongitude];
+  const auto is_far_from_zero = [&](size_t index) {
+    return std::abs(values[index]) > kMaxLevelJumpK;
+  };
+  // `step` is the offset of the next or the previous record. Its trend may lead to 0.
+  const auto is_contradicted = [&](size_t index, ptrdiff_t step) {
+    const size_t adjacent = index + step, second = adjacent + step;
+    return adjacent < values.size() && is_far_from_zero(adjacent) &&
+           !(second < values.size() &&
+             std::abs(2 * values[adjacent] - values[second]) <= kMaxLevelJumpK);
+  };
+  for (size_t offset = 0; offset < values.size(); offset += column_count) {
+    const size_t record_index = offset / mask.size(), first_point = offset % mask.size();
+    size_t wet_count = 0, zero_count = 0;
+    for (size_t column = 0; column < column_count; ++column) {
+      const size_t index = offset + column;
+      if (mask[first_point + column].wet_fraction == 0 || std::isnan(values[index])) continue;
+      ++wet_count;
+      zero_count +=
+          std::abs(values[index]) <= precision &&
+          (is_contradicted(index, -std::ssize(mask)) || is_contradicted(index, std::ssize(mask)) ||
+           (first_point > 0 && is_far_from_zero(index - column_count)));
+    }
+    if (zero_count < 4 || zero_count <= kMaxContradictedShare * wet_count) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has zeros at {} of {} points in the water of level {}, unlike the record "
+                      "or level next to it; select other records with `path` or time_index, set "
+                      "missing_value to the file's value for 0 degC if they are fill values, or "
+                      "missing_value = [] if they are data",
+                      format_record(records[record_index]), zero_count, wet_count,
+                      first_point / column_count);
+  }
+  return {};
 }
 
 }  // namespace parareal::netcdf

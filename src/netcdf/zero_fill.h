@@ -1,7 +1,9 @@
-// Recognizes files that store 0 on land without declaring it as a missing value.
+// Recognizes files that store 0 on land or for absent data, without declaring it as a missing
+// value.
 #pragma once
 
 #include "common/result.h"
+#include "netcdf/record_selection.h"
 #include "netcdf/regrid.h"
 #include "netcdf/units.h"
 #include "netcdf/water_mask.h"
@@ -11,9 +13,15 @@ namespace parareal::netcdf {
 // Takes records on the model's grid, converted with their zeros as values and as missing values.
 // Returns them without the zeros that stand for land, which would enter coastal means, and with
 // those in the water. Fails if a zero could be either. `has_missing_values` shows that the file has
-// another way to mark land.
+// another way to mark land. The file stores `zero` for 0.
 Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
                                             const WaterMask& mask, Quantity quantity,
-                                            bool has_missing_values);
+                                            bool has_missing_values, double zero);
+
+// Fails if a level of a temperature input has zeros that the records or the level next to it
+// contradict. `values` holds all `records`, with errors up to `precision`.
+Result<void> check_zero_levels(const Shape& shape, const WaterMask& mask,
+                               std::span<const SelectedRecord> records,
+                               std::span<const double> values, double precision);
 
 }  // namespace parareal::netcdf

@@ -1,0 +1,17 @@
+# input-3: tripolar and rotated grids were read as regular ones
+
+Found by an independent test of the NetCDF connector, run by a model. MOM's values from 71° N applied at 82° N,
+a rotated North Sea lay on the equator, and an absent tile was interpolated, 10 K off.
+
+Axes in degrees ended the search for two-dimensional coordinates, nothing read `grid_mapping`, and only the outer
+edges of an axis were checked.
+
+`check_horizontal_positions` now compares the two-dimensional positions with the axes at every point that is read, so the regular
+part of a tripolar grid stays valid. Without them it reads `grid_mapping` and MOM's marks of nominal axes.
+`find_axis_gaps` finds absent bands; a target point in one is refused, and a point beside one takes no value from its far side.
+
+A limit relative to the median spacing was rejected, because it refuses a grid with a refined band. One absent column is
+still interpolated.
+
+Cost: the positions are read once for each batch of records. A regular MOM grid north of 65° N needs `geolat` in its file.
+`tests/test_netcdf_positions.py` shows each case.

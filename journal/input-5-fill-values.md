@@ -1,0 +1,28 @@
+# input-5: fill values became 0 °C, water became land, and land water
+
+Found by an independent test of the NetCDF connector, run by a model.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A record of zeros applied between days of 20 °C. | The check took the smallest share of zeros, in each file separately. | Each level is compared with the adjacent records and the level above, across files. |
+| Half a basin of zeros passed beside one missing value. | Any missing value disabled the check. | Zeros whose neighbours mostly differ by over 5 K are refused. 273.15 K counts as a zero. |
+| After `ncpdq`, land was water at 14.9 °C. | A `short` cannot hold the `_FillValue` 1e20, so NCO stored 0. | If the converted value occurs, the refusal names it for `missing_value`. |
+| A missing column at 360° became a wall. | The later of two repeated columns won. | The larger longitude wins, and the other column completes it. |
+| A hole over 4,000 m became an island. | Up to 15% could be missing anywhere. | Missing columns must lie near shallow water, and an isolated patch must be small. |
+
+## Limits from real data
+
+Levitus and the 2-degree atlas were compared with etopo5, etopo20 and etopo60 on global grids of 2, 1 and 0.25 degrees.
+Refusing every patch that touches no land fails: there are up to 8 such islands, of up to 8 square degrees. Every missing column
+lay within 2 degrees of a floor above 1,000 m. That limit still refused the island of Buru with etopo60 and etopo120 on
+other grids, so it is 1,800 m.
+
+Of 800 jobs on random regions with these files, COADS and five bathymetries, the release accepted 617. All 617 stay accepted,
+with the same state after one step.
+
+## What remains
+
+A missing patch still becomes land, up to 15% of the water, if it lies on a shelf and touches the coast or an edge. Values
+that are missing from some level down still become the floor. Two real data sets differ in the same ways.
+
+Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/test_netcdf_fill_values.py` shows each case.

@@ -1,0 +1,133 @@
+"""Fill values do not become data, and holes in the data do not become land."""
+
+import netCDF4
+import numpy as np
+import pytest
+from netcdf_files import (
+    CommandSolver,
+    make_dataset,
+    make_input,
+    make_records,
+    read_flux,
+    read_initial_state,
+    write_basin,
+    write_flux,
+)
+
+AXES = {"lat": 30.0 + np.arange(16), "lon": 10.0 + np.arange(16)}
+NOONS = np.datetime64("2019-01-01T12") + 24 * np.arange(5)
+
+
+@pytest.fixture
+def solver(tmp_path):
+    return CommandSolver(tmp_path)
+
+
+@pytest.mark.parametrize("file_count", [1, 5])
+@pytest.mark.parametrize(("units", "zero"), [("degC", 0), ("K", 273.15)])
+def test_record_of_zeros_needs_the_key_missing_value(solver, file_count, units, zero):
+    dataset = make_records(NOONS, zero + np.array([3, 3, 0, 3, 3]), units=units)
+    for indexes in np.split(np.arange(5), file_count):
+        solver.write_input(dataset.isel(time=indexes), f"sst_{indexes[0]}.nc")
+    message = solver.read_refusal({"surface_temperature": make_input(path="sst_*.nc")})
+    assert "2019-01-03 12:00" in message and "missing_value" in message
+    assert solver.read_forcing("2019-01-03 12:00", path="sst_*.nc", missing_value=[]) == 0
+
+
+@pytest.mark.parametrize("resolution", [0.25, 1, 2])
+@pytest.mark.parametrize(("units", "zero"), [("degC", 0), ("K", 273.15)])
+def test_zeros_in_warm_water_need_the_key_missing_value(tmp_path, resolution, units, zero):
+    dataset = make_dataset(zero + 20, **AXES)
+    dataset.thetao[0, 1, 1] = np.nan
+    dataset.thetao[0, 6:10, 6:10] = zero
+    region = {"longitude": [10, 24], "latitude": [30, 44], "resolution_degrees": resolution}
+    keys = {"units": units}
+    _, message = read_initial_state(tmp_path, dataset, keys, exit_code=2, region=region)
+    assert f"missing_value = {zero}" in message
+    result, _ = read_initial_state(tmp_path, dataset, keys | {"missing_value": zero}, region=region)
+    assert result.temperature.min() == pytest.approx(20)
+
+
+def test_rounded_polar_temperatures_keep_their_zeros(solver):
+    values = np.round(np.linspace(-1.5, 4, 16) + 0.1 * np.arange(5).reshape(-1, 1, 1, 1))
+    dataset = make_dataset(values, **AXES).assign_coords(time=NOONS.astype("datetime64[ns]"))
+    dataset.thetao[..., -1, -1] = np.nan
+    inputs = write_basin(solver, **AXES) | {"surface_temperature": solver.write_input(dataset)}
+    model = {"start_date": "2019-01-03 12:00", "restoring_time_days": 1.0000001}
+    assert solver.compute_surface(inputs, **model)[0] == pytest.approx(values[2, 0, 0], abs=1e-3)
+
+
+@pytest.mark.parametrize(("fill_value", "stored_value"), [(1e20, 0), (-99999, 31073)])
+def test_fill_value_that_packing_lost_needs_the_key_missing_value(
+    solver, tmp_path, fill_value, stored_value
+):
+    """The file is as `ncpdq` writes it."""
+    dataset = make_dataset([stored_value, 1024])
+    dataset["thetao"] = dataset.thetao.astype("i2").assign_attrs(
+        scale_factor=1 / 1024, add_offset=9.0, XFillValue=np.float32(fill_value)
+    )
+    path = tmp_path / "input.nc"
+    dataset.to_netcdf(path, format="NETCDF3_64BIT")
+    path.write_bytes(path.read_bytes().replace(b"XFillValue", b"_FillValue"))
+    land_value = 9 + stored_value / 1024
+    message = solver.read_refusal({"initial_temperature": make_input()})
+    assert f"missing_value = {land_value:.15g}" in message
+    surface = solver.compute_surface({"initial_temperature": make_input(missing_value=land_value)})
+    assert list(np.isnan(surface[0])) == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("value_type", "attribute_type"), [(float, np.float32), (np.float32, float)]
+)
+def test_missing_value_matches_in_either_precision(solver, tmp_path, value_type, attribute_type):
+    dataset = make_dataset([float(value_type(-999.9)), 50])
+    inputs = write_flux(solver, dataset, units="W/m2", positive="down")
+    with netCDF4.Dataset(tmp_path / "input.nc", "a") as file:
+        file["thetao"].setncatts({"missing_value": attribute_type(-999.9)})
+    inputs["surface_heat_flux"]["allow_missing"] = True
+    assert list(read_flux(solver, inputs)) == [50, 50]
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize(("longitude", "value"), [(0, np.nan), (360, np.nan), (360, 0), (0, 4)])
+def test_repeated_longitude_takes_the_column_with_values(tmp_path, direction, longitude, value):
+    longitudes = np.arange(0.0, 361, 10)[::direction]
+    dataset = make_dataset(np.where(longitudes == longitude, value, 3), lon=longitudes)
+    assert (read_initial_state(tmp_path, dataset)[0].temperature == 3).all()
+
+
+@pytest.mark.parametrize(
+    ("floor_m", "patch", "is_hole"),
+    [
+        (4000, np.s_[7, 7], True),
+        (4000, np.s_[7:9, :6], True),
+        (100, np.s_[6:9, 6:9], True),
+        (100, np.s_[7, 7], False),
+        (4000, np.s_[7:9, :3], False),
+    ],
+)
+def test_hole_in_the_initial_temperature_is_not_an_island(solver, floor_m, patch, is_hole):
+    floor = make_dataset(np.where(np.arange(16) == 0, 0, floor_m), **AXES)
+    values = np.full((16, 16), 10.0)
+    values[patch] = np.nan
+    inputs = {
+        "bathymetry": solver.write_input(floor, "floor.nc", units="m"),
+        "initial_temperature": solver.write_input(make_dataset(values, **AXES)),
+    }
+    if is_hole:
+        assert "allow_missing = true" in solver.read_refusal(inputs)
+        inputs["initial_temperature"]["allow_missing"] = True
+    assert np.isnan(solver.compute_surface(inputs)[patch]).all()
+
+
+def test_bathymetry_with_contradictory_names_needs_the_key_positive(solver):
+    floor = make_dataset([-4000, 300])
+    floor.thetao.attrs = {
+        "units": "m",
+        "standard_name": "sea_floor_depth",
+        "long_name": "Elevation",
+    }
+    inputs = write_basin(solver) | {"bathymetry": solver.write_input(floor)}
+    assert "set positive" in solver.read_refusal(inputs)
+    inputs["bathymetry"]["positive"] = "up"
+    assert list(np.isnan(solver.compute_surface(inputs)[0])) == [False, True]
