@@ -135,8 +135,10 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
   if (!axis->bounds_error.empty()) {
     return refuse_layers("the depth bounds are invalid: " + axis->bounds_error);
   }
-  // A single level without bounds is the centre of a layer that starts at the surface.
-  if ((axis->coordinates.size() > 1 || !axis->bounds.empty()) && !covers_surface(*axis)) {
+  // Without bounds, the first layer starts at the surface unless there is room for another level.
+  const std::vector<double>& depths_m = axis->coordinates;
+  const bool lacks_level = depths_m.size() > 1 && depths_m[0] > 1.05 * (depths_m[1] - depths_m[0]);
+  if ((lacks_level || !axis->bounds.empty()) && !covers_surface(*axis)) {
     return refuse_layers(
         fmt::format("the layer of the first level, at {:g} m, does not cover the surface",
                     axis->coordinates[0]));
