@@ -131,3 +131,24 @@ def test_bathymetry_with_contradictory_names_needs_the_key_positive(solver):
     assert "set positive" in solver.read_refusal(inputs)
     inputs["bathymetry"]["positive"] = "up"
     assert list(np.isnan(solver.compute_surface(inputs)[0])) == [False, True]
+
+
+@pytest.mark.parametrize("file_format", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
+@pytest.mark.parametrize("record_variable_count", [0, 1, 2])
+def test_truncated_file_with_header_padding_is_refused(
+    solver, tmp_path, file_format, record_variable_count
+):
+    path = tmp_path / "input.nc"
+    with netCDF4.Dataset(path, "w", format=f"NETCDF3_{file_format}") as file:
+        file.comment = "x" * 4096
+        for name in ("lat", "lon"):
+            file.createDimension(name, 3)
+            file.createVariable(name, "f8", name)[:] = [10, 11, 12]
+        file.createVariable("thetao", "f8", ("lat", "lon"))[:] = 7
+        file.createDimension("record", None)
+        for data_type in ["i2", "f4"][:record_variable_count]:
+            file.createVariable(data_type, data_type, ("record", "lat"))[:] = np.ones((4, 3))
+        del file.comment
+    assert solver.read_forcing("2019-01-01", units="degC") == 7
+    path.write_bytes(path.read_bytes()[:-4])
+    assert "truncated" in solver.read_refusal({"surface_temperature": make_input(units="degC")})

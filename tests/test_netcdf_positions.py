@@ -128,3 +128,12 @@ def test_single_level_must_lie_at_the_surface(solver, index, level, attributes, 
         assert solver.read_forcing("2019-01-01") == 4
     else:
         assert "the only level lies at" in solver.read_refusal(inputs)
+
+
+def test_cells_one_and_a_half_times_as_wide_are_all_interpolated(tmp_path):
+    longitudes = -41 + (np.arange(80) + 0.5) / 10
+    values = np.random.default_rng(1).uniform(14, 16, 80)
+    region = {"longitude": [-40, -34], "latitude": [40, 40.3], "resolution_degrees": 0.15}
+    result, _ = read_initial_state(tmp_path, make_dataset(values, lon=longitudes), region=region)
+    expected = np.interp(result.longitude, longitudes, values)
+    np.testing.assert_allclose(result.temperature[0, 0, 0], expected)

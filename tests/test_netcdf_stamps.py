@@ -188,3 +188,55 @@ def test_forecast_lies_at_its_valid_time(solver, tmp_path, form):
     assert solver.read_forcing("2019-01-05 12:00") == 11
     for index in (1, [1]):
         assert read_start_date(tmp_path, dataset.isel(time=index)) == "2019-01-05 12:00:00"
+
+
+@pytest.mark.parametrize(
+    ("attributes", "year_days"),
+    [
+        ({"calendar_type": "NOLEAP"}, 365),
+        ({"calendar_type": "THIRTY_DAY_MONTHS"}, 360),
+        ({"month_lengths": np.diff(MONTHS[:13]).astype(int) // 24}, 365),
+        ({"month_lengths": [30] * 12, "calendar": "model"}, 360),
+        ({"month_lengths": [29] * 12}, 348),
+    ],
+)
+def test_calendar_in_another_attribute_is_used_or_refused(solver, attributes, year_days):
+    attributes = attributes | {"units": "days since 1900-01-01"}
+    times = 119 * year_days + np.arange(9) + 0.5
+    solver.write_input(make_ramp(DAYS[:9]).assign_coords(time=("time", times, attributes)))
+    if year_days == 348:
+        assert "month_lengths" in read_refusal(solver)
+    else:
+        assert solver.read_forcing("2019-01-03 12:00") == pytest.approx(12, abs=0.1)
+
+
+@pytest.mark.parametrize("clock", [" 1200", "T1200Z", " 1300 +0100", " 600"])
+def test_clock_time_without_a_colon_is_not_a_time_zone(solver, clock):
+    dataset = make_ramp(DAYS[0] + np.arange(30))
+    dataset.time.attrs["units"] += clock
+    solver.write_input(dataset)
+    if clock == " 600":
+        assert "units=" in read_refusal(solver)
+    else:
+        assert solver.read_forcing("2019-01-01 15:00") == 13
+
+
+def test_yearly_files_with_the_history_of_a_climatology_stay_dated(solver):
+    stamps = DAYS[0] + 36 + 72 * np.arange(243)
+    for index, part in enumerate([stamps[:122], stamps[122:]]):
+        dataset = make_records(part, [10 + 5 * index] * len(part))
+        solver.write_input(dataset.assign_attrs(history="cdo ymonmean a b"), f"sst_{index}.nc")
+    assert {solver.read_forcing(f"2019-06-1{day}", path="sst_*.nc") for day in range(3)} == {10}
+
+
+def test_file_name_in_the_history_does_not_mark_a_climatology(solver):
+    solver.write_input(
+        make_ramp(MONTHS[12:24]).assign_attrs(history="cdo remapbil,ymonmean.nc a b")
+    )
+    assert "cover the run" in read_refusal(solver)
+
+
+def test_daily_climatology_may_start_in_a_leap_year(solver):
+    starts = np.delete(np.datetime64("1992-01-01T00") + 24 * np.arange(366), 59)
+    solver.write_input(make_records(starts + 12, 10 + np.arange(365) / 10, [starts, DAYS[1:366]]))
+    assert solver.read_forcing("2030-02-28 12:00") == 15.8

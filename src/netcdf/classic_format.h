@@ -2,12 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 
 namespace parareal::netcdf {
 
-// Returns the bytes that the open file's header and values occupy without optional padding, or 0
-// for another format. The library returns zeros, not an error, for values past the end of a
-// truncated classic file, so a reader must compare this with the file's size.
-uint64_t compute_minimum_classic_size_bytes(int file_id);
+// Returns the offset at which the last value of the open file at `path` ends, or 0 for another
+// format. The library returns zeros, not an error, for values past the end of a truncated classic
+// file, so a reader must compare this with the file's size.
+uint64_t compute_minimum_classic_size_bytes(int file_id, const std::filesystem::path& path);
 
 }  // namespace parareal::netcdf

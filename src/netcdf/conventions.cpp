@@ -169,8 +169,7 @@ bool is_declared_climatology(const Variable& variable, const Variable& time) {
   // `cdo ydaymean` leaves no other trace. The second operators apply its result to a dated series.
   const std::string history = variable.get_global_attribute("history");
   return time.has_attribute("modulo") || time.has_attribute("climo_period") ||
-         (contains_any(history,
-                       {"ydaymean", "ydayavg", "ymonmean", "ymonavg", "yseasmean", "yseasavg"}) &&
+         (has_cdo_mean(variable, {"yday", "ymon", "yseas"}) &&
           !contains_any(history, {"add ", "sub ", "mul ", "div "}));
 }
 

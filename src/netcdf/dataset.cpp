@@ -407,7 +407,7 @@ Result<std::unique_ptr<Dataset>> Dataset::open(const std::filesystem::path& path
     return make_error(ErrorCode::kInvalidArgument, "cannot open the file: {}", nc_strerror(status));
   }
   std::unique_ptr<Dataset> dataset(new Dataset(file_id));
-  if (const uint64_t expected_bytes = compute_minimum_classic_size_bytes(file_id);
+  if (const uint64_t expected_bytes = compute_minimum_classic_size_bytes(file_id, local_path);
       size_bytes < expected_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is truncated: it has {} bytes; expected at least {}", size_bytes,

@@ -22,7 +22,14 @@ constexpr double kMaxSubannualDays = 330;
 // the last year (CF 1.9 section 7.4). Returns its end in the first year.
 double find_first_interval_end(const Calendar& calendar, const Interval& bounds) {
   Date date = calendar.get_date(bounds.last);
-  date.year = calendar.get_date(bounds.first).year;
+  const Date start = calendar.get_date(bounds.first);
+  // In a climatology of 365 days, 28 February ends on 1 March even if the first year is a leap
+  // year.
+  if (start.month == 2 && start.day == 28 && start.time_of_day_s == 0 && date.month == 3 &&
+      date.day == 1 && date.time_of_day_s == 0) {
+    return bounds.first + 1;
+  }
+  date.year = start.year;
   if (calendar.get_day_number(date) < bounds.first - kLeapToleranceDays) ++date.year;
   return calendar.get_day_number(date);
 }

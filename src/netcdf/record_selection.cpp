@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "netcdf/time_axis.h"
 
@@ -70,6 +71,18 @@ Result<std::vector<FileRange>> select_ranges(const OceanField& field,
   return ranges;
 }
 
+// Files with the same first date are copies, or hold different edges.
+size_t count_series_records(const std::vector<FileRange>& files) {
+  std::map<std::string, size_t> counts_by_date;
+  for (const FileRange& file : files) {
+    size_t& count = counts_by_date[format_date(file.first_date.value_or(Date()))];
+    count = std::max(count, file.record_count);
+  }
+  size_t record_count = 0;
+  for (const auto& [date, count] : counts_by_date) record_count += count;
+  return record_count;
+}
+
 // Accumulations cover their bounds if those adjoin, which cdo's do not, and otherwise the hour of
 // an hourly series. A longer spacing may be a selection of hours.
 double get_record_period_s(const RecordCentres& centres, size_t index) {
@@ -133,6 +146,7 @@ Result<std::vector<SelectedRecord>> select_records(const OceanField& field) {
   }
   RecordTimes times = concatenate_times(parts);
   times.first_date = files->front().first_date.value_or(times.first_date);
+  times.max_file_record_count = count_series_records(*files);
   const Result<RecordCentres> centres = locate_record_centres(times, field.options);
   RETURN_IF_ERROR(centres);
   for (size_t index = 0; index < records.size(); ++index) {

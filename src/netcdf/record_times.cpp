@@ -10,11 +10,16 @@ namespace {
 
 TimeEncoding get_time_encoding(const Variable& time) {
   const std::vector<double> cycle_length = time.get_numeric_attribute("cycle_length");
+  const std::vector<double> leap_year = time.get_numeric_attribute("leap_year");
+  // FMS, the framework of MOM, writes calendar_type.
   return {.units = time.get_text_attribute("units"),
-          .calendar = time.get_text_attribute("calendar"),
+          .calendar = time.get_text_attribute(time.has_attribute("calendar") ? "calendar"
+                                                                             : "calendar_type"),
           .name = time.get_name(),
           .length = time.get_dimensions().empty() ? 1 : time.get_dimensions().front().length,
-          .cycle_length = cycle_length.empty() ? 0 : cycle_length.front()};
+          .cycle_length = cycle_length.empty() ? 0 : cycle_length.front(),
+          .month_lengths = time.get_numeric_attribute("month_lengths"),
+          .leap_year = leap_year.empty() ? std::nullopt : std::optional(leap_year.front())};
 }
 
 // A float count of days or seconds since 1900 misses a whole or half hour by up to 169 s.

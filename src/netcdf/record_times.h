@@ -27,7 +27,7 @@ struct RecordTimes {
   std::vector<RecordTime> records;
   // The following describe the whole files, of which `records` may be a part.
   Date first_date;
-  size_t max_file_record_count;
+  size_t max_file_record_count;  // Files that continue each other count as one.
   bool is_declared_climatology;
   double constant_spacing_days;  // 0 unless a file has four or more equally spaced records.
 };

@@ -13,6 +13,10 @@ constexpr double kMatchFraction = 1e-3;
 // Covers the rounding of a coordinate to float.
 constexpr double kFloatMargin = 1e-4;
 
+// Of a target cell to a source cell. Without the margin, the rounding of the coordinates would
+// decide a ratio of 1.5 differently in each column.
+constexpr double kMaxInterpolatedWidthRatio = 1.5 * (1 + kMatchFraction);
+
 // A point has a value if at least half of its weight is valid. A point midway between water and
 // land has exactly half, and without the margin, rounding would decide it differently at each
 // level.
@@ -175,8 +179,9 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
     const double start = target_edges[range.first + index];
     const double end = target_edges[range.first + index + 1];
     const size_t cell = find_cell(edges, target[index]);
-    const bool is_averaged = (kind == kLatitude || kind == kLongitude) && edges.size() > 2 &&
-                             end - start > 1.5 * (edges[cell + 1] - edges[cell]);
+    const bool is_averaged =
+        (kind == kLatitude || kind == kLongitude) && edges.size() > 2 &&
+        end - start > kMaxInterpolatedWidthRatio * (edges[cell + 1] - edges[cell]);
     weights[index] = is_averaged ? compute_overlap_weights(edges, start, end)
                                  : compute_linear_weights(axis.coordinates, target[index]);
     for (Weight& weight : weights[index]) weight.index = axis.file_indexes[weight.index];

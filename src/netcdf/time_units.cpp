@@ -1,8 +1,11 @@
 #include "netcdf/time_units.h"
 
+#include <fmt/ranges.h>
+
 #include <cmath>
 #include <functional>
 #include <optional>
+#include <ranges>
 #include <regex>
 
 #include "netcdf/text.h"
@@ -33,11 +36,42 @@ Result<Calendar> parse_calendar(const std::string& name) {
   if (text == "julian") return Calendar(Calendar::kJulian);
   if (is_one_of(text, {"noleap", "365"})) return Calendar(Calendar::kNoLeap);
   if (is_one_of(text, {"allleap", "366"})) return Calendar(Calendar::kAllLeap);
-  if (text == "360") return Calendar(Calendar::k360Day);
+  if (is_one_of(text, {"360", "thirty"})) return Calendar(Calendar::k360Day);
   return make_error(ErrorCode::kInvalidArgument,
                     "calendar=\"{}\"; expected standard, proleptic_gregorian, julian, noleap, "
                     "all_leap or 360_day",
                     name);
+}
+
+// Tools that do not know month_lengths add the name of their default calendar.
+Result<Calendar> identify_calendar(const TimeEncoding& encoding) {
+  if (encoding.month_lengths.empty()) return parse_calendar(encoding.calendar);
+  for (const Calendar::Kind kind : {Calendar::kNoLeap, Calendar::kAllLeap, Calendar::k360Day}) {
+    const Calendar calendar(kind);
+    const auto count_days = [&](int month) {
+      return calendar.get_day_number({1, month + 1}) - calendar.get_day_number({1, month});
+    };
+    if (!std::ranges::equal(std::views::iota(1, 13), encoding.month_lengths, {}, count_days))
+      continue;
+    if (!encoding.leap_year) return calendar;
+    if (kind == Calendar::kNoLeap && std::fmod(*encoding.leap_year, 4) == 0) {
+      const Result<Calendar> named_calendar = parse_calendar(encoding.calendar);
+      return !encoding.calendar.empty() && named_calendar ? *named_calendar
+                                                          : Calendar(Calendar::kJulian);
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "month_lengths={} and leap_year define another calendar; expected julian, "
+                    "noleap, all_leap or 360_day",
+                    encoding.month_lengths);
+}
+
+// UDUNITS reads "2021-01-01 1200" as noon.
+std::optional<ZonedDate> parse_origin(const std::string& text) {
+  static const std::regex kPackedClock(R"(^(\s*[-/\d]+[T ]+\d\d)(\d\d)(?![\d:]))");
+  const std::optional<ZonedDate> origin =
+      parse_zoned_date(std::regex_replace(text, kPackedClock, "$1:$2"));
+  return origin && !origin->is_zone_ambiguous ? origin : std::nullopt;
 }
 
 // One of the two is 0. Months and years are those of the calendar, as cdo writes them.
@@ -72,7 +106,7 @@ Result<TimeDecoder> make_offset_decoder(const std::string& units, Calendar calen
   std::smatch match;
   const bool is_match = std::regex_match(prefix, match, kPattern);
   const std::optional<TimeUnit> unit = is_match ? parse_time_unit(match[1]) : std::nullopt;
-  const std::optional<ZonedDate> zoned_origin = parse_zoned_date(match[2]);
+  const std::optional<ZonedDate> zoned_origin = parse_origin(match[2]);
   std::optional<Date> origin = zoned_origin ? std::optional(zoned_origin->date) : std::nullopt;
   // In these calendars the year -1 precedes the year 1 (CF 1.9 section 4.4.1).
   if (origin && origin->year < 0 &&
@@ -177,7 +211,7 @@ Result<TimeDecoder> make_decoder(const TimeEncoding& encoding, double first_time
       (!has_units && first_time <= 12 && (name == "month" || encoding.length == 12))) {
     return make_month_decoder();
   }
-  const Result<Calendar> calendar = parse_calendar(encoding.calendar);
+  const Result<Calendar> calendar = identify_calendar(encoding);
   RETURN_IF_ERROR(calendar);
   if (contains_any(units, {"%y%m%d", "yyyymmdd"}) || (!has_units && first_time >= 1e7)) {
     return make_digit_decoder(*calendar);

@@ -17,7 +17,9 @@ struct TimeEncoding {
   std::string calendar = {};  // Empty for "standard".
   std::string name = "time";
   size_t length = 0;
-  double cycle_length = 0;  // Of a ROMS climatology, in `units`; else 0.
+  double cycle_length = 0;                 // Of a ROMS climatology, in `units`; else 0.
+  std::vector<double> month_lengths = {};  // They define the calendar (CF 1.9 section 4.4.1).
+  std::optional<double> leap_year = {};
 };
 
 struct DecodedTimes {

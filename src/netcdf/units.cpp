@@ -16,7 +16,7 @@ bool remove_prefix(std::string_view& text, std::string_view prefix) {
 }
 
 std::optional<UnitConversion> parse_temperature(std::string_view text) {
-  for (const std::string_view prefix : {"degrees", "degree", "deg", "°"}) {
+  for (const std::string_view prefix : {"degrees", "degree", "deg", "°", /* Latin-1 */ "\xb0"}) {
     if (remove_prefix(text, prefix)) break;
   }
   if (is_one_of(text, {"c", "celsius", "celcius", "centigrade", "℃"})) return UnitConversion{};
