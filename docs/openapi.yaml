@@ -208,6 +208,11 @@ paths:
               additionalProperties: false
               properties:
                 request_id: { type: string, minLength: 1, maxLength: 256 }
+                overrides_sha256:
+                  $ref: "#/components/schemas/Sha256"
+                  description: >
+                    Stored unchanged. With it, `parareal submit` recognizes the job file of a
+                    continuation whose predecessor is gone.
                 job: { $ref: "#/components/schemas/Job" }
       responses:
         "200":
@@ -567,6 +572,7 @@ components:
         state_shape:
           { type: array, items: { type: integer }, description: The last index varies fastest. }
         state_units: { type: string }
+        overrides_sha256: { $ref: "#/components/schemas/Sha256", description: As submitted. }
         state_description:
           description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.
           type: string

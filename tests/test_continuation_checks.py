@@ -159,3 +159,21 @@ def test_state_file_keeps_the_default_start_date(client, make_job, tmp_path, fir
     source = {"path": str(shutil.copyfile(path, tmp_path / "copy.f64")), "step": 200}
     job_path = make_job(**job, continue_from=source, inherited_error_bound=0)
     assert "model.start_date" in client.run("serial", job_path, "--step", 400, exit_code=2).stderr
+
+
+def test_slots_per_solve_is_inherited(
+    start_cluster, make_job, model_directory, model_environment, tmp_path
+):
+    compile_slab_plugin(
+        model_directory,
+        header="static int slot_count;",
+        create_body="slot_count = config->slots_per_solve;",
+        fine_body="state[0] += slot_count * step_count;",
+    )
+    cluster = start_cluster(2, "--solve-slots", 2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB, slots_per_solve=2))
+    cluster.run("fetch", first_id, "--raw", tmp_path)
+    for source in (first_id, {"path": "slice_00003.f64", "step": 8}):
+        run_id = cluster.complete_run(make_job(**SLAB_JOB, continue_from=source))
+        cluster.run("fetch", run_id, "--raw", tmp_path / run_id)
+        assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 32

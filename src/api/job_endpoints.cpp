@@ -129,12 +129,15 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   JsonReader reader(*body, "the request body");
   const std::string request_id = reader.get_text("request_id", kMaxRequestIdSizeBytes);
   if (request_id.empty()) reader.refuse_value("request_id", "a non-empty string");
+  const Digest overrides_digest =
+      reader.get_value("overrides_sha256") ? reader.get_digest("overrides_sha256") : Digest();
   const json* document = reader.get_value("job");
   if (document == nullptr) reader.refuse_value("job", "an object");
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
-  const Result<pb::Job> job = parse_job(*document);
+  Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
+  job->set_overrides_digest(overrides_digest);
 
   using OptionalRun = std::optional<pb::RunStatus>;
   const auto handle_predecessor = [&service, request_id, given_job = *job,

@@ -134,7 +134,7 @@ void PredecessorReader::derive_state_description(const pb::RunStatus& run, int i
     };
     return send_node_request(backend_, request, handle_answer);
   }
-  const Result<pb::Job> job = parse_job(format_job(run.job()));
+  const Result<pb::Job> job = parse_job(format_submittable_job(run.job()));
   if (!job) return handle_error(job.error());
   backend_.complete_problem(job->problem(), [run = run, callback, handle_error](
                                                 const Result<CompletedProblem>& completed) mutable {

@@ -129,6 +129,8 @@ json format_job_details(const pb::Job& job) {
                {"error_budgets", job.problem().error_bounds().budgets()}};
   if (job.has_state_description())
     details["state_description"] = format_hex(job.state_description().SerializeAsString());
+  if (!job.overrides_digest().empty())
+    details["overrides_sha256"] = format_hex(job.overrides_digest());
   return details;
 }
 

@@ -18,7 +18,7 @@ constexpr int kMaxFetchAttemptCount = 3;
 // The job that a client would submit now that `predecessor` is complete.
 Result<pb::Job> resolve_initial_state(const pb::Job& job, const pb::RunStatus& predecessor) {
   const pb::Blob& state = predecessor.slices().rbegin()->certificate().output();
-  nlohmann::json document = format_job(job);
+  nlohmann::json document = format_submittable_job(job);
   document["model"]["inputs"][kInitialStateInputName] = {
       {"shape", nlohmann::json::array({state.size_bytes() / int64_t{sizeof(double)}})},
       {"sha256", format_hex(state.digest())}};

@@ -1,6 +1,7 @@
 #include "job/job_conditions.h"
 
 #include "scheme/model/state_description.h"
+#include "scheme/output/output_plan.h"
 #include "scheme/selection/model_id.h"
 
 namespace parareal {
@@ -18,6 +19,14 @@ Result<void> check_job_conditions(const pb::Job& job) {
                                 job.problem().first_step_index());
 }
 
+// The runs of a chain share periods and samples, so all follow the rules of the first.
+Result<void> inherit_period_rules(pb::Job& job) {
+  const pb::StateDescription& earlier = job.initial_state_description();
+  if (!earlier.has_clock() || earlier.clock().has_exact_midpoints()) return {};
+  job.mutable_state_description()->mutable_clock()->clear_has_exact_midpoints();
+  return clear_period_rules(*job.mutable_problem());
+}
+
 }  // namespace
 
 pb::StateDescription get_state_description(const pb::Job& job) {
@@ -27,6 +36,7 @@ pb::StateDescription get_state_description(const pb::Job& job) {
 
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
+  if (checked) checked = inherit_period_rules(job);
   job.clear_expected_model_id();
   job.clear_initial_state_description();
   return checked;

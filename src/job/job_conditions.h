@@ -9,7 +9,8 @@ namespace parareal {
 // Of a complete job. For one of an earlier release, it has only what the problem records.
 pb::StateDescription get_state_description(const pb::Job& job);
 
-// Checks the conditions of the complete `job`, and removes them whether or not they hold.
+// Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
+// gives the job the output periods of the run that it continues.
 Result<void> consume_job_conditions(pb::Job& job);
 
 }  // namespace parareal

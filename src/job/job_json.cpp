@@ -5,6 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "common/digest.h"
 #include "common/input_parts.h"
@@ -219,7 +220,9 @@ json format_parameters(const ParameterList& parameters) {
 
 json format_model(const pb::ModelSpecification& model) {
   json table = format_parameters(model.parameters());
+  // A model may report a default for either key, which no job can set.
   table["name"] = model.name();
+  table.erase("inputs");
   for (const pb::ModelInput& input : model.inputs()) {
     table["inputs"][input.name()] = {{"shape", input.shape()},
                                      {"sha256", format_hex(input.blob().digest())}};
@@ -293,6 +296,18 @@ json format_job(const pb::Job& job) {
     document["scheme"] = format_parameters(problem.scheme_options());
   }
   return document;
+}
+
+json format_submittable_job(pb::Job job) {
+  pb::ModelSpecification& model = *job.mutable_problem()->mutable_model();
+  for (pb::ModelParameter& parameter : std::exchange(*model.mutable_parameters(), {})) {
+    const json table{{parameter.key(), format_parameter(parameter)}};
+    JsonReader reader(table, "the model");
+    pb::ModelParameter parsed_parameter;
+    read_parameter(reader, parameter.key(), parsed_parameter);
+    if (reader.get_result()) *model.add_parameters() = std::move(parameter);
+  }
+  return format_job(job);
 }
 
 bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLite& message) {

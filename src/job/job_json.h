@@ -19,6 +19,9 @@ Result<pb::Job> parse_job(const nlohmann::json& document);
 // parse_job and complete_problem restore `job` from the result, given the same model version.
 nlohmann::json format_job(const pb::Job& job);
 
+// As format_job, without the model's defaults that parse_job refuses, such as a text with a tab.
+nlohmann::json format_submittable_job(pb::Job job);
+
 // The inverse of format_hex for a serialized message. Returns false if `hex_text` is invalid.
 bool parse_hex_message(const std::string& hex_text, google::protobuf::MessageLite& message);
 

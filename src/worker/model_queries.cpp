@@ -71,6 +71,11 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
       return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} has sha256={}, which {}",
                         input.name(), format_hex(input.blob().digest()), kMissingInputDescription);
     }
+    if (inputs.back()->size_bytes != input.blob().size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "model.inputs.{} has size_bytes={}; expected {} from its shape",
+                        input.name(), inputs.back()->size_bytes, input.blob().size_bytes());
+    }
   }
   return inputs;
 }

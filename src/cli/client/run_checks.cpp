@@ -1,6 +1,7 @@
 #include "cli/client/run_checks.h"
 
 #include "job/job_json.h"
+#include "job/json_reader.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/output/output_plan.h"
@@ -46,7 +47,10 @@ const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certif
 }  // namespace
 
 Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
-  Result<pb::Job> job = parse_job(status.at("job"));
+  nlohmann::json document = status.at("job");
+  // The model's defaults may exceed the limits of a user's keys, and `problem` has them too.
+  if (status.contains("problem")) document.erase("model");
+  Result<pb::Job> job = parse_job(document);
   RETURN_IF_ERROR(job);
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));
   if (status.contains("state_description") &&
@@ -58,13 +62,14 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   problem.mutable_model()->set_version(status.at("model_version"));
   if (!status.contains("problem")) return job;
 
-  const nlohmann::json listed_job = format_job(*job);
+  nlohmann::json listed_job = format_job(*job);
+  listed_job["model"] = status.at("job").at("model");
   const auto scheme_options = problem.scheme_options();
   const bool is_parsed = parse_hex_message(status.at("problem"), problem);
   *problem.mutable_scheme_options() = scheme_options;
   const std::string digest = status.at("problem_sha256");
   if (is_parsed && format_hex(compute_problem_digest(problem)) == digest &&
-      format_job(*job) == listed_job) {
+      format_json(format_job(*job)) == format_json(listed_job)) {
     return job;
   }
   return make_error(ErrorCode::kDataLoss, "the job of run {} does not have problem_sha256={}",

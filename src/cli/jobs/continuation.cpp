@@ -97,6 +97,11 @@ void inherit_tolerances(const pb::Problem& earlier, json& document) {
   document.emplace("tolerance", std::min(earlier.tolerance(), kDefaultTolerance));
 }
 
+// The number of threads or ranks may affect the bits of the fine solver.
+void inherit_slot_count(const pb::Problem& earlier, json& document) {
+  if (earlier.slots_per_solve() > 0) document.emplace("slots_per_solve", earlier.slots_per_solve());
+}
+
 Result<void> inherit_error_bound(const StateBound& bound, json& document) {
   const Result<pb::Job> job = parse_job(document);
   RETURN_IF_ERROR(job);
@@ -104,6 +109,18 @@ Result<void> inherit_error_bound(const StateBound& bound, json& document) {
       std::max(job->inherited_error_bound(),
                convert_error_bound(bound.error_bound, bound.problem, job->problem()));
   return {};
+}
+
+// Adds the ranges of the dimensions that `region` does not limit. An empty table selects all.
+void inherit_region(const json& earlier_region, json& region) {
+  if (!region.is_object() || region.empty()) return;
+  const json given_region = region;
+  const std::string suffix = "_index";
+  for (const auto& [key, range] : earlier_region.items()) {
+    const std::string name =
+        key.substr(0, key.size() - (key.ends_with(suffix) ? suffix.size() : 0));
+    if (!given_region.contains(name) && !given_region.contains(name + suffix)) region[key] = range;
+  }
 }
 
 // A table with `means` or `snapshots` is complete. Any other overrides single keys.
@@ -118,7 +135,9 @@ void inherit_output(const pb::Job& earlier_job, json& document) {
   // The default depends on the forcing, which this job may change.
   if (!earlier_job.is_sampling_explicit() && may_have_default_sampling(request))
     table.erase("sampling");
+  const json earlier_region = table.value("region", json::object());
   table.update(given_table);
+  if (given_table.contains("region")) inherit_region(earlier_region, table["region"]);
   document["output"] = std::move(table);
   document["inherits_output"] = true;
 }
@@ -165,8 +184,10 @@ Result<void> apply_continuation(Continuation continuation, json& document, Loade
     document["model"]["inputs"][kInitialStateInputName] =
         job.add_array(shape, std::move(continuation.state));
   }
+  if (continuation.file_record) inherit_slot_count(continuation.file_record->problem(), document);
   if (continuation.earlier_job) {
     document["predecessor_run_id"] = continuation.run_id;
+    inherit_slot_count(continuation.earlier_job->get_problem(), document);
     inherit_tolerances(continuation.earlier_job->get_problem(), document);
     inherit_output(continuation.earlier_job->job, document);
     RETURN_IF_ERROR(inherit_model(*std::move(continuation.earlier_job), document, job));

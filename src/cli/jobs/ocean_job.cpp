@@ -48,6 +48,7 @@ void record_ocean_clock(const pb::Problem& problem, pb::Job& record) {
   if (record.state_description().has_clock()) return;
   clock.set_start_time_s(clock.start_time_s() + std::exchange(date.time_of_day_s, 0));
   clock.set_day_number(Calendar(Calendar::kNoLeap).get_day_number(date));
+  clock.set_has_exact_midpoints(true);
   *record.mutable_state_description()->mutable_clock() = clock;
 }
 

@@ -24,6 +24,7 @@ void write_state_bound(const StateFile& file, double error_bound, const pb::Prob
   pb::Problem& summary = *record.mutable_problem();
   summary.set_first_step_index(file.step_index);
   summary.mutable_model()->add_inputs()->mutable_blob()->set_digest(file.digest);
+  summary.set_slots_per_solve(job.problem().slots_per_solve());
   summary.set_tolerance(problem.tolerance());
   *summary.mutable_variable_tolerances() = problem.variable_tolerances();
   *summary.mutable_state_variables() = problem.state_variables();

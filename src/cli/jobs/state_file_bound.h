@@ -1,6 +1,7 @@
 // The error bound of a raw state file. It is an extended attribute, because the file's bytes and
 // the names in its directory are a fixed format. The value is a pb::Job that has only the bound,
-// its norm, the step, digest and description of the state, and the clock keys of ocean-heat.
+// its norm, the step, digest and description of the state, and the keys that a continuation
+// inherits.
 #pragma once
 
 #include <filesystem>

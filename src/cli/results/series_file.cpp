@@ -9,8 +9,7 @@ Result<SeriesFile> SeriesFile::create(const std::filesystem::path& path,
   RETURN_IF_ERROR(ranges);
   if (description.series != netcdf::Series::kStates) {
     Result<SelectedRegion> stored_region =
-        select_region(std::move(description.fields), description.problem.output_request().region(),
-                      "output.region.");
+        select_planned_region(description.fields, description.problem);
     RETURN_IF_ERROR(stored_region);
     description.fields = std::move(stored_region->fields);
   }

@@ -7,6 +7,7 @@
 #include "scheme/model/model_instance.h"
 #include "scheme/model/state_description.h"
 #include "scheme/output/interval.h"
+#include "scheme/problem/ocean_defaults.h"
 
 namespace parareal {
 namespace {
@@ -34,6 +35,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_inherits_edges();
   copy.clear_is_sampling_explicit();
   copy.clear_state_description();
+  copy.clear_overrides_digest();
   copy.clear_has_other_initial_state();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
@@ -54,6 +56,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   for (const pb::ModelParameter& parameter : original.model().parameters()) {
     if (!ignored_keys.contains(parameter.key())) *model.add_parameters() = parameter;
   }
+  normalize_ocean_keys(problem);
   return copy.SerializeAsString();
 }
 

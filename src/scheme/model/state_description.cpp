@@ -91,6 +91,7 @@ pb::StateDescription describe_state(const std::vector<ModelField>& fields, doubl
   const Result<pb::OutputClock> clock = make_clock(fields, step_duration_s);
   description.mutable_clock()->set_step_duration_s(step_duration_s);
   if (clock) *description.mutable_clock() = *clock;
+  description.mutable_clock()->set_has_exact_midpoints(true);
   std::string variables;
   std::vector<std::string> grid_fields, masks, integrals;
   for (const ModelField& field : fields) {

@@ -66,33 +66,66 @@ double get_min_step_count(const pb::OutputInterval& interval, const pb::OutputCl
   return count * duration_s / clock.step_duration_s();
 }
 
-int64_t PeriodGrid::get_boundary(int64_t period_index) const {
+void set_period_rules(const pb::OutputRequest& request, pb::OutputClock& clock) {
+  const int year = Calendar(Calendar::kNoLeap).get_date(clock.day_number()).year;
+  for (const auto* interval : {&request.means(), &request.sampling(), &request.snapshots()}) {
+    const int64_t month_count = kUnits.at(interval->unit()).month_count * interval->count();
+    if (month_count > 0 && int64_t{12} * year % month_count != 0) clock.set_origin_year(year);
+  }
+  if (request.sampling().unit() == pb::OutputInterval::UNIT_STEP) return;
+  const UnitProperties& unit = kUnits.at(request.sampling().unit());
+  // Every boundary is a multiple of it. If all fall on steps, both kinds of midpoint are equal.
+  const double spacing_s =
+      unit.month_count > 0 ? kSecondsPerDay
+                           : unit.mean_duration_s * static_cast<double>(request.sampling().count());
+  clock.set_has_exact_midpoints(std::fmod(spacing_s, clock.step_duration_s()) != 0 ||
+                                std::fmod(clock.start_time_s(), clock.step_duration_s()) != 0);
+}
+
+double PeriodGrid::get_boundary_time_s(int64_t period_index) const {
   const int64_t unit_index = period_index * interval_.count();
-  if (interval_.unit() == pb::OutputInterval::UNIT_STEP) return unit_index;
   const UnitProperties& unit = kUnits.at(interval_.unit());
   double time_s = static_cast<double>(unit_index) * unit.mean_duration_s;
   if (unit.month_count > 0) {
     const double day_number =
         Calendar(Calendar::kNoLeap)
-            .convert_from_month_number(static_cast<double>(unit_index * unit.month_count));
+            .convert_from_month_number(12.0 * clock_.origin_year() +
+                                       static_cast<double>(unit_index * unit.month_count));
     time_s = (day_number - clock_.day_number()) * kSecondsPerDay;
   }
+  return time_s;
+}
+
+int64_t PeriodGrid::round_up_to_step(double time_s) const {
   return static_cast<int64_t>(std::ceil(
       (time_s - clock_.start_time_s()) / clock_.step_duration_s() - kBoundaryToleranceSteps));
 }
 
+int64_t PeriodGrid::get_boundary(int64_t period_index) const {
+  if (interval_.unit() == pb::OutputInterval::UNIT_STEP) return period_index * interval_.count();
+  return round_up_to_step(get_boundary_time_s(period_index));
+}
+
 int64_t PeriodGrid::get_midpoint(int64_t period_index) const {
+  const int64_t begin = get_boundary(period_index);
+  if (clock_.has_exact_midpoints() && interval_.unit() != pb::OutputInterval::UNIT_STEP) {
+    const double time_s =
+        (get_boundary_time_s(period_index) + get_boundary_time_s(period_index + 1)) / 2;
+    return std::max(round_up_to_step(time_s), begin + 1);
+  }
   const int64_t end = get_boundary(period_index + 1);
-  return end - (end - get_boundary(period_index)) / 2;
+  return end - (end - begin) / 2;
 }
 
 int64_t PeriodGrid::find_period_index(int64_t step_index) const {
   int64_t index = step_index / interval_.count();
   if (interval_.unit() != pb::OutputInterval::UNIT_STEP) {
     const UnitProperties& unit = kUnits.at(interval_.unit());
-    const double time_s = (unit.month_count > 0 ? clock_.day_number() * kSecondsPerDay : 0) +
-                          clock_.start_time_s() +
-                          static_cast<double>(step_index) * clock_.step_duration_s();
+    const double time_s =
+        (unit.month_count > 0
+             ? (clock_.day_number() - 365.0 * clock_.origin_year()) * kSecondsPerDay
+             : 0) +
+        clock_.start_time_s() + static_cast<double>(step_index) * clock_.step_duration_s();
     index = static_cast<int64_t>(time_s / unit.mean_duration_s) / interval_.count();
   }
   while (get_boundary(index) >= step_index) --index;

@@ -16,6 +16,9 @@ std::string format_interval(const pb::OutputInterval& interval);
 // The length in steps, with months of 28 days. A calendar unit requires step_duration_s > 0.
 double get_min_step_count(const pb::OutputInterval& interval, const pb::OutputClock& clock);
 
+// Sets origin_year and has_exact_midpoints where they may affect the valid `request`.
+void set_period_rules(const pb::OutputRequest& request, pb::OutputClock& clock);
+
 // Divides the step indexes into the periods (get_boundary(k), get_boundary(k + 1)]. Steps count
 // from step 0, hours and days from the clock's midnight, and months from January.
 class PeriodGrid {
@@ -33,6 +36,10 @@ class PeriodGrid {
   int64_t find_next_midpoint_index(int64_t step_index) const;
 
  private:
+  // Times count from the midnight of the clock. Both functions require a calendar interval.
+  double get_boundary_time_s(int64_t period_index) const;
+  int64_t round_up_to_step(double time_s) const;
+
   const pb::OutputInterval& interval_;
   const pb::OutputClock& clock_;
 };

@@ -112,6 +112,22 @@ Result<void> check_records_exist(const pb::Problem& problem) {
                     problem.step_count());
 }
 
+Result<void> set_diagnostics_size(pb::Problem& problem) {
+  pb::OutputPlan& plan = *problem.mutable_output_plan();
+  plan.clear_size_bytes();
+  for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
+    const int64_t size_bytes = get_diagnostics_size_bytes(problem, slice_index);
+    if (size_bytes > kMaxBlobSizeBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "[output] needs size_bytes={} for slice_index={}; expected at most {} MiB: "
+                        "use more slices, longer intervals or a smaller output.region",
+                        size_bytes, slice_index, kMaxBlobSizeBytes >> 20);
+    }
+    plan.set_size_bytes(plan.size_bytes() + size_bytes);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<pb::OutputClock> make_clock(const std::vector<ModelField>& fields, double step_duration_s) {
@@ -162,19 +178,17 @@ Result<void> complete_output_plan(const std::vector<ModelField>& fields, double 
   *plan.mutable_boxes() = region->boxes;
   *plan.mutable_clock() = *clock;
   RETURN_IF_ERROR(validate_intervals(problem));
+  set_period_rules(problem.output_request(), *plan.mutable_clock());
   // A short continuation may lie between two records of its chain.
   if (problem.first_step_index() == 0) RETURN_IF_ERROR(check_records_exist(problem));
-  for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
-    const int64_t size_bytes = get_diagnostics_size_bytes(problem, slice_index);
-    if (size_bytes > kMaxBlobSizeBytes) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "[output] needs size_bytes={} for slice_index={}; expected at most {} MiB: "
-                        "use more slices, longer intervals or a smaller output.region",
-                        size_bytes, slice_index, kMaxBlobSizeBytes >> 20);
-    }
-    plan.set_size_bytes(plan.size_bytes() + size_bytes);
-  }
-  return {};
+  return set_diagnostics_size(problem);
+}
+
+Result<void> clear_period_rules(pb::Problem& problem) {
+  if (!problem.has_output_plan()) return {};
+  problem.mutable_output_plan()->mutable_clock()->clear_origin_year();
+  problem.mutable_output_plan()->mutable_clock()->clear_has_exact_midpoints();
+  return set_diagnostics_size(problem);
 }
 
 std::vector<PlannedRecord> list_planned_records(const pb::Problem& problem, int slice_index) {

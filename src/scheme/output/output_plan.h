@@ -30,6 +30,9 @@ bool may_have_default_sampling(const pb::OutputRequest& request);
 Result<void> complete_output_plan(const std::vector<ModelField>& fields, double step_duration_s,
                                   pb::Problem& problem);
 
+// Gives a complete problem the periods and samples of release 8fb0f03.
+Result<void> clear_period_rules(pb::Problem& problem);
+
 // The means in time order, then the snapshots. Empty for a problem without an output plan.
 std::vector<PlannedRecord> list_planned_records(const pb::Problem& problem, int slice_index);
 

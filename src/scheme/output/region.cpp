@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <limits>
 #include <map>
@@ -28,7 +30,14 @@ ModelField make_index_coordinate(const std::string& name, int64_t length) {
   return field;
 }
 
-bool is_longitude(const ModelField& coordinate) { return coordinate.standard_name == "longitude"; }
+// A range within the coordinate's values needs no period, even if they span a whole turn.
+bool has_longitude_units(const ModelField& coordinate, const pb::OutputRange& range) {
+  static const std::set<std::string> kUnits{"degrees_east", "degree_east", "degrees_e",
+                                            "degree_e",     "degreese",    "degreee"};
+  if (!kUnits.contains(boost::to_lower_copy(coordinate.units))) return false;
+  const auto [minimum, maximum] = std::ranges::minmax(coordinate.values);
+  return !std::ranges::is_sorted(std::array{minimum, range.minimum(), range.maximum(), maximum});
+}
 
 bool contains_value(const pb::OutputRange& range, double value, bool is_periodic) {
   // The coordinates of input files are often float32.
@@ -39,22 +48,21 @@ bool contains_value(const pb::OutputRange& range, double value, bool is_periodic
 }
 
 // An eastern limit below the western one denotes a region across the date line.
-pb::OutputRange unwrap_limits(const ModelField& coordinate, pb::OutputRange range) {
-  if (is_longitude(coordinate) && range.maximum() < range.minimum())
-    range.set_maximum(range.maximum() + 360);
+pb::OutputRange unwrap_limits(pb::OutputRange range) {
+  if (range.maximum() < range.minimum()) range.set_maximum(range.maximum() + 360);
   return range;
 }
 
 Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::OutputRange& range,
-                                    std::string_view key_prefix) {
-  const pb::OutputRange limits = unwrap_limits(coordinate, range);
+                                    bool is_longitude, std::string_view key_prefix) {
+  const pb::OutputRange limits = is_longitude ? unwrap_limits(range) : range;
   if (limits.maximum() < limits.minimum()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}{}=[{}, {}] is invalid; expected minimum <= maximum", key_prefix,
                       range.key(), range.minimum(), range.maximum());
   }
   const auto is_selected = [&](double value) {
-    return contains_value(limits, value, is_longitude(coordinate));
+    return contains_value(limits, value, is_longitude);
   };
   const std::vector<double>& values = coordinate.values;
   const auto begin = std::ranges::find_if(values, is_selected);
@@ -62,8 +70,8 @@ Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::Outp
   const auto next_begin = std::find_if(end, values.end(), is_selected);
   if (begin != end && next_begin == values.end())
     return IndexRange{begin - values.begin(), end - begin};
-  if (is_longitude(coordinate) && std::abs(values.back() - values.front()) < 360 &&
-      begin == values.begin() && std::all_of(next_begin, values.end(), is_selected)) {
+  if (is_longitude && std::abs(values.back() - values.front()) < 360 && begin == values.begin() &&
+      std::all_of(next_begin, values.end(), is_selected)) {
     return IndexRange{next_begin - values.begin(), (values.end() - next_begin) + (end - begin)};
   }
   return make_error(ErrorCode::kInvalidArgument,
@@ -76,7 +84,7 @@ Result<IndexRange> find_index_range(const ModelField& coordinate, const pb::Outp
 // Shifts the longitudes and their bounds by whole turns, so that they are monotonic in `range`.
 void shift_longitudes(ModelField& coordinate, const pb::OutputRange& range,
                       std::vector<ModelField>& fields) {
-  const double centre = std::midpoint(range.minimum(), unwrap_limits(coordinate, range).maximum());
+  const double centre = std::midpoint(range.minimum(), unwrap_limits(range).maximum());
   const auto bounds = std::ranges::find_if(fields, [&](const ModelField& field) {
     return field.role == PARAREAL_FIELD_BOUNDS && field.dimension_names[0] == coordinate.name &&
            field.values.size() == 2 * coordinate.values.size();
@@ -92,7 +100,8 @@ void shift_longitudes(ModelField& coordinate, const pb::OutputRange& range,
 
 // Adds the missing coordinates of the selected dimensions to `fields`.
 Result<RangesByDimension> resolve_ranges(std::vector<ModelField>& fields,
-                                         const RegionRanges& ranges, std::string_view key_prefix) {
+                                         const RegionRanges& ranges, std::string_view key_prefix,
+                                         bool uses_units) {
   std::map<std::string, int64_t> lengths;
   std::set<std::string> names;
   for (const ModelField& field : fields) {
@@ -119,7 +128,10 @@ Result<RangesByDimension> resolve_ranges(std::vector<ModelField>& fields,
              field.shape == indexes.shape;
     });
     if (coordinate == fields.end()) coordinate = fields.insert(fields.end(), indexes);
-    const auto index_range = find_index_range(is_index ? indexes : *coordinate, range, key_prefix);
+    const ModelField& axis = is_index ? indexes : *coordinate;
+    const bool is_longitude =
+        axis.standard_name == "longitude" || (uses_units && has_longitude_units(axis, range));
+    const auto index_range = find_index_range(axis, range, is_longitude, key_prefix);
     RETURN_IF_ERROR(index_range);
     if (index_range->begin + index_range->count > lengths.at(name))
       shift_longitudes(*coordinate, range, fields);
@@ -173,24 +185,11 @@ void append_segments(const pb::OutputBox& box, int axis, int64_t outer_index,
   append_values(row_offset, box.extents(axis) - leading_count, segments);
 }
 
-}  // namespace
-
-const ModelField* find_state_field(std::span<const ModelField> fields, const ModelField& field) {
-  if (field.role != PARAREAL_FIELD_MASK && field.role != PARAREAL_FIELD_INTEGRAL) return nullptr;
-  const ModelField* first_match = nullptr;
-  for (const ModelField& state : fields) {
-    if (state.role != PARAREAL_FIELD_STATE || state.count_values() != field.count_values())
-      continue;
-    if (!field.variable_name.empty() && field.variable_name != state.name) continue;
-    if (state.dimension_names == field.dimension_names) return &state;
-    if (first_match == nullptr) first_match = &state;
-  }
-  return first_match;
-}
-
-Result<SelectedRegion> select_region(std::vector<ModelField> fields, const RegionRanges& ranges,
-                                     std::string_view key_prefix) {
-  const Result<RangesByDimension> index_ranges = resolve_ranges(fields, ranges, key_prefix);
+// With `uses_units`, the units of a coordinate may identify it as a longitude.
+Result<SelectedRegion> crop_fields(std::vector<ModelField> fields, const RegionRanges& ranges,
+                                   std::string_view key_prefix, bool uses_units) {
+  const Result<RangesByDimension> index_ranges =
+      resolve_ranges(fields, ranges, key_prefix, uses_units);
   RETURN_IF_ERROR(index_ranges);
   // A model may describe a mask or the weights of an integral with other dimensions than the state.
   for (ModelField& field : fields) {
@@ -216,6 +215,44 @@ Result<SelectedRegion> select_region(std::vector<ModelField> fields, const Regio
     }
   }
   return region;
+}
+
+}  // namespace
+
+const ModelField* find_state_field(std::span<const ModelField> fields, const ModelField& field) {
+  if (field.role != PARAREAL_FIELD_MASK && field.role != PARAREAL_FIELD_INTEGRAL) return nullptr;
+  const ModelField* first_match = nullptr;
+  for (const ModelField& state : fields) {
+    if (state.role != PARAREAL_FIELD_STATE || state.count_values() != field.count_values())
+      continue;
+    if (!field.variable_name.empty() && field.variable_name != state.name) continue;
+    if (state.dimension_names == field.dimension_names) return &state;
+    if (first_match == nullptr) first_match = &state;
+  }
+  return first_match;
+}
+
+Result<SelectedRegion> select_region(std::vector<ModelField> fields, const RegionRanges& ranges,
+                                     std::string_view key_prefix) {
+  return crop_fields(std::move(fields), ranges, key_prefix, /*uses_units=*/true);
+}
+
+Result<SelectedRegion> select_planned_region(const std::vector<ModelField>& fields,
+                                             const pb::Problem& problem) {
+  // Release 8fb0f03 identified a longitude only by its standard name.
+  for (const bool uses_units : {true, false}) {
+    Result<SelectedRegion> region =
+        crop_fields(fields, problem.output_request().region(), "output.region.", uses_units);
+    if (region &&
+        std::ranges::equal(region->boxes, problem.output_plan().boxes(), {},
+                           &pb::OutputBox::SerializeAsString, &pb::OutputBox::SerializeAsString)) {
+      return region;
+    }
+  }
+  return make_error(ErrorCode::kConflict,
+                    "output.region selects other values in this host's files of the model {} than "
+                    "in those of the run; restore them",
+                    problem.model().name());
 }
 
 std::vector<RegionSegment> list_segments(const RegionBoxes& boxes) {

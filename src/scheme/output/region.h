@@ -27,6 +27,11 @@ const ModelField* find_state_field(std::span<const ModelField> fields, const Mod
 Result<SelectedRegion> select_region(std::vector<ModelField> fields, const RegionRanges& ranges,
                                      std::string_view key_prefix);
 
+// The region whose values the diagnostics of `problem` hold. Fails if `fields` do not give its
+// boxes.
+Result<SelectedRegion> select_planned_region(const std::vector<ModelField>& fields,
+                                             const pb::Problem& problem);
+
 // Consecutive values of a state, or of a tile, and their offset among the values of the region.
 struct RegionSegment {
   int64_t state_offset;

@@ -6,6 +6,7 @@
 #include "scheme/model/model_instance.h"
 #include "scheme/model/state_description.h"
 #include "scheme/output/output_plan.h"
+#include "scheme/problem/ocean_defaults.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/method_choice.h"
 #include "scheme/selection/model_id.h"
@@ -95,6 +96,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   problem.mutable_model()->set_version(model.get_model().version);
   problem.mutable_model()->set_coarse_version(get_coarse_version(model.get_model()));
   *problem.mutable_model()->mutable_parameters() = model.get_parameters();
+  normalize_ocean_keys(problem);
   problem.set_state_size_bytes(model.get_info().value_count * int64_t{sizeof(double)});
   const Result<std::vector<ModelField>> fields = model.describe_fields();
   RETURN_IF_ERROR(fields);

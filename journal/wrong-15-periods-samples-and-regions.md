@@ -1,0 +1,23 @@
+# Wrong samples, periods, records and regions in means and chains
+
+**Found by** an independent test of the numerics, run by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a change of `dt_s`, the day of a join had two samples or none | Each run took the middle of two boundaries that it had rounded with its own step | The middle time is rounded |
+| "3 years" from 2021 first ended after one year | Months counted from the year 0 | They count from the year of the start date |
+| `--chain --every` had an extra record at each join | Every run added its last step | Only the last run does |
+| Overriding one dimension of `region` dropped the others | The nested table was replaced | It is merged by dimension |
+
+A client derives the periods and sample counts of stored sums from the problem, so a plain change of the first two rules would
+misread every affected stored run. They are fields of `OutputClock` instead, set only where they can matter. Other problems keep
+their digests. A continuation of an earlier release's run with `[output]` keeps the earlier rules, as do its own
+continuations, since the runs of a chain share periods.
+
+**Cost.** Affected jobs have another `problem_sha256`. A continuation that was stored with a dropped dimension is another job
+than its file now gives, so its request ID is refused.
+
+**Limit.** A sample never precedes the first step of its period. If a step exceeds half the sampling interval and `dt_s` changes,
+a join can therefore still move one sample across it.
+
+**Tests.** `tests/test_output_periods.py` and `src/job/job_conditions_test.cpp`.

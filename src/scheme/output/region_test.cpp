@@ -1,0 +1,31 @@
+#include "scheme/output/region.h"
+
+#include <gtest/gtest.h>
+
+namespace parareal {
+namespace {
+
+TEST(PlannedRegionTest, FollowsTheStoredBoxes) {
+  const std::vector<ModelField> fields{
+      {PARAREAL_FIELD_STATE, "heat", "", "", {"lon"}, {4}, {}},
+      {PARAREAL_FIELD_COORDINATE, "lon", "degrees_east", "", {"lon"}, {4}, {0, 90, 180, 270}}};
+  pb::Problem problem;
+  pb::OutputRange& range = *problem.mutable_output_request()->add_region();
+  range.set_key("lon");
+  range.set_minimum(-90);
+  range.set_maximum(90);
+  RegionBoxes& boxes = *problem.mutable_output_plan()->mutable_boxes();
+  boxes = select_region(fields, problem.output_request().region(), "")->boxes;
+  EXPECT_EQ(select_planned_region(fields, problem)->fields[1].values,
+            (std::vector<double>{-90, 0, 90}));
+
+  boxes[0].set_begin_indexes(0, 0);  // As release 8fb0f03 stored it.
+  boxes[0].set_extents(0, 2);
+  EXPECT_EQ(select_planned_region(fields, problem)->fields[1].values, (std::vector<double>{0, 90}));
+
+  boxes[0].set_begin_indexes(0, 1);
+  EXPECT_FALSE(select_planned_region(fields, problem));
+}
+
+}  // namespace
+}  // namespace parareal
