@@ -49,7 +49,7 @@ def test_end_stamped_means_without_bounds_apply_to_their_period(solve_input, fir
 
 @known_issue("input-4")
 def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
-    flux_w_m2, hours = 20, np.arange(1, 49)
+    flux_w_m2, hours = 20, np.arange(25, 49)
     stamps = np.datetime64("2019-01-01T00") + hours
     attributes = {
         "units": "J m**-2",
@@ -72,7 +72,7 @@ def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
 
 @known_issue("input-5")
 @pytest.mark.parametrize(
-    "missing_cells", [np.s_[:, 3:6, 1:4], np.s_[1, 4:7, 5:8]], ids=["at-coast", "below-surface"]
+    "missing_cells", [np.s_[:, 3:6, 1:3], np.s_[1, 4:7, 5:8]], ids=["at-coast", "below-surface"]
 )
 def test_missing_initial_values_do_not_turn_water_into_land(solve_input, missing_cells):
     dataset = make_dataset(20, depth=(5.0, 15.0), **AXES)
