@@ -1,5 +1,8 @@
 #include "protocol/placement/model_versions.h"
 
+#include <algorithm>
+#include <map>
+
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 
@@ -35,26 +38,33 @@ Result<void> check_model_files(const Membership& membership, const pb::Problem& 
                       "nodes to run model_id={}",
                       name, required_id);
   }
-  const std::string prefix =
-      required_id.substr(0, required_id.rfind(kFileDigestPrefix)) + kFileDigestPrefix;
-  int equal_count = 0;
+  // A live node outweighs all dead ones, which only break a tie.
+  const Members roster = membership.get_roster();
+  std::map<std::string, size_t> weights;
+  size_t total_weight = 0;
+  size_t node_count = 0;
   std::vector<std::string> other_names;
-  for (const pb::Member* member : membership.get_roster()) {
+  for (const pb::Member* member : roster) {
     for (const std::string& model_id : member->process().models()) {
-      if (model_id == required_id) {
-        ++equal_count;
-      } else if (model_id.starts_with(prefix) && membership.is_alive(member->name())) {
-        other_names.push_back(member->name());
-      }
+      if (!has_model_name(model_id, name)) continue;
+      const bool is_alive = membership.is_alive(*member);
+      const size_t weight = is_alive ? roster.size() : 1;
+      weights[model_id] += weight;
+      total_weight += weight;
+      ++node_count;
+      if (is_alive && model_id != required_id) other_names.push_back(member->name());
     }
   }
-  if (other_names.empty() || equal_count > std::ssize(other_names)) return {};
+  const auto majority = std::ranges::find_if(
+      weights, [&](const auto& entry) { return 2 * entry.second > total_weight; });
+  if (other_names.empty() || (majority != weights.end() && majority->first == required_id))
+    return {};
   return make_error(
-      ErrorCode::kConflict,
+      majority == weights.end() ? ErrorCode::kConflict : ErrorCode::kUnavailable,
       "{0} of {1} nodes, such as {2}, have other files for model.name=\"{3}\"; install "
       "identical files or, for separate builds of one source, an identical file "
       "{3}.build-id beside them, and restart the nodes",
-      other_names.size(), other_names.size() + equal_count, other_names.front(), name);
+      other_names.size(), node_count, other_names.front(), name);
 }
 
 }  // namespace parareal

@@ -12,8 +12,9 @@ namespace parareal {
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 
-// Refuses a new job unless, of the live nodes with its model's version, most have its files. The
-// others would silently take no part in the run.
+// Refuses a new job unless, of the live nodes with its model, most have its version and files.
+// Equal jobs would otherwise get different results. The error is kUnavailable if other nodes can
+// accept the job.
 Result<void> check_model_files(const Membership& membership, const pb::Problem& problem);
 
 }  // namespace parareal
