@@ -8,6 +8,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "netcdf/field_names.h"
 #include "netcdf/grid_variables.h"
 #include "netcdf/output_file.h"
 #include "netcdf/result_metadata.h"
@@ -175,12 +176,12 @@ struct ResultWriter::State {
          {"units", field.units}});
   }
 
-  void define_state_variables() {
+  void define_state_variables(const std::map<std::string, std::string>& model_names) {
     for (const ModelField& field : description.fields) {
       if (field.role != PARAREAL_FIELD_STATE) continue;
       variables.push_back({&field, value_count,
                            is_selected(field) ? define_state_variable(field) : -1,
-                           get_variable_scale(description.problem, field.name)});
+                           get_variable_scale(description.problem, model_names.at(field.name))});
       if (StateVariable& added = variables.back(); is_selected(field) && has_variable_bounds()) {
         file.set_float_attribute(added.variable, "error_scale", added.scale);
         added.bound_variable = define_bound_variable(field);
@@ -315,10 +316,11 @@ ResultWriter::~ResultWriter() = default;
 Result<std::unique_ptr<ResultWriter>> ResultWriter::create(const std::filesystem::path& path,
                                                            ResultDescription description) {
   RETURN_IF_ERROR(check_variable_names(description));
+  const auto model_names = escape_field_names(description);
   auto state = std::make_unique<State>(path, std::move(description));
   write_provenance(state->file, state->description);
   state->define_time_axis();
-  state->define_state_variables();
+  state->define_state_variables(model_names);
   write_grid_variables(state->file, state->description.fields);
   state->add_masks_and_integrals();
   RETURN_IF_ERROR(state->file.get_status());
