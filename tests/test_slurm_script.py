@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 
+import xarray
 from harness import BINARY_DIRECTORY, REPOSITORY, SLOW_JOB, wait_until
 
 # The partition is hidden, and the allocation was made with --export=NONE.
@@ -49,3 +50,13 @@ def test_killed_allocation_leaves_complete_results_and_no_credentials(make_job, 
         wait_until(lambda: (output_directory / "short.nc").exists() or process.poll())
     file_names = {path.name for path in output_directory.rglob("*") if path.is_file()}
     assert file_names == {"short.nc", "host1.toml", "host2.toml", "host3.toml"}
+
+
+def test_allocation_lasts_until_every_complete_result_is_written(make_job, tmp_path):
+    output_directory = tmp_path / "results"
+    (output_directory / "blocked.nc").mkdir(parents=True)
+    mocks = MOCKS | {"scancel": f"touch {tmp_path}/ended"}
+    with start_night(tmp_path, mocks, [make_job(name="blocked"), make_job(name="other")]):
+        wait_until((tmp_path / "ended").exists)
+    paths = [path for path in output_directory.glob("*.nc") if path.is_file()]
+    assert sorted(xarray.load_dataset(path).title for path in paths) == ["blocked", "other"]

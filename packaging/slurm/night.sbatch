@@ -14,6 +14,7 @@ set -euo pipefail
 output_directory=${1:?expected the arguments OUTPUT_DIRECTORY JOB...}
 shift
 readonly startup_timeout_s=300
+readonly fetch_retry_delay_s=10
 
 mkdir -p "$output_directory/logs"
 # The key and the token never reach the shared file system: the tasks get them in their environment.
@@ -42,6 +43,7 @@ for index in "${!hosts[@]}"; do
 done
 
 # Runs on each host. The node's data stays on the host's own disk, under TMPDIR.
+# shellcheck disable=SC2317 # srun calls it.
 run_node() {
   node_directory=$(mktemp -d)
   trap 'rm -rf "$node_directory"' EXIT
@@ -70,4 +72,23 @@ until (($(parareal cluster status 2> /dev/null | grep -cw alive) == ${#hosts[@]}
   fi
   sleep 1
 done
-parareal run --output "$output_directory" "$@"
+exit_code=0
+report=$(parareal run --output "$output_directory" "$@") || exit_code=$?
+set +e # The log may be on the file system that has just refused a result.
+echo "$report"
+((exit_code != 0)) || exit 0
+
+# The nodes have the only copy of a result that was not written, so the allocation lasts until it is.
+until runs=$(parareal list); do sleep "$fetch_retry_delay_s"; done
+mapfile -t run_ids < <(grep -Eo '^[0-9a-f]{16}' <<< "$runs")
+while ((${#run_ids[@]} > 0)); do
+  run_id=${run_ids[0]}
+  run_ids=("${run_ids[@]:1}")
+  ! grep -q "^$run_id .*, W [0-9.]*, written to " <<< "$report" || continue
+  status=$(parareal status --json "$run_id") && [[ $status != *'"state":"complete"'* ]] && continue
+  ! parareal fetch "$run_id" --output "$output_directory/$run_id.nc" || continue
+  echo "run $run_id is complete but not written; correct the cause, or scancel to discard it" >&2
+  run_ids+=("$run_id")
+  sleep "$fetch_retry_delay_s"
+done
+exit "$exit_code"
