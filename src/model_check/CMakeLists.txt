@@ -1,1 +1,1 @@
-parareal_add_component(model_check DEPENDS parareal_scheme nlohmann_json::nlohmann_json)
+parareal_add_component(model_check DEPENDS parareal_model_loader nlohmann_json::nlohmann_json)

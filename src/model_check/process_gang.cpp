@@ -1,8 +1,6 @@
 #include "model_check/process_gang.h"
 
-#include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -153,31 +151,18 @@ Result<double> relay_events(int socket, TileGang& member, std::span<double> tile
 }  // namespace
 
 ProcessGang::~ProcessGang() {
-  for (const Member& member : members_) {
-    kill(member.process_id, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(member.process_id, nullptr, 0));
-  }
+  for (const auto& member : members_) member->send_signal(SIGKILL);
 }
 
 Result<void> ProcessGang::start_members(int member_count, const PararealModel& model,
                                         const pb::Problem& problem,
                                         std::span<const std::span<const double>> inputs) {
-  const auto make_start_error = [] {
-    return make_error(ErrorCode::kIo, "cannot start a member's process: {}", std::strerror(errno));
-  };
   while (std::ssize(members_) < member_count) {
-    int sockets[2];
-    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets) != 0) return make_start_error();
-    FileDescriptor parent_socket(sockets[0]);
-    const FileDescriptor child_socket(sockets[1]);
-    const pid_t parent_id = getpid();
-    const pid_t process_id = fork();
-    if (process_id < 0) return make_start_error();
-    if (process_id == 0) {
-      if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_id) _exit(1);
-      ChildMember(child_socket.get(), model, problem, inputs).serve_requests();
-    }
-    members_.push_back({process_id, std::move(parent_socket)});
+    auto member = ModelProcess::start(model.name, [&](int socket) -> int {
+      ChildMember(socket, model, problem, inputs).serve_requests();
+    });
+    RETURN_IF_ERROR(member);
+    members_.push_back(*std::move(member));
   }
   return {};
 }
@@ -189,7 +174,7 @@ Result<ThreadGangOutput> ProcessGang::execute_task(const PararealTiling& tiling,
                                                    const GangHints& hints) {
   const auto solve_tile = [&](TileGang& gang, std::span<double> tile_state) -> Result<double> {
     const int member_index = gang.get_interface().member_index;
-    const int socket = members_.at(member_index).socket.get();
+    const int socket = members_.at(member_index)->get_socket();
     const SolveRequest request{task.kind(),  task.slice_index(), task.solver_index(),
                                member_index, std::ssize(tiles),  std::ssize(tile_state),
                                hints};

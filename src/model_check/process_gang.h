@@ -1,13 +1,12 @@
 // A gang of child processes, since a process holds at most one instance of a model.
 #pragma once
 
-#include <sys/types.h>
-
+#include <memory>
 #include <span>
 #include <vector>
 
-#include "common/file.h"
 #include "scheme/oracles/thread_gang.h"
+#include "worker/model_process.h"
 
 namespace parareal::model_check {
 
@@ -32,12 +31,7 @@ class ProcessGang {
                                         const GangHints& hints);
 
  private:
-  struct Member {
-    pid_t process_id;
-    FileDescriptor socket;
-  };
-
-  std::vector<Member> members_;
+  std::vector<std::unique_ptr<ModelProcess>> members_;
 };
 
 }  // namespace parareal::model_check

@@ -1,8 +1,5 @@
 #include "worker/worker_directories.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <boost/asio/post.hpp>
 
 #include "common/digest.h"
@@ -13,15 +10,6 @@ namespace parareal {
 namespace {
 
 constexpr size_t kNodeKeyDigitCount = 12;
-
-// Other users can create any name in a shared parent. What cannot be removed now is tried again
-// when the node stops or starts.
-void remove_own_directory(const std::filesystem::path& directory) {
-  struct stat status{};
-  if (lstat(directory.c_str(), &status) != 0 || status.st_uid != geteuid()) return;
-  std::error_code ignored_error;
-  std::filesystem::remove_all(directory, ignored_error);
-}
 
 }  // namespace
 
@@ -40,10 +28,10 @@ std::filesystem::path WorkerDirectories::make_path() const {
   return add_temporary_suffix(parent_ / name_prefix_);
 }
 
+// What cannot be removed now is tried again when the node stops or starts.
 void WorkerDirectories::request_removal(std::filesystem::path directory) const {
   boost::asio::post(file_executor_, [directory = std::move(directory)] {
-    remove_own_directory(get_shared_memory_path(directory));
-    remove_own_directory(directory);
+    remove_temporary_directories(directory);
   });
 }
 
@@ -53,7 +41,7 @@ void WorkerDirectories::remove_directories() const {
     for (std::filesystem::directory_iterator entry(parent, error), end; !error && entry != end;
          entry.increment(error)) {
       if (entry->path().filename().string().starts_with(name_prefix_)) {
-        remove_own_directory(entry->path());
+        remove_temporary_directories(entry->path());
       }
     }
   }

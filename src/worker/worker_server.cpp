@@ -15,7 +15,6 @@
 
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
-#include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
@@ -168,9 +167,13 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
-    // The built-in model writes no files, and a gang's coordinator has no model.
-    if (problem_.has_model() && problem_.model().name() != ocean_heat::get_model().name)
+    // A gang's coordinator has no model.
+    if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
+        !temporary_directory_.empty()) {
+      if (const Result<void> created = create_temporary_directory(temporary_directory_); !created)
+        return Error{ErrorCode::kUnavailable, created.error().message};
       use_temporary_directories(temporary_directory_);
+    }
     const auto model = load_unedited_model(problem_.model(), model_directory_);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
@@ -270,7 +273,7 @@ int get_nice_increment(const pb::WorkerRequest& first_request) {
 void configure_process() {
   fcntl(kWorkerChannelDescriptor, F_SETFD, FD_CLOEXEC);
   fcntl(kWorkerDescriptorSocket, F_SETFD, FD_CLOEXEC);
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // abort() does not flush.
+  std::setvbuf(stdout, nullptr, _IONBF, 0);  // abort() does not flush.
   prctl(PR_SET_NAME, "parareal-worker");
   std::ofstream("/proc/self/oom_score_adj") << kOutOfMemoryScoreAdjustment;
 }

@@ -42,19 +42,6 @@ def test_full_node_does_not_refuse_job_finally(start_cluster, make_job):
 
 
 @known_issue("promise-1")
-def test_node_with_other_model_files_does_not_refuse_job_finally(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
-):
-    compile_slab_plugin(model_directory)
-    compile_slab_plugin(tmp_path / "other-models", "state[0] -= step_count;")
-    cluster = start_cluster(4, environment=model_environment)
-    cluster.kill_node(3)
-    cluster.configure_node(3, model_directory=str(tmp_path / "other-models"))
-    cluster.start_nodes()
-    assert_refusal_is_not_final(cluster, 3, make_job(**SLAB_JOB))
-
-
-@known_issue("promise-1")
 def test_minority_does_not_refuse_job_for_its_own_disk_space(start_cluster, make_job):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, 3, 4)

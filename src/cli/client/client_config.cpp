@@ -44,7 +44,9 @@ Result<ClientConfig> read_client_config(const std::filesystem::path& path) {
   RETURN_IF_ERROR(token);
   config.credentials.token = *token;
   if (!certificate_file.empty()) {
-    config.credentials.certificate_file = path.parent_path() / certificate_file;
+    // A model may change the working directory.
+    config.credentials.certificate_file =
+        std::filesystem::absolute(path.parent_path() / certificate_file);
   }
   return config;
 }

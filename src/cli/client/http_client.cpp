@@ -1,6 +1,7 @@
 #include "cli/client/http_client.h"
 
 #include <curl/curl.h>
+#include <pthread.h>
 
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
@@ -41,6 +42,16 @@ CurlHandle create_handle() {
   CHECK(initialization_code == CURLE_OK, "curl_global_init: {}",
         curl_easy_strerror(initialization_code));
   return {curl_easy_init(), curl_easy_cleanup};
+}
+
+// A forked child must neither use nor close its parent's connections.
+CURL* get_thread_handle() {
+  thread_local CurlHandle handle(nullptr, curl_easy_cleanup);
+  static const int error_number =
+      pthread_atfork(nullptr, nullptr, [] { std::ignore = handle.release(); });
+  CHECK(error_number == 0, "pthread_atfork: {}", std::strerror(error_number));
+  if (!handle) handle = create_handle();
+  return handle.get();
 }
 
 void set_destination(CURL* handle, const std::string& url, const HttpCredentials& credentials) {
@@ -142,8 +153,7 @@ Error describe_failure(CURLcode code, const std::string& node_url, std::string_v
 Result<HttpResponse> send_http_request(const std::string& node_url,
                                        const HttpCredentials& credentials,
                                        const HttpRequest& request) {
-  thread_local const CurlHandle thread_handle = create_handle();
-  CURL* handle = thread_handle.get();
+  CURL* handle = get_thread_handle();
   Transfer transfer{handle, node_url, credentials, request};
   const HeaderList headers = make_headers(credentials, request);
   std::array<char, CURL_ERROR_SIZE> error_detail{};

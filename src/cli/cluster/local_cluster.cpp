@@ -106,6 +106,14 @@ TemporaryCluster::~TemporaryCluster() {
   if (const Result<int> stopped = stop_local_cluster(directory_); !stopped) {
     print_error(stopped.error());
   }
+  if (has_unwritten_results_) {
+    print_note(
+        fmt::format("note: the results that were not written stay in {0} until you delete it:\n"
+                    "  parareal cluster up --directory {0}\n"
+                    "  parareal fetch --config {0}/{1} RUN --output FILE.nc",
+                    directory_.string(), kClientConfigFileName));
+    return;
+  }
   std::error_code ignored_error;
   fs::remove_all(directory_, ignored_error);
 }

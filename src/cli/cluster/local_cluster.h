@@ -30,7 +30,8 @@ Result<LocalCluster> start_local_cluster(const LocalClusterOptions& options);
 // Returns how many nodes were running, once all have ended. Their data stays.
 Result<int> stop_local_cluster(const std::filesystem::path& directory);
 
-// A local cluster in a temporary directory. The destructor stops and deletes it.
+// A local cluster in a temporary directory. The destructor stops it and, unless it has unwritten
+// results, deletes it.
 class TemporaryCluster {
  public:
   TemporaryCluster() = default;
@@ -39,9 +40,11 @@ class TemporaryCluster {
 
   // Returns the path of the client configuration.
   Result<std::filesystem::path> start(int node_count, int solve_slot_count);
+  void set_has_unwritten_results(bool value) { has_unwritten_results_ = value; }
 
  private:
   std::filesystem::path directory_;
+  bool has_unwritten_results_ = false;
 };
 
 }  // namespace parareal::cli

@@ -1,6 +1,7 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/jobs/job_file.h"
+#include "cli/jobs/model_isolation.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/progress_bars.h"
@@ -36,17 +37,26 @@ struct ModelCheckCommand {
     return model_check::check_model(model, job.get_problem(), job.get_inputs(), options);
   }
 
+  // Prints the report, and returns whether the model has passed.
+  Result<nlohmann::json> check_job(const LoadedJob& job) {
+    const Result<const PararealModel*> model =
+        load_model(job.get_problem().model().name(), get_default_model_directory());
+    if (!model) return job.attribute_error(model.error());
+    const Result<model_check::Report> report = check_with_progress(**model, job);
+    if (!report) return job.attribute_error(report.error());
+    print_warnings(job.source, report->warnings);
+    print_result(format_report_json(*report), format_report_text(*report));
+    RETURN_IF_ERROR(check_standard_output());
+    return nlohmann::json(report->is_passed());
+  }
+
   Result<ExitCode> execute() {
     const Result<LoadedJob> job = read_job_file(job_path, connection, member_selection);
     RETURN_IF_ERROR(job);
-    const Result<const PararealModel*> model =
-        load_model(job->get_problem().model().name(), get_default_model_directory());
-    if (!model) return job->attribute_error(model.error());
-    const Result<model_check::Report> report = check_with_progress(**model, *job);
-    if (!report) return job->attribute_error(report.error());
-    print_warnings(job->source, report->warnings);
-    print_result(format_report_json(*report), format_report_text(*report));
-    return report->is_passed() ? ExitCode::kSuccess : ExitCode::kFailure;
+    const Result<nlohmann::json> is_passed =
+        run_in_model_process(*job, [&] { return check_job(*job); });
+    RETURN_IF_ERROR(is_passed);
+    return is_passed->get<bool>() ? ExitCode::kSuccess : ExitCode::kFailure;
   }
 };
 

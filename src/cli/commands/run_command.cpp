@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/client/connection.h"
 #include "cli/cluster/local_cluster.h"
@@ -12,6 +13,7 @@
 #include "cli/results/fetch.h"
 #include "cli/results/local_solve.h"
 #include "cli/support/console.h"
+#include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "common/limits.h"
 
@@ -26,18 +28,25 @@ constexpr const char* kDefaultOutputDirectory = "parareal-results";
 constexpr int kMinNodeCount = 2;
 constexpr int kMaxDefaultNodeCount = 32;
 
-// Distinct file names without a directory part, derived from the jobs' names.
+// File names without a directory part, derived from the jobs' names, that give distinct files.
 std::vector<std::string> make_file_stems(const std::vector<LoadedJob>& jobs) {
   std::vector<std::string> stems;
+  std::set<fs::path> used_paths;
   for (const LoadedJob& job : jobs) {
     std::string base = job.job.name();
     std::ranges::replace(base, '/', '_');
     if (base.empty() || base.front() == '.') base.insert(0, "run");
-    std::string stem = base;
-    for (int suffix = 2; std::ranges::count(stems, stem) > 0; ++suffix) {
-      stem = fmt::format("{}-{}", base, suffix);
+    for (int suffix = 1;; ++suffix) {
+      const std::string stem = suffix == 1 ? base : fmt::format("{}-{}", base, suffix);
+      const std::vector<fs::path> paths =
+          OutputOptions{"", stem + ".nc", {}}.list_netcdf_paths(job.get_problem());
+      if (std::ranges::any_of(paths,
+                              [&](const fs::path& path) { return used_paths.contains(path); }))
+        continue;
+      used_paths.insert(paths.begin(), paths.end());
+      stems.push_back(stem);
+      break;
     }
-    stems.push_back(stem);
   }
   return stems;
 }
@@ -80,7 +89,7 @@ struct RunCommand {
 
     TemporaryCluster cluster;
     if (needs_cluster) RETURN_IF_ERROR(start_cluster(cluster, *jobs));
-    return run_on_cluster(*jobs, *outputs);
+    return run_on_cluster(*jobs, *outputs, cluster);
   }
 
   // Refuses a bad destination now, and not after the run.
@@ -127,7 +136,8 @@ struct RunCommand {
   }
 
   Result<ExitCode> run_on_cluster(const std::vector<LoadedJob>& jobs,
-                                  const std::vector<OutputOptions>& outputs) {
+                                  const std::vector<OutputOptions>& outputs,
+                                  TemporaryCluster& cluster) {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
     std::vector<std::string> run_ids;
@@ -140,7 +150,7 @@ struct RunCommand {
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     }));
-    // A write error is deferred, because returning deletes a temporary cluster with the other runs.
+    // A write error is deferred, because returning stops a temporary cluster with the other runs.
     Result<void> write_outcome;
     const auto write_result = [&](size_t index, json& status) {
       if (status.at("state") != "complete" || !outputs[index].require_destination()) return;
@@ -150,7 +160,10 @@ struct RunCommand {
       write_outcome = jobs[index].attribute_error(summary.error());
       if (jobs.size() > 1) print_note("warning: " + write_outcome.error().message);
     };
+    cluster.set_has_unwritten_results(true);  // Also if an exception follows.
     const Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids, write_result);
+    // An interrupt abandons the runs that are still active.
+    cluster.set_has_unwritten_results(!write_outcome || (!statuses && check_interrupt()));
     RETURN_IF_ERROR(statuses);
 
     ExitCode exit_code = ExitCode::kSuccess;

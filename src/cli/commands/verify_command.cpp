@@ -1,5 +1,6 @@
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
+#include "cli/jobs/model_isolation.h"
 #include "cli/results/verification.h"
 #include "cli/support/console.h"
 
@@ -41,7 +42,10 @@ struct VerifyCommand {
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
     Result<SavedResult> result = SavedResult::open(*run, read_options);
-    Result<nlohmann::json> report = result ? verify_result(*result, options) : result.error();
+    Result<nlohmann::json> report =
+        result ? run_in_model_process(result->get_job(),
+                                      [&] { return verify_result(*result, options); })
+               : result.error();
     if (!report && report.error().code == ErrorCode::kDataLoss) {
       const std::string& message = report.error().message;
       print_result({{"run_id", run->get_id()},

@@ -12,6 +12,7 @@
 #include "cli/jobs/ensemble.h"
 #include "cli/jobs/input_cache.h"
 #include "cli/jobs/model_inheritance.h"
+#include "cli/jobs/model_isolation.h"
 #include "cli/jobs/ocean_job.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
@@ -173,7 +174,7 @@ Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
-    if (is_model_installed(copy)) RETURN_IF_ERROR(create_model(copy));
+    if (is_model_installed(copy)) RETURN_IF_ERROR(describe_model(copy));
     jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};
   };

@@ -164,20 +164,17 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
 }
 
 Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job,
-                                                        ModelInstance& model) {
-  Result<std::vector<ModelField>> fields = model.describe_fields();
-  RETURN_IF_ERROR(fields);
-  if (const char* property =
-          find_label_difference(get_state_description(job.job),
-                                describe_state(*fields, model.get_info().step_duration_s))) {
+                                                        const ModelDescription& model) {
+  if (const char* property = find_label_difference(
+          get_state_description(job.job), describe_state(model.fields, model.step_duration_s))) {
     return refuse_model_files(job, property);
   }
   if (!job.job.has_state_description() && !is_model_reentrant(job) &&
-      get_model_id(model.get_model()) != get_model_id(job.get_problem())) {
+      model.model_id != get_model_id(job.get_problem())) {
     print_warnings(job.source, {"the run has other model files than this host, and its release "
                                 "stored no description to check the times and coordinates with"});
   }
-  return fields;
+  return model.fields;
 }
 
 }  // namespace parareal::cli

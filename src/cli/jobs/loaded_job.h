@@ -47,6 +47,15 @@ struct LoadedJob {
   Error attribute_error(const Error& error) const;
 };
 
+// What the client needs of a model, apart from its solvers.
+struct ModelDescription {
+  std::string model_id;
+  double step_duration_s;
+  ValueRange value_range;
+  std::vector<double> initial_state;  // Empty unless it was requested.
+  std::vector<ModelField> fields;
+};
+
 // The job of a run whose `status` includes it. Later parts are downloaded when they are needed.
 Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& status);
 
@@ -58,11 +67,12 @@ bool is_model_installed(const LoadedJob& job);
 bool is_model_reentrant(const LoadedJob& job);
 
 // Creates the model in this process, and completes the problem unless it is that of a stored run.
-// Unless the model is reentrant, the process must hold no other instance.
+// Unless the model is reentrant, call it only in a ModelProcess, and once.
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job);
 
 // The fields of `model`, with which to label the states of the complete `job`. Fails if they or the
 // model's clock are not those with which the job was completed.
-Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job, ModelInstance& model);
+Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job,
+                                                        const ModelDescription& model);
 
 }  // namespace parareal::cli

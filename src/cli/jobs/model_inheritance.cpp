@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "cli/jobs/model_isolation.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
 #include "netcdf/input_options.h"
@@ -92,12 +93,11 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
 // Earlier releases stored no description, so it comes from this host's version of the model.
 Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
   earlier_job.job.mutable_problem()->mutable_model()->clear_version();
-  const Result<std::unique_ptr<ModelInstance>> model = create_model(earlier_job);
+  const Result<ModelDescription> model = describe_model(earlier_job);
   RETURN_IF_ERROR(model);
-  const Result<pb::StateDescription> description = describe_state(**model);
-  RETURN_IF_ERROR(description);
-  document["initial_state_description"] = format_hex(
-      describe_stored_state(earlier_job.get_problem(), *description).SerializeAsString());
+  const pb::StateDescription description = describe_state(model->fields, model->step_duration_s);
+  document["initial_state_description"] =
+      format_hex(describe_stored_state(earlier_job.get_problem(), description).SerializeAsString());
   return {};
 }
 
@@ -113,7 +113,7 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
                       job.arrays,
                       {}};
   later_job.part_source = job.part_source;
-  RETURN_IF_ERROR(create_model(later_job));
+  RETURN_IF_ERROR(describe_model(later_job));
   return {};
 }
 

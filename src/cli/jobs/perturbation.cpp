@@ -7,11 +7,13 @@
 #include <limits>
 #include <random>
 
+#include "cli/jobs/model_isolation.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -96,11 +98,11 @@ void widen_inherited_bound(const pb::Problem& problem, std::span<const double> s
 // A model may derive its range from the initial state, so `job` is the perturbed one.
 Result<void> check_value_range(std::span<const ValueRange> variable_ranges,
                                const Perturbation& perturbation, LoadedJob job) {
-  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
+  const Result<ModelDescription> model = describe_model(job);
   RETURN_IF_ERROR(model);
-  const ValueRange model_range = (*model)->get_value_range();
-  const std::vector<VariableSpan> variables =
-      list_variable_spans(job.get_problem(), (*model)->get_info().value_count);
+  const ValueRange model_range = model->value_range;
+  const std::vector<VariableSpan> variables = list_variable_spans(
+      job.get_problem(), job.get_problem().state_size_bytes() / int64_t{sizeof(double)});
   for (size_t index = 0; index < variables.size(); ++index) {
     const double margin = job.get_problem().tolerance() * variables[index].scale;
     const auto [minimum, maximum] = variable_ranges[index];
@@ -149,25 +151,21 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   Result<pb::Job> parsed_job = parse_job(document);
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
+  job.job.set_expected_model_id(get_model_id(unperturbed->problem));
   return check_value_range(variable_ranges, perturbation, job);
 }
 
-// Takes a copy of the job, because create_model completes it.
+// Takes a copy of the job, because describe_model completes it.
 Result<StatePerturber::UnperturbedState> StatePerturber::load_unperturbed_state(
     const Perturbation& perturbation, LoadedJob job) {
   const Digest digest = compute_problem_digest(job.get_problem());
   if (const std::lock_guard lock(mutex_); states_.contains(digest)) return states_.at(digest);
-  const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
+  Result<ModelDescription> model = describe_model(job, /*includes_initial_state=*/true);
   RETURN_IF_ERROR(model);
-  std::vector<double> values((*model)->get_info().value_count);
-  const Result<void> written = (*model)->write_initial_state(values);
-  if (!written) return job.attribute_error(written.error());
-  const Result<std::vector<ModelField>> fields = (*model)->describe_fields();
-  if (!fields) return job.attribute_error(fields.error());
-  Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, *fields);
+  Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, model->fields);
   if (!amplitudes) return job.attribute_error(amplitudes.error());
-  const UnperturbedState state{share_array(std::move(values)), share_array(*std::move(amplitudes)),
-                               job.get_problem()};
+  const UnperturbedState state{share_array(std::move(model->initial_state)),
+                               share_array(*std::move(amplitudes)), job.get_problem()};
   const std::lock_guard lock(mutex_);
   return states_[digest] = state;
 }

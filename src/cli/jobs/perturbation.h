@@ -21,7 +21,7 @@ class StatePerturber {
  public:
   // Adds independent noise, uniform in [-amplitude, amplitude), to each defined value of the
   // initial state, and makes the sum the input `initial_state`. Fails if the sum is outside the
-  // range of the model's error bounds. Creates the model, under the conditions of create_model. A
+  // range of the model's error bounds. Calls describe_model. A
   // resubmission with a stored request ID needs the same noise in every release.
   Result<void> perturb_initial_state(const Perturbation& perturbation, LoadedJob& job);
 

@@ -19,19 +19,20 @@ Result<void> produce_states(const SavedResult& result, int slice_index,
       Result<std::vector<double>> output = result.download_output(slice_index);
       RETURN_IF_ERROR(output);
       const Digest& digest = result.get_slices()[slice_index].certificate.output().digest();
-      return emit({slice_index, step, *std::move(output), digest});
+      RETURN_IF_ERROR(emit({slice_index, step, *std::move(output), digest}));
+      break;
     }
     if (state.empty()) {
       Result<std::vector<double>> start_state = result.download_start_state(slice_index);
       RETURN_IF_ERROR(start_state);
       state = *std::move(start_state);
-      RETURN_IF_ERROR(result.check_solvers(slice_index, state));
     }
     RETURN_IF_ERROR(result.get_solvers().advance_fine(state, state_step, step - state_step));
     state_step = step;
     RETURN_IF_ERROR(emit({slice_index, step, state, compute_digest(state)}));
   }
-  return {};
+  if (state_step == get_step_range(problem, slice_index).first_step_index) return {};
+  return result.check_solvers(slice_index, state_step, std::move(state));
 }
 
 Result<void> write_states(const SavedResult& result, const StepSelection& selection,
@@ -90,15 +91,17 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
   Result<RunChain> chain = open_run_chain(run, chain_options, read_options, output_options);
   RETURN_IF_ERROR(chain);
   SavedResult& last = chain->results.back();
-  if (output_options.needs_model()) RETURN_IF_ERROR(last.load_model());
+  const Result<ModelDescription> model =
+      output_options.needs_model() ? last.load_model_description() : ModelDescription{};
+  RETURN_IF_ERROR(model);
   std::vector<pb::Job> earlier_jobs;
   for (const SavedResult& result : chain->results) {
     if (&result != &last) earlier_jobs.push_back(result.get_job().job);
   }
   const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
-      output_options, {last.get_job(), last.get_model(), last.get_run().get_id(),
-                       static_cast<int>(last.get_slices().size()), last.is_partial(),
-                       chain->earlier_runs, std::move(earlier_jobs)});
+      output_options,
+      {last.get_job(), &*model, last.get_run().get_id(), static_cast<int>(last.get_slices().size()),
+       last.is_partial(), chain->earlier_runs, std::move(earlier_jobs)});
   RETURN_IF_ERROR(output);
   last.unload_model();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "cli/jobs/model_isolation.h"
 #include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "job/certificate_json.h"
@@ -12,6 +13,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/selection/scheme_description.h"
+#include "worker/model_loader.h"
 
 namespace parareal::cli {
 namespace {
@@ -115,40 +117,27 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
   return status;
 }
 
-}  // namespace
-
-Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
-  if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
-    return job.attribute_error(checked.error());
+Result<nlohmann::json> write_serial_result(const StepSelection& selection, LoadedJob& job,
+                                           ResultOutput& output) {
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
-  const Result<std::unique_ptr<ResultOutput>> output =
-      ResultOutput::create(options, {job, model->get(), "", problem.slice_count()});
-  RETURN_IF_ERROR(output);
-  RETURN_IF_ERROR(write_serial_states(**model, problem, options.steps, **output));
+  RETURN_IF_ERROR(write_serial_states(**model, problem, selection, output));
   // A serial solve has no jump, so its only error is the inherited one.
   std::vector<pb::Certificate> certificates(
       job.job.inherited_error_bound() > 0 ? problem.slice_count() : 0);
   for (int index = 0; index < std::ssize(certificates); ++index)
     certificates[index].set_slice_index(index);
-  return (*output)->finish(certify_slices(job.job, certificates, problem));
+  return output.finish(certify_slices(job.job, certificates, problem));
 }
 
-Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
-  if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
-    return job.attribute_error(checked.error());
-  Result<std::unique_ptr<ModelInstance>> instance = create_model(job);
-  RETURN_IF_ERROR(instance);
+Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutput& output) {
   const pb::Problem& problem = job.get_problem();
   print_warnings(job.source, get_problem_warnings(problem));
-  const Result<std::unique_ptr<ResultOutput>> output =
-      ResultOutput::create(options, {job, instance->get(), "", problem.slice_count()});
-  RETURN_IF_ERROR(output);
-  const PararealModel& model = (*instance)->get_model();
-  instance->reset();  // The executor creates its own.
-
-  BackgroundWriter writer(**output);
+  const Result<const PararealModel*> model =
+      load_model(problem.model().name(), get_default_model_directory());
+  RETURN_IF_ERROR(model);
+  BackgroundWriter writer(output);
   const InProcessOptions executor_options{
       .thread_count = is_model_reentrant(job) ? get_core_count() : 1,
       .on_accepted =
@@ -158,20 +147,48 @@ Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& 
             return writer.write(slice_index, get_end_step_index(problem, slice_index), state);
           },
       .on_diagnostics = [&](std::span<const double> diagnostics) -> Result<void> {
-        if (!(*output)->needs_diagnostics()) return {};
+        if (!output.needs_diagnostics()) return {};
         return writer.write_diagnostics({diagnostics.begin(), diagnostics.end()});
       }};
   const Result<InProcessRun> run =
-      run_in_process(model, problem, job.get_inputs(), executor_options);
+      run_in_process(**model, problem, job.get_inputs(), executor_options);
   RETURN_IF_ERROR(run);
   RETURN_IF_ERROR(writer.flush());
   nlohmann::json status = format_in_process_run(job, *run);
   if (run->failure) return status;
   const Result<nlohmann::json> summary =
-      (*output)->finish(certify_slices(job.job, run->certificates, problem));
+      output.finish(certify_slices(job.job, run->certificates, problem));
   RETURN_IF_ERROR(summary);
   status.update(*summary);
   return status;
+}
+
+Result<nlohmann::json> solve_in_model_process(
+    LoadedJob& job, const OutputOptions& options,
+    const std::function<Result<nlohmann::json>(LoadedJob&, ResultOutput&)>& write_result) {
+  if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
+    return job.attribute_error(checked.error());
+  RETURN_IF_ERROR(job.load_all_inputs());
+  const Result<ModelDescription> model = describe_model(job);
+  RETURN_IF_ERROR(model);
+  return run_in_model_process(job, [&]() -> Result<nlohmann::json> {
+    // The output comes first, because the model may change the working directory.
+    const Result<std::unique_ptr<ResultOutput>> output =
+        ResultOutput::create(options, {job, &*model, "", job.get_problem().slice_count()});
+    RETURN_IF_ERROR(output);
+    RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory()));
+    return write_result(job, **output);
+  });
+}
+
+}  // namespace
+
+Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
+  return solve_in_model_process(job, options, std::bind_front(write_serial_result, options.steps));
+}
+
+Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
+  return solve_in_model_process(job, options, write_in_process_result);
 }
 
 }  // namespace parareal::cli

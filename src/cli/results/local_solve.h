@@ -1,4 +1,4 @@
-// Solves a job in this process, with no artificial cost.
+// Solves a job on this host, with no artificial cost.
 #pragma once
 
 #include "cli/jobs/loaded_job.h"

@@ -97,11 +97,16 @@ Result<void> OutputOptions::require_destination() const {
   return make_error(ErrorCode::kInvalidArgument, "expected --output FILE.nc or --raw DIRECTORY");
 }
 
+std::vector<fs::path> OutputOptions::list_netcdf_paths(const pb::Problem& problem) const {
+  const auto series = netcdf_selection.list_series(problem, !steps.is_default());
+  if (!series || series->size() < 2) return {netcdf_path};
+  return {netcdf_path, get_second_path(netcdf_path)};
+}
+
 Result<void> OutputOptions::protect_inputs(const LoadedJob& job) const {
-  RETURN_IF_ERROR(check_not_input(job, netcdf_path));
-  const auto series = netcdf_selection.list_series(job.get_problem(), !steps.is_default());
-  RETURN_IF_ERROR(series);
-  return series->size() > 1 ? check_not_input(job, get_second_path(netcdf_path)) : Result<void>();
+  for (const fs::path& path : list_netcdf_paths(job.get_problem()))
+    RETURN_IF_ERROR(check_not_input(job, path));
+  return {};
 }
 
 Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& options,
@@ -229,7 +234,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
         netcdf_files_.empty() ? path : get_second_path(path),
         {.problem = problem,
          .fields = *std::move(fields),
-         .step_duration_s = source.model->get_info().step_duration_s,
+         .step_duration_s = source.model->step_duration_s,
          .title = job.name(),
          .job_json = format_job(job).dump(),
          .run_id = source.run_id,

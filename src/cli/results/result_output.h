@@ -30,6 +30,8 @@ struct OutputOptions {
   bool needs_model() const { return !netcdf_path.empty() || !steps.is_default(); }
   // Only a single step is useful without a destination.
   Result<void> require_destination() const;
+  // `netcdf_path`, and the file beside it if there are two series.
+  std::vector<std::filesystem::path> list_netcdf_paths(const pb::Problem& problem) const;
   // Fails if the output would replace an input file of `job`.
   Result<void> protect_inputs(const LoadedJob& job) const;
 };
@@ -50,9 +52,9 @@ struct PreparedState {
 
 struct ResultSource {
   const LoadedJob& job;
-  ModelInstance* model;  // Required for NetCDF output.
-  std::string run_id;    // Empty unless a cluster computed the result.
-  int slice_count;       // Of the slices that are available.
+  const ModelDescription* model;  // Required for NetCDF output.
+  std::string run_id;             // Empty unless a cluster computed the result.
+  int slice_count;                // Of the slices that are available.
   bool is_partial = false;
   std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
   std::vector<pb::Job> earlier_jobs{};             // One for each of `earlier_runs`.

@@ -37,11 +37,12 @@ Result<RunDescription> describe_run(SavedResult& result,
   const pb::Problem& problem = result.get_job().get_problem();
   RunDescription description{{result.get_run().get_id(), problem, 0, 0}, json::object()};
   if (!options.needs_model()) return description;
-  RETURN_IF_ERROR(result.load_model());
+  const Result<ModelDescription> model = result.load_model_description();
+  RETURN_IF_ERROR(model);
   const Result<std::vector<ModelField>> fields =
       options.netcdf_path.empty() ? std::vector<ModelField>()
-                                  : describe_checked_fields(result.get_job(), *result.get_model());
-  description.run.step_duration_s = result.get_model()->get_info().step_duration_s;
+                                  : describe_checked_fields(result.get_job(), *model);
+  description.run.step_duration_s = model->step_duration_s;
   result.unload_model();
   RETURN_IF_ERROR(fields);
   if (options.netcdf_path.empty()) return description;

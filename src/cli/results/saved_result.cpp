@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "cli/client/run_checks.h"
+#include "cli/jobs/model_isolation.h"
+#include "cli/results/step_selection.h"
 #include "cli/support/parallel.h"
 #include "scheme/problem/problem.h"
 #include "worker/model_loader.h"
@@ -75,8 +77,11 @@ Result<void> SavedResult::download_all_inputs() {
 Result<void> SavedResult::start_solvers(int solver_count) {
   RETURN_IF_ERROR(download_all_inputs());  // A child process cannot use this one's connections.
   if (solver_count > 0) {
-    const auto model =
-        load_unedited_model(job_.get_problem().model(), get_default_model_directory());
+    const auto model = run_in_model_process(job_, [&]() -> Result<nlohmann::json> {
+      RETURN_IF_ERROR(
+          load_unedited_model(job_.get_problem().model(), get_default_model_directory()));
+      return nlohmann::json();
+    });
     if (!model && model.error().code != ErrorCode::kConflict) return model.error();
     if (!model) file_conflict_ = model.error();
   }
@@ -86,14 +91,21 @@ Result<void> SavedResult::start_solvers(int solver_count) {
   return {};
 }
 
-Result<void> SavedResult::check_solvers(int slice_index,
-                                        std::span<const double> start_state) const {
-  if (!file_conflict_) return {};
-  std::vector<double> state(start_state.begin(), start_state.end());
-  const StepRange steps = get_step_range(job_.get_problem(), slice_index);
-  RETURN_IF_ERROR(solvers_->advance_fine(state, steps.first_step_index, steps.step_count));
+Result<void> SavedResult::check_solvers(int slice_index, int64_t step_index,
+                                        std::vector<double> state) const {
+  const int64_t end_step_index = get_end_step_index(job_.get_problem(), slice_index);
+  RETURN_IF_ERROR(solvers_->advance_fine(state, step_index, end_step_index - step_index));
   if (compute_digest(state) == slices_[slice_index].certificate.output().digest()) return {};
-  return *file_conflict_;
+  return file_conflict_.value_or(
+      make_error(ErrorCode::kModelFailure,
+                 "the model on this host does not reproduce the output of slice_index={} of run "
+                 "{}, so the states within that slice cannot be regenerated here",
+                 slice_index, run_.get_id()));
+}
+
+Result<ModelDescription> SavedResult::load_model_description() {
+  RETURN_IF_ERROR(download_inputs());
+  return describe_model(job_);
 }
 
 Result<void> SavedResult::load_model() {

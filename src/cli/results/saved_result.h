@@ -33,10 +33,12 @@ class SavedResult {
   Result<void> start_solvers(int solver_count);
   // Set by start_solvers if this host's files of the model are not those of the run.
   const std::optional<Error>& get_file_conflict() const { return file_conflict_; }
-  // Fails if such files do not reproduce the slice's output. Thread-safe.
-  Result<void> check_solvers(int slice_index, std::span<const double> start_state) const;
+  // Fails unless the solvers advance `state` from `step_index` to the slice's output. Thread-safe.
+  Result<void> check_solvers(int slice_index, int64_t step_index, std::vector<double> state) const;
   void stop_solvers() { solvers_.reset(); }
-  // Fails unless this host has the run's version of the fine solver.
+  // Both fail unless this host has the run's version of the fine solver. load_model has the
+  // conditions of create_model.
+  Result<ModelDescription> load_model_description();
   Result<void> load_model();
   // Also frees the job's inputs, which only a model needs.
   void unload_model();

@@ -1,11 +1,7 @@
 #include "cli/results/solver_pool.h"
 
-#include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <array>
 #include <csignal>
 
 #include "cli/support/console.h"
@@ -36,13 +32,12 @@ Result<void> serve_requests(LoadedJob job, int socket) {
   return {};
 }
 
-[[noreturn]] void run_child(const LoadedJob& job, int socket) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+int run_child(const LoadedJob& job, int socket) {
   std::signal(SIGINT, SIG_DFL);
   std::signal(SIGTERM, SIG_DFL);
   const Result<void> result = serve_requests(job, socket);
   if (!result) print_error(result.error());
-  _exit(result ? 0 : 1);
+  return result ? 0 : 1;
 }
 
 // Unlike write_exactly, raises no SIGPIPE if the child has died.
@@ -60,28 +55,13 @@ bool send_exactly(int socket, std::span<const std::byte> bytes) {
 Result<std::unique_ptr<SolverPool>> SolverPool::start(const LoadedJob& job, int process_count) {
   std::unique_ptr<SolverPool> pool(new SolverPool);
   for (int index = 0; index < process_count; ++index) {
-    std::array<int, 2> sockets{};
-    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-      return make_errno_error("create", "a socket pair");
-    }
-    pool->idle_sockets_.emplace_back(sockets[0]);
-    const FileDescriptor child_socket(sockets[1]);
-    const pid_t pid = fork();
-    if (pid < 0) return make_errno_error("start", "a solver process");
-    if (pid == 0) {
-      pool->idle_sockets_.clear();
-      run_child(job, child_socket.get());
-    }
-    pool->pids_.push_back(pid);
+    auto process = ModelProcess::start(job.get_problem().model().name(),
+                                       std::bind_front(run_child, std::cref(job)));
+    RETURN_IF_ERROR(process);
+    pool->idle_sockets_.push_back((*process)->get_socket());
+    pool->processes_.push_back(*std::move(process));
   }
   return pool;
-}
-
-SolverPool::~SolverPool() {
-  // At end of file, each child destroys its model and exits. Closing a socket would not do, because
-  // the children of a later pool have copies of it.
-  for (const FileDescriptor& socket : idle_sockets_) shutdown(socket.get(), SHUT_RDWR);
-  for (const pid_t pid : pids_) waitpid(pid, nullptr, 0);
 }
 
 Result<void> SolverPool::advance_fine(std::span<double> state, int64_t first_step_index,
@@ -89,16 +69,16 @@ Result<void> SolverPool::advance_fine(std::span<double> state, int64_t first_ste
   if (step_count == 0) return {};
   std::unique_lock lock(mutex_);
   socket_returned_.wait(lock, [this] { return !idle_sockets_.empty(); });
-  FileDescriptor socket = std::move(idle_sockets_.back());
+  const int socket = idle_sockets_.back();
   idle_sockets_.pop_back();
   lock.unlock();
 
   const RequestHeader header{first_step_index, step_count};
-  const bool is_solved = send_exactly(socket.get(), std::as_bytes(std::span(&header, 1))) &&
-                         send_exactly(socket.get(), std::as_bytes(state)) &&
-                         read_exactly(socket.get(), std::as_writable_bytes(state));
+  const bool is_solved = send_exactly(socket, std::as_bytes(std::span(&header, 1))) &&
+                         send_exactly(socket, std::as_bytes(state)) &&
+                         read_exactly(socket, std::as_writable_bytes(state));
   lock.lock();
-  idle_sockets_.push_back(std::move(socket));
+  idle_sockets_.push_back(socket);
   socket_returned_.notify_one();
   if (is_solved) return {};
   return make_error(ErrorCode::kModelFailure,

@@ -1,8 +1,6 @@
 // Fine solves in child processes, because a process may hold only one instance of a model.
 #pragma once
 
-#include <sys/types.h>
-
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -10,7 +8,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
-#include "common/file.h"
+#include "worker/model_process.h"
 
 namespace parareal::cli {
 
@@ -19,9 +17,8 @@ class SolverPool {
   // Call it while this process has one thread, and before it creates any model.
   static Result<std::unique_ptr<SolverPool>> start(const LoadedJob& job, int process_count);
   SolverPool(const SolverPool&) = delete;
-  ~SolverPool();
 
-  int get_process_count() const { return static_cast<int>(pids_.size()); }
+  int get_process_count() const { return static_cast<int>(processes_.size()); }
 
   // Thread-safe; blocks while all processes are busy.
   Result<void> advance_fine(std::span<double> state, int64_t first_step_index, int64_t step_count);
@@ -29,10 +26,10 @@ class SolverPool {
  private:
   SolverPool() = default;
 
-  std::vector<pid_t> pids_;
+  std::vector<std::unique_ptr<ModelProcess>> processes_;
   std::mutex mutex_;
   std::condition_variable socket_returned_;
-  std::vector<FileDescriptor> idle_sockets_;
+  std::vector<int> idle_sockets_;
 };
 
 }  // namespace parareal::cli

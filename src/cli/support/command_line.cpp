@@ -25,7 +25,8 @@ void add_json_flag(CLI::App& app) {
   app.add_flag_callback("--json", enable_json_output, "Print JSON on standard output");
 }
 
-// The libraries for JSON and for paths report failures as exceptions.
+}  // namespace
+
 Result<ExitCode> run_action(const Action& action) {
   try {
     return action();
@@ -42,8 +43,6 @@ Result<ExitCode> run_action(const Action& action) {
                       error.what());
   }
 }
-
-}  // namespace
 
 ExitCode get_exit_code(ErrorCode code) {
   switch (code) {
@@ -149,8 +148,10 @@ int run_command_line(int argument_count, char** arguments,
 
   reserve_standard_output();
   install_interrupt_handlers();
-  const Result<ExitCode> exit_code = run_action(action);
+  Result<ExitCode> exit_code = run_action(action);
   raise_pending_interrupt();
+  if (const Result<void> written = check_standard_output(); exit_code && !written)
+    exit_code = written.error();
   if (exit_code) return static_cast<int>(*exit_code);
   print_error(exit_code.error());
   return static_cast<int>(get_exit_code(exit_code.error().code));

@@ -64,6 +64,9 @@ class Command {
   Action& selected_action_;
 };
 
+// Returns the exceptions of the libraries for JSON, paths and memory as errors.
+Result<ExitCode> run_action(const Action& action);
+
 // Parses the arguments, runs the selected action, prints its error and returns the exit code.
 int run_command_line(int argument_count, char** arguments,
                      const std::function<void(Command&)>& add_commands);

@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 namespace parareal::cli {
@@ -13,19 +15,34 @@ namespace {
 
 bool is_json_output = false;
 std::FILE* result_stream = stdout;
+std::atomic<int> result_error_number = 0;
 
 void write_line(std::FILE* stream, std::string_view text) {
   std::string line = escape_control_characters(text);
   line += '\n';
-  std::fwrite(line.data(), 1, line.size(), stream);
-  std::fflush(stream);
+  const bool is_written =
+      std::fwrite(line.data(), line.size(), 1, stream) == 1 && std::fflush(stream) == 0;
+  if (!is_written && stream == result_stream) result_error_number = errno;
 }
 
 }  // namespace
 
 void enable_json_output() { is_json_output = true; }
 
+Result<void> check_standard_output() {
+  if (result_error_number == 0) return {};
+  return make_error(ErrorCode::kIo, "cannot write to standard output: {}",
+                    std::strerror(result_error_number));
+}
+
 void reserve_standard_output() {
+  // A result file would otherwise get the number of a closed stream, and with it that stream's
+  // text.
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    CHECK(open("/dev/null", O_RDWR) == descriptor, "cannot open /dev/null as descriptor={}",
+          descriptor);
+  }
   if (std::FILE* stream = fdopen(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0), "w")) {
     result_stream = stream;
     dup2(STDERR_FILENO, STDOUT_FILENO);

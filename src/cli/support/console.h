@@ -12,8 +12,10 @@
 namespace parareal::cli {
 
 void enable_json_output();
-// From now on, whatever a model prints goes to standard error.
+// From now on, whatever a model prints goes to standard error. A closed stream becomes /dev/null.
 void reserve_standard_output();
+// Fails if a result could not be printed.
+Result<void> check_standard_output();
 
 // Prints `value` on one line and flushes it.
 void print_json_line(const nlohmann::json& value);

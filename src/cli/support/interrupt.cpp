@@ -11,10 +11,10 @@ std::atomic<int> pending_signal = 0;
 
 }  // namespace
 
-void install_interrupt_handlers() {
+void install_interrupt_handlers(bool is_second_signal_fatal) {
   struct sigaction action{};
   action.sa_handler = [](int signal_number) { pending_signal = signal_number; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  action.sa_flags = is_second_signal_fatal ? SA_RESETHAND | SA_RESTART : SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
 }

@@ -8,7 +8,7 @@
 
 namespace parareal::cli {
 
-void install_interrupt_handlers();
+void install_interrupt_handlers(bool is_second_signal_fatal = true);
 // Fails if a signal has arrived.
 Result<void> check_interrupt();
 // Fails as soon as a signal arrives.

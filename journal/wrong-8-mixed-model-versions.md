@@ -1,0 +1,20 @@
+# wrong-8: an ensemble mixed model versions or variants
+
+**Found by.** Independent tests of own models and of the clients, each run by a model.
+
+**Symptom.** Equal members ended at 20 and 2000. A perturbed member started from the state of another version, of
+another variant, or of another plug-in with an equally named library.
+
+**Cause.** A node compared its files only with nodes of the same `version`. A perturbed job did not name the model
+that computed its state. The client created one instance after another in its own process, so global state and loaded
+libraries carried over.
+
+**Fix.** `check_model_files` counts every ID of the name, and a node in the minority answers 503. Dead nodes only
+break a tie, so two versions are never both accepted in one view. A perturbed job has `expected_model_id`.
+`describe_model` and `run_in_model_process` give each instance a process, and the client itself loads no plug-in.
+
+**Cost.** One process, or one Python start, for each instance: two for a perturbed member. A client that perturbs
+needs the nodes' files or build ID.
+
+**Test.** `test_node_with_an_old_model_version_accepts_no_job`,
+`test_state_perturbed_with_another_model_version_is_refused` and `test_members_do_not_share_global_state`.
