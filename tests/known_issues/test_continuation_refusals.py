@@ -1,0 +1,66 @@
+"""Valid continuations that are refused."""
+
+import numpy as np
+from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from netcdf_files import make_dataset, make_input
+
+from .support import SLEEPING_JOB, TINY_JOB, assert_promise, known_issue
+
+
+def assert_job_is_accepted(cluster, job_path):
+    process = cluster.run("submit", job_path, exit_code=None)
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("promise-9")
+def test_continuation_accepts_boundary_file_of_first_run(start_cluster, make_job, tmp_path):
+    """The file's coast differs from the bathymetry's by one cell on an open edge."""
+    dataset = make_dataset(20, lat=np.arange(30.5, 40), lon=np.arange(-39.5, -28))
+    dataset.thetao[:, 6:, :3] = np.nan
+    dataset["deptho"] = (
+        ("lat", "lon"),
+        200 * dataset.thetao.values[0],
+        {"units": "m", "positive": "down"},
+    )
+    dataset["boundary"] = dataset.thetao.copy()
+    dataset.boundary[:, 5, 0] = np.nan
+    dataset.to_netcdf(tmp_path / "input.nc")
+    boundary_input = {"boundary_temperature": make_input("boundary")}
+    inputs = boundary_input | {
+        "initial_temperature": make_input(),
+        "bathymetry": make_input("deptho"),
+    }
+    cluster = start_cluster(2)
+    first_id = cluster.complete_run(make_job(**TINY_JOB | {"model": {"inputs": inputs}}))
+    assert_job_is_accepted(
+        cluster,
+        make_job(**TINY_JOB | {"continue_from": first_id, "model": {"inputs": boundary_input}}),
+    )
+
+
+@known_issue("promise-19")
+def test_continuation_may_disable_option_with_its_own_keys(
+    start_cluster, model_directory, model_environment, make_job
+):
+    """model_inheritance.cpp inherits every stored default, and an unread key is refused."""
+    init_body = 'config.get_boolean("restoring", True) and config.get_number("rate", 1, 0, 9)'
+    write_slab_python_model(model_directory, init_body=init_body)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    assert_job_is_accepted(
+        cluster, make_job(**SLAB_JOB | {"continue_from": first_id, "model": {"restoring": False}})
+    )
+
+
+@known_issue("promise-21")
+def test_model_that_requires_initial_state_may_be_queued(
+    start_cluster, model_directory, model_environment, make_job
+):
+    """A queued continuation is validated without the input that model.h promises to `create`."""
+    create_body = (
+        'if (config->first_step_index > 0 && !config->get_input(config, "initial_state")) return 1;'
+    )
+    compile_slab_plugin(model_directory, create_body=create_body)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.submit(make_job(**SLEEPING_JOB | {"model": SLAB_JOB["model"]}))
+    assert_job_is_accepted(cluster, make_job(**SLAB_JOB, continue_from=first_id))
