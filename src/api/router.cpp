@@ -96,7 +96,8 @@ Result<RoutedRequest> Router::route_request(const RequestHeader& header) const {
                       header.method, header.target);
   }
   if (route->requires_ready_node && !backend_.is_ready()) {
-    return make_error(ErrorCode::kUnavailable, "this node has not joined the cluster yet");
+    return make_error(ErrorCode::kUnavailable,
+                      "this node has not joined the cluster yet, or its disk does not respond");
   }
   return RoutedRequest{std::move(request), route->endpoint};
 }

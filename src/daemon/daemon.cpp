@@ -234,6 +234,7 @@ class Daemon {
   Result<void> start_node_and_api(const NodeConfig& node_config, const StoredState& stored_state,
                                   const std::string& token) {
     const NodeServices services{event_loop_,
+                                transfer_loop_,
                                 logger_,
                                 *store_,
                                 *blob_maintainer_,

@@ -3,11 +3,15 @@
 #include <boost/asio/post.hpp>
 
 #include "protocol/core/task_properties.h"
+#include "protocol/core/timing.h"
 
 namespace parareal {
 namespace {
 
 constexpr size_t kMaxTraceSpanCount = 8192;
+// A disk's speed does not depend on the heartbeat interval.
+constexpr std::chrono::seconds kDiskTimeout{30};
+constexpr int64_t kMinDiskTimeoutTickCount = 4;
 
 }  // namespace
 
@@ -15,7 +19,11 @@ NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& 
     : services_(std::move(services)),
       trace_(kMaxTraceSpanCount),
       gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
-      tick_timer_(services_.event_loop) {
+      tick_timer_(services_.event_loop),
+      watchdog_(std::max(
+          kMinDiskTimeoutTickCount,
+          static_cast<int64_t>(kDiskTimeout / (config.heartbeat_interval * kTickPeriod.count)))) {
+  add_disk_probes();
   node_.emplace(std::move(config), stored_state, static_cast<Environment&>(*this));
   services_.worker_pool.set_input_fetcher([this](const Digest& digest) {
     if (!is_stopped_) node_->handle_input_needed(digest);
@@ -28,22 +36,51 @@ void NodeHost::schedule_tick(Duration delay) {
   tick_timer_.async_wait([this](boost::system::error_code error) {
     if (error || is_stopped_) return;
     schedule_tick(node_->get_tick_interval());
+    check_disk();
     node_->handle_tick();
   });
 }
 
+void NodeHost::add_disk_probes() {
+  watchdog_.add_probe([this] { return services_.blob_maintainer.get_step_count(); });
+  watchdog_.add_probe([this, idle_tick_count = int64_t{0}]() mutable {
+    idle_tick_count += pending_batch_count_ == 0;
+    return idle_tick_count + services_.metadata_committer.get_statistics().batch_total;
+  });
+  watchdog_.add_probe([this, posted_count = int64_t{0},
+                       executed_count = std::make_shared<std::atomic<int64_t>>()]() mutable {
+    if (*executed_count == posted_count) {
+      ++posted_count;
+      boost::asio::post(services_.transfer_loop, [executed_count] { ++*executed_count; });
+    }
+    return posted_count;
+  });
+}
+
+void NodeHost::check_disk() {
+  const bool was_hung = watchdog_.is_disk_hung();
+  watchdog_.handle_tick();
+  if (watchdog_.is_disk_hung() == was_hung) return;
+  if (was_hung) return write_log(LogLevel::kWarning, "the disk responds again");
+  write_log(LogLevel::kError, fmt::format("a disk operation has been blocked for {} s; this node "
+                                          "exchanges no messages until it returns",
+                                          kDiskTimeout.count()));
+  refuse_pending_requests();
+}
+
 void NodeHost::handle_message(std::string_view message) {
-  if (!is_stopped_) node_->handle_message(message);
+  if (!is_stopped_ && !watchdog_.is_disk_hung()) node_->handle_message(message);
 }
 
 void NodeHost::handle_client_request(const pb::ClientRequest& request,
                                      ResponseHandler handle_response) {
   response_handlers_.emplace(++last_request_id_, std::move(handle_response));
-  if (is_stopped_) return refuse_pending_requests();
+  if (is_stopped_ || watchdog_.is_disk_hung()) return refuse_pending_requests();
   node_->handle_client_request(last_request_id_, request);
 }
 
 void NodeHost::handle_metadata_written(const std::vector<uint64_t>& batch_ids) {
+  pending_batch_count_ -= std::ssize(batch_ids);
   for (const uint64_t batch_id : batch_ids) {
     if (!is_stopped_) node_->handle_metadata_written(batch_id);
   }
@@ -114,11 +151,11 @@ void NodeHost::write_log(LogLevel level, std::string_view message) {
 }
 
 void NodeHost::send_message(const std::string& address, std::string message) {
-  services_.transport.send_message(address, message);
+  if (!watchdog_.is_disk_hung()) services_.transport.send_message(address, message);
 }
 
 void NodeHost::send_bulk_probe(const std::string& address, std::string message) {
-  services_.transport.send_bulk_probe(address, std::move(message));
+  if (!watchdog_.is_disk_hung()) services_.transport.send_bulk_probe(address, std::move(message));
 }
 
 void NodeHost::send_blob(const std::string& address, const Digest& digest) {
@@ -128,6 +165,7 @@ void NodeHost::send_blob(const std::string& address, const Digest& digest) {
 }
 
 void NodeHost::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) {
+  ++pending_batch_count_;
   services_.metadata_committer.submit_batch(batch_id, std::move(writes));
 }
 
@@ -173,7 +211,7 @@ void NodeHost::cancel_task(TaskId task_id) {
 
 void NodeHost::send_response(RequestId request_id, pb::ClientResponse response) {
   auto entry = response_handlers_.extract(request_id);
-  if (entry.empty()) return;  // stop_node has answered it.
+  if (entry.empty()) return;  // refuse_pending_requests has answered it.
   // The handler may send the next request, which must not reach the Node from within itself.
   boost::asio::post(services_.event_loop, [handle_response = std::move(entry.mapped()),
                                            response = std::move(response)]() mutable {
@@ -190,7 +228,8 @@ void NodeHost::stop_node(const std::string& reason) {
 void NodeHost::refuse_pending_requests() {
   pb::ClientResponse response;
   response.set_error_code(static_cast<int>(ErrorCode::kUnavailable));
-  response.set_error_message("this node is stopping");
+  response.set_error_message(is_stopped_ ? "this node is stopping"
+                                         : "the disk of this node does not respond");
   while (!response_handlers_.empty()) send_response(response_handlers_.begin()->first, response);
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "daemon/disk_watchdog.h"
 #include "daemon/gang_host.h"
 #include "daemon/logger.h"
 #include "daemon/task_trace.h"
@@ -20,6 +21,7 @@ namespace parareal {
 
 struct NodeServices {
   boost::asio::io_context& event_loop;
+  boost::asio::io_context& transfer_loop;
   Logger& logger;
   BlobStore& store;
   BlobMaintainer& blob_maintainer;
@@ -52,7 +54,7 @@ class NodeHost final : private Environment {
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);
 
-  bool is_ready() const { return !is_stopped_ && node_->is_ready(); }
+  bool is_ready() const { return !is_stopped_ && !watchdog_.is_disk_hung() && node_->is_ready(); }
   NodeStatistics get_statistics() const { return node_->get_statistics(); }
   CostSnapshot get_cost_snapshot() const { return node_->get_cost_snapshot(); }
   GangMemberStatistics get_gang_statistics() const { return gang_host_.get_statistics(); }
@@ -81,12 +83,17 @@ class NodeHost final : private Environment {
   void stop_node(const std::string& reason) override;
 
   void schedule_tick(Duration delay);
+  void add_disk_probes();
+  // While its disk is hung, the node exchanges no messages, so that the cluster treats it as dead.
+  void check_disk();
   void refuse_pending_requests();
 
   const NodeServices services_;
   TaskTrace trace_;
   GangHost gang_host_;
   boost::asio::steady_timer tick_timer_;
+  DiskWatchdog watchdog_;
+  int64_t pending_batch_count_ = 0;
   RequestId last_request_id_ = 0;
   std::map<RequestId, ResponseHandler> response_handlers_;
   bool is_stopped_ = false;

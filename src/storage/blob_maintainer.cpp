@@ -37,6 +37,7 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
     condition_.wait_until(lock, stop_token, deadline, [this] { return !queued_requests_.empty(); });
     const std::vector<SyncRequest> requests = std::exchange(queued_requests_, {});
     lock.unlock();
+    ++step_count_;
     sync_blobs(requests);
     if (Clock::now() >= deadline) {
       sync_blobs(std::exchange(deferred_requests_, {}));
@@ -51,6 +52,7 @@ void BlobMaintainer::run(const std::stop_token& stop_token) {
 }
 
 bool BlobMaintainer::sync_file(const SyncRequest& request) {
+  ++step_count_;
   const std::filesystem::path path = store_.get_file(request.blob).path;
   const auto file = open_file(path, O_RDONLY);
   if (!file && file.error().code == ErrorCode::kResourceExhausted) {
@@ -90,6 +92,7 @@ void BlobMaintainer::sync_blobs(const std::vector<SyncRequest>& requests) {
   // Verification comes last: the kernel forgets a write-back error when it evicts the inode, and
   // the read then returns what is on the disk.
   for (const SyncRequest& request : synced_requests) {
+    ++step_count_;
     if (!directory_outcome) {
       handle_sync_failure(request, directory_outcome.error());
     } else if (const auto outcome = store_.verify(request.blob)) {

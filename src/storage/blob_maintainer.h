@@ -44,6 +44,8 @@ class BlobMaintainer {
   void request_sync(SyncRequest request);
 
   const SyncStatistics& get_statistics() const { return statistics_; }
+  // Increases with each interval and each file, unless the thread is blocked.
+  int64_t get_step_count() const { return step_count_; }
 
  private:
   void run(const std::stop_token& stop_token);
@@ -58,6 +60,7 @@ class BlobMaintainer {
   const SyncHandler handle_synced_;
   const ReadableHandler handle_readable_;
   SyncStatistics statistics_;
+  std::atomic<int64_t> step_count_ = 0;
 
   // Until the next interval: those that could not be read for lack of memory or descriptors, and
   // saved blobs whose fsync failed.
