@@ -14,6 +14,7 @@ namespace {
 
 // A node takes no new work below this many states of free space, and takes it again at twice that.
 constexpr int64_t kReservedStateCount = 4;
+constexpr int64_t kMinReservedBytes = 64 << 10;
 
 }  // namespace
 
@@ -95,9 +96,20 @@ struct Node::Components {
     loads.record_unreachable_names(context.messenger.list_relayed_peers());
     blobs.remove_expired_blobs();
     if (blobs.take_pin_loss()) context.membership.renew_boot_id();
+    update_disk_full();
+  }
+
+  void update_disk_full() {
     const bool was_full = context.membership.get_self().process().is_disk_full();
-    reserved_bytes = std::max(was_full ? reserved_bytes : 0,
-                              kReservedStateCount * runs.get_largest_state_size_bytes());
+    // A full node gets no work, so the runs that it has no space for leave its cache.
+    std::erase_if(state_sizes_by_run_id, [&](const auto& entry) {
+      return !was_full || !context.catalog.get_active_run_ids().contains(entry.first);
+    });
+    state_sizes_by_run_id.merge(runs.get_state_sizes());
+    int64_t reserved_bytes = kMinReservedBytes;
+    for (const auto& [run_id, size_bytes] : state_sizes_by_run_id) {
+      reserved_bytes = std::max(reserved_bytes, kReservedStateCount * size_bytes);
+    }
     context.membership.set_disk_full(context.runtime.get_environment().get_free_disk_bytes() <
                                      (was_full ? 2 : 1) * reserved_bytes);
   }
@@ -127,7 +139,7 @@ struct Node::Components {
   ClientService clients;
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
-  int64_t reserved_bytes = 0;
+  std::map<std::string, int64_t> state_sizes_by_run_id;
 };
 
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)

@@ -268,12 +268,12 @@ std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
   return run;
 }
 
-int64_t RunDirectory::get_largest_state_size_bytes() const {
-  int64_t size_bytes = 0;
+std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {
+  std::map<std::string, int64_t> sizes_bytes;
   for (const auto& [run_id, run] : runs_) {
-    if (run->definition_) size_bytes = std::max(size_bytes, run->get_problem().state_size_bytes());
+    if (run->definition_) sizes_bytes[run_id] = run->get_problem().state_size_bytes();
   }
-  return size_bytes;
+  return sizes_bytes;
 }
 
 void RunDirectory::request_part(const Digest& digest) {

@@ -115,7 +115,8 @@ class RunDirectory {
   std::shared_ptr<Run> get_run(const std::string& run_id);
   void set_record_reader(RecordReader reader) { record_reader_ = std::move(reader); }
   // The largest state of any cached run.
-  int64_t get_largest_state_size_bytes() const;
+  // Of the cached runs, in bytes, by run ID.
+  std::map<std::string, int64_t> get_state_sizes() const;
 
   // Fetches a later part of a split input from its run's holders, and keeps it with the run.
   void request_part(const Digest& digest);
