@@ -1,4 +1,4 @@
-"""Saved blobs that are unreadable, corrupt or missing on running nodes."""
+"""Saved blobs that are unreadable or missing on running nodes."""
 
 import shutil
 
@@ -32,16 +32,12 @@ def cluster(start_cluster):
     return start_cluster(3, "--heartbeat-interval-ms", 250)
 
 
-def submit_job_with_input(cluster):
-    """Returns the run ID and the input's digest."""
-    state = cluster.upload_array([10.0] * (16 * 12 * 6))
-    model = SMALL_JOB["model"] | {"inputs": {"initial_state": state}}
-    return cluster.submit_by_http(SMALL_JOB | {"slices": 64, "model": model}), state["sha256"]
-
-
-def complete_run(cluster):
+def complete_run(cluster, slice_count):
     """Returns the run ID and the digests of its blobs, of which the first is the input."""
-    run_id, input_digest = submit_job_with_input(cluster)
+    state = cluster.upload_array([10.0] * (16 * 12 * 6))
+    input_digest = state["sha256"]
+    model = SMALL_JOB["model"] | {"inputs": {"initial_state": state}}
+    run_id = cluster.submit_by_http(SMALL_JOB | {"slices": slice_count, "model": model})
     cluster.run("wait", run_id)
     wait_until(lambda: find_copies(cluster, input_digest) == [0, 1, 2])
     slices = cluster.list_slices(run_id)
@@ -52,7 +48,7 @@ def complete_run(cluster):
 
 
 def test_read_errors_on_all_nodes_delete_nothing(cluster, tmp_path):
-    run_id, digests = complete_run(cluster)
+    run_id, digests = complete_run(cluster, slice_count=16)
     cluster.stop_nodes()
     flag_path = tmp_path / "has_read_errors"
     flag_path.touch()
@@ -73,17 +69,9 @@ def test_read_errors_on_all_nodes_delete_nothing(cluster, tmp_path):
     cluster.run("verify", run_id)
 
 
-def test_submission_counts_no_corrupt_input_of_an_earlier_run(cluster):
-    _, (digest, *_) = complete_run(cluster)
-    for index in (1, 2):
-        with get_blob_path(cluster, index, digest).open("r+b") as file:
-            file.write(b"corrupt")
-    submit_job_with_input(cluster)
-    assert len(find_copies(cluster, digest)) >= 2
-
-
 def test_copies_of_a_deleted_directory_are_restored_without_a_client(cluster):
-    _, digests = complete_run(cluster)
+    # The scrub alone would need two minutes for so many files.
+    _, digests = complete_run(cluster, slice_count=800)
     blob_directory = cluster.get_data_directory(2) / "blobs"
     shutil.rmtree(blob_directory.rename(blob_directory.with_name("deleted")))
     paths = [get_blob_path(cluster, index, digest) for index in (0, 1) for digest in digests]

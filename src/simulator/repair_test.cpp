@@ -167,6 +167,43 @@ TEST(RepairTest, FetchOfAStateWhoseInputIsLostGetsAnExplicitError) {
   }
 }
 
+TEST(RepairTest, SubmissionCountsNoCorruptInputOfAnEarlierRun) {
+  RepairScenario scenario({.node_count = 3, .has_input = true});
+  const pb::Blob& input = scenario.get_job().problem().model().inputs(0).blob();
+  for (const int index : {1, 2}) scenario.get_node(index).get_disk().corrupt_blob(input.digest());
+  const pb::ClientResponse response = scenario.get_cluster().execute_request(
+      scenario.get_node(0), make_submit_request("second", scenario.get_job()));
+  ASSERT_EQ(response.error_message(), "");
+  EXPECT_GE(scenario.find_copies(input).size(), 2);
+}
+
+TEST(RepairTest, StatusCountsALostStartState) {
+  RepairScenario scenario({});
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes())
+    node.set_worker_defect(WorkerDefect::kHangs);
+  scenario.corrupt_copies(scenario.status.slices(0).certificate().start_state());
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(scenario.get_status().degraded_slice_count(), 1);
+}
+
+TEST(RepairTest, LostOutputIsRecomputedWhileOtherRunsUseAllSlots) {
+  for (const int max_tile_count : {0, 4}) {
+    RepairScenario scenario({.problem = {.tolerance = 0}, .max_tile_count = max_tile_count});
+    // Other slices than the first run's, so that these runs do not produce the lost output.
+    const pb::Job job = make_job(
+        scenario.add_problem({.step_count = 6001, .slice_count = 61, .tolerance = 0}), 2min);
+    for (int index = 0; index < 60; ++index) {
+      scenario.get_cluster().execute_request(make_submit_request(
+          std::to_string(index),
+          max_tile_count > 0 ? make_job(scenario.get_job().problem(), 5min) : job));
+    }
+    scenario.get_loop().run_for(30s);
+    scenario.corrupt_copies(scenario.get_last_certificate().output());
+    scenario.wait_until_repaired(10min);
+    EXPECT_EQ(scenario.get_violation(), "") << "max_tile_count=" << max_tile_count;
+  }
+}
+
 // The parameter is the time of a fine solve, in heartbeat intervals.
 class LongRecomputationTest : public testing::TestWithParam<int> {};
 

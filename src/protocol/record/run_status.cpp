@@ -22,25 +22,25 @@ int count_references(const Copies& copies, const std::string& name) {
 }
 
 // Clients try the copies in order, so those that can answer go first, and retired ones are omitted.
-// So are the dead ones once they have been replaced.
+// So are the dead and unconfirmed ones once they have been replaced.
 void order_copies(const Membership& membership, Copies& copies) {
   copies.erase(std::remove_if(copies.begin(), copies.end(),
                               [&](const auto& copy) { return membership.is_retired(copy); }),
                copies.end());
-  const auto first_dead = std::stable_partition(
-      copies.begin(), copies.end(), [&](const auto& copy) { return membership.is_alive(copy); });
-  if (std::cmp_greater_equal(first_dead - copies.begin(), kRequiredCopyCount)) {
-    copies.erase(first_dead, copies.end());
+  std::stable_partition(copies.begin(), copies.end(),
+                        [&](const auto& copy) { return membership.is_alive(copy); });
+  const auto first_unconfirmed = std::stable_partition(
+      copies.begin(), copies.end(), std::bind_front(is_confirmed_copy, std::cref(membership)));
+  if (std::cmp_greater_equal(first_unconfirmed - copies.begin(), kRequiredCopyCount)) {
+    copies.erase(first_unconfirmed, copies.end());
   }
 }
 
 bool is_degraded(const Membership& membership, const pb::SavedSlice& slice) {
-  const auto is_confirmed = [&](const pb::NodeReference& copy) {
-    return membership.is_alive(copy) && membership.get_boot_id(copy.name()) == copy.boot_id();
-  };
+  const auto is_confirmed = std::bind_front(is_confirmed_copy, std::cref(membership));
   return std::ranges::any_of(list_blob_roles(slice.certificate()), [&](BlobRole role) {
-    const size_t count = std::ranges::count_if(get_copies(slice, role), is_confirmed);
-    return is_solve_output(role) && count < kRequiredCopyCount;
+    return std::cmp_less(std::ranges::count_if(get_copies(slice, role), is_confirmed),
+                         kRequiredCopyCount);
   });
 }
 

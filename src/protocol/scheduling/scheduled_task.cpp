@@ -50,12 +50,18 @@ bool ScheduledTask::is_chain() const {
                              !is_parallel_coarse_solve(job->problem(), task));
 }
 
+pb::Priority ScheduledTask::get_priority() const {
+  return is_promoted_repair && job->priority() == pb::PRIORITY_LOW ? pb::PRIORITY_NORMAL
+                                                                   : job->priority();
+}
+
 TaskClass ScheduledTask::get_class() const {
   if (is_member() && has_started()) return TaskClass::kGangMember;
   if (needs_idle_slot() || (must_yield && run->estimate_fine_solve_us() > 0))
     return TaskClass::kSpare;
   if (must_yield) return apply_priority(TaskClass::kUnmeasured, job->priority());
-  return apply_priority(is_chain() ? TaskClass::kChain : TaskClass::kSolve, job->priority());
+  return apply_priority(is_chain() || is_promoted_repair ? TaskClass::kChain : TaskClass::kSolve,
+                        get_priority());
 }
 
 int ScheduledTask::get_slot_count() const {

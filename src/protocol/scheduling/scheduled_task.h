@@ -50,6 +50,8 @@ struct ScheduledTask {
   // The task may be hung, and has had half of the time since its start.
   bool must_yield = false;
   bool has_yielded = false;
+  // A repair that has found no idle slot, and preempts all but urgent tasks.
+  bool is_promoted_repair = false;
   std::shared_ptr<const pb::Job> job;
   Instant submitted_at{};
   Instant started_at{};
@@ -70,7 +72,9 @@ struct ScheduledTask {
   TaskClass get_class() const;
   // 0 for arithmetic.
   int get_slot_count() const;
-  bool needs_idle_slot() const { return is_hedge || is_repair; }
+  bool needs_idle_slot() const { return is_hedge || (is_repair && !is_promoted_repair); }
+  // The job's, but at least normal for a promoted repair.
+  pb::Priority get_priority() const;
   bool can_move() const { return is_stealable && !has_started() && push_count < kMaxPushCount; }
 
   // The cost of the run's coarse solve relative to its fine solve; 1 if it is not known.

@@ -16,6 +16,10 @@ using State = ScheduledTask::State;
 constexpr double kPriorityGainPerSolve = 0.2;
 // The queue delay on a node whose slots all belong to gangs.
 constexpr Duration kUnboundedDelay = std::chrono::hours(10000);
+// A repair waits this long for an idle slot. Promoted repairs then use this share of one slot's
+// time.
+constexpr Intervals kRepairPromotionDelay{30};
+constexpr double kRepairTimeShare = 0.125;
 
 }  // namespace
 
@@ -113,7 +117,7 @@ int Scheduler::get_unreserved_slot_count() const {
 PriorityKey Scheduler::get_key(const ScheduledTask& task) const {
   PriorityKey key{.task_class = task.get_class(),
                   .is_unstarted_solve = !task.is_chain() && !task.has_started()};
-  if (task.is_member() || task.goes_first || is_arithmetic(task.task)) {
+  if (task.is_member() || task.goes_first || task.is_promoted_repair || is_arithmetic(task.task)) {
     key.deadline_us = -std::numeric_limits<double>::infinity();
     return key;
   }
@@ -220,7 +224,34 @@ void Scheduler::handle_tick(Duration pause) {
                     task.task.slice_index(), 1e-6 * active_time.count()));
   }
   for (const TaskId task_id : ended_probe_ids) cancel(task_id);
+  promote_repair();
   schedule_call_.request();
+}
+
+// Each turn of a task is twice as long as its last, so that a long solve displaces a gang rarely.
+void Scheduler::promote_repair() {
+  const Runtime& runtime = context_.runtime;
+  const Instant now = runtime.get_time();
+  ScheduledTask* oldest_repair = nullptr;
+  for (auto& [task_id, task] : tasks_) {
+    if (!(task.is_repair || task.is_promoted_repair)) continue;
+    const auto allowed_time = kRepairTimeShare * (now - task.submitted_at);
+    if (task.is_promoted_repair) {
+      if (task.state == State::kRunning) {
+        next_repair_promotion_time_ += runtime.get_duration({kTickPeriod.count / kRepairTimeShare});
+      }
+      task.is_promoted_repair = task.get_active_time(now) < allowed_time;
+      return;
+    }
+    if (!oldest_repair && !task.is_hedge && 2 * task.get_active_time(now) < allowed_time &&
+        task.get_slot_count() <= runtime.get_config().solve_slot_count &&
+        runtime.has_elapsed(task.submitted_at, kRepairPromotionDelay)) {
+      oldest_repair = &task;
+    }
+  }
+  if (!oldest_repair || now < next_repair_promotion_time_) return;
+  oldest_repair->is_promoted_repair = true;
+  next_repair_promotion_time_ = now;
 }
 
 bool Scheduler::may_be_hung(const ScheduledTask& task) const {

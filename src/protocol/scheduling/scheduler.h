@@ -68,6 +68,7 @@ class Scheduler {
 
  private:
   void finish(TaskId task_id, const TaskOutcome& outcome);
+  void promote_repair();
   bool may_be_hung(const ScheduledTask& task) const;
   std::vector<TaskSnapshot> take_snapshot(bool of_arithmetic) const;
   void apply_actions(const SlotActions& actions);
@@ -83,6 +84,7 @@ class Scheduler {
   TaskId last_task_id_ = 0;
   FairShare shares_;
   double solve_time_ratio_ = 0;
+  Instant next_repair_promotion_time_ = kDistantPast;
 };
 
 }  // namespace parareal

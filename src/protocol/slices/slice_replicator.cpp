@@ -50,6 +50,12 @@ bool has_live_replacements(const Membership& membership, Copies copies) {
   return !needs_copies(membership, copies);
 }
 
+pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role) {
+  pb::CopyRequest request;
+  request.set_digest(get_blob(slice.certificate(), role).digest());
+  return request;
+}
+
 }  // namespace
 
 RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& slice,
@@ -154,7 +160,9 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
   std::ranges::rotate(names, names.begin() + skipped_count % names.size());
   for (const std::string& name : names) {
     if (!domains.insert(membership.get_failure_domain(name)).second) continue;
-    request_copy(role, name, request);
+    // A full node can confirm its copy, but would never finish fetching a missing one.
+    const bool may_fetch = is_first_save || membership.is_eligible(name);
+    request_copy(role, name, may_fetch ? request : make_verification_request(slice_, role));
     // Without a source, one node recomputes the blob and the next copies it.
     if (domains.size() >= kRequiredCopyCount || !has_source) break;
   }
@@ -195,11 +203,9 @@ std::vector<std::string> SliceReplicator::list_candidates(
 // A draining node, or one in a domain that has a copy, is no candidate. Its copy would stay listed
 // as a source even if it is missing.
 void SliceReplicator::verify_untrusted_copies(BlobRole role) {
-  pb::CopyRequest request;
-  request.set_digest(get_blob(slice_.certificate(), role).digest());
   for (const pb::NodeReference& copy : get_copies(slice_, role)) {
     if (context_.membership.is_alive(copy) && !is_trusted(context_.membership, copy)) {
-      request_copy(role, copy.name(), request);
+      request_copy(role, copy.name(), make_verification_request(slice_, role));
     }
   }
 }
@@ -218,8 +224,10 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
     if (!reply) return;
     progress.has_refusal |= !is_stored;
     Copies& copies = get_mutable_copies(slice_, role);
+    const int listed_count = copies.size();
     erase_copies(copies, [&](const auto& copy) { return copy.name() == reply->sender().name(); });
     if (is_stored) *copies.Add() = reply->sender();
+    if (copies.size() < listed_count) return;
     // The reply may be ahead of the roster, in which case the copy is not trusted yet.
     if (!is_stored || !is_trusted(context_.membership, reply->sender())) {
       progress.refused_at = context_.runtime.get_time();
