@@ -63,3 +63,12 @@ def test_units_identify_a_longitude(
     ):
         result = read_result(client, tmp_path / "result.nc", "serial", *arguments)
         np.testing.assert_array_equal(np.sort(result.x % 360), expected)
+
+
+def test_every_adds_no_record_at_a_join(cluster, make_job, tmp_path):
+    first_id = cluster.complete_run(make_job(steps=2001))
+    run_id = cluster.complete_run(make_job(steps=1500, continue_from=first_id))
+    options = ["--chain", "--every", 1000, "--raw", tmp_path / "raw"]
+    result = read_result(cluster, tmp_path / "result.nc", "fetch", run_id, *options)
+    assert result.step.values.tolist() == [1000, 2000, 3000, 3501]
+    assert len(list(tmp_path.glob("raw/*.f64"))) == 4

@@ -43,3 +43,49 @@ def test_queued_run_is_not_a_job_with_another_state_or_bound(cluster):
     cluster.run("cancel", first_id)
     assert statuses == [200, 409, 409, 200]
     cluster.wait_for_state(cluster.submit_by_http(queued_job, f"after {first_id}"), "failed")
+
+
+def test_empty_request_id_is_refused(cluster, make_job):
+    process = cluster.run("submit", make_job(**JOB), "--request-id", "", exit_code=2)
+    assert "--request-id is empty" in process.stderr
+
+
+@pytest.mark.parametrize("command", ["delete", "cancel"])
+def test_batch_is_repeatable_without_its_predecessor(cluster, make_job, command):
+    ensemble = {"values": {"model.restoring_time_days": [10, 20]}}
+    if command == "delete":
+        first_id = cluster.complete_run(make_job(**JOB))
+        ensemble["perturbation"] = {"count": 2, "amplitude": 0.1}
+    else:
+        first_id = cluster.submit(make_job(**SLOW_JOB))
+    job = JOB | {"name": "next", "continue_from": first_id, "ensemble": ensemble}
+    job["model"] = {"convection": False}
+    arguments = ["submit", "--request-id", first_id, make_job(**JOB)]
+    run_ids = cluster.run(*arguments, make_job(**job)).stdout.split()
+    cluster.run(command, first_id)
+    for run_id in run_ids:
+        cluster.wait_for_state(run_id, "complete", "failed")
+
+    assert cluster.run(*arguments, make_job(**job)).stdout.split() == run_ids
+    other_ensemble = ensemble | {"perturbation": {"count": 2, "amplitude": 0.2}}
+    for keys in ({"model": {}}, {"steps": 101}, {"ensemble": other_ensemble}):
+        process = cluster.run(*arguments, make_job(**job | keys), exit_code=2)
+        assert "not known to be this job" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("keys", "equal_keys"),
+    [
+        ({}, {"time_offset_s": 0, "start_date": "0001-01-01"}),
+        ({"start_date": "2021-7-16"}, {"start_date": "2021-07-16T02:00:00+02:00"}),
+    ],
+)
+def test_spellings_of_a_clock_are_one_job(cluster, make_job, keys, equal_keys):
+    paths = [
+        make_job(**JOB | {"name": "clock", "model": JOB["model"] | k}) for k in (keys, equal_keys)
+    ]
+    first = cluster.read_json("submit", paths[0])
+    repeated = cluster.read_json("submit", paths[1], "--request-id", first["request_id"])
+    assert repeated["run_id"] == first["run_id"]
+    assert cluster.read_json("run", paths[1])["problem_sha256"] == first["problem_sha256"]
+    cluster.complete_run(make_job(**JOB | {"model": equal_keys}, continue_from=first["run_id"]))

@@ -73,3 +73,10 @@ def test_edit_that_keeps_the_labels_is_accepted(fetch_with_edit, tmp_path):
     fetch_with_edit(("= 60", "= 60.0"), "--output", tmp_path / "result.nc")
     result = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)
     assert result.time.values.tolist() == [3600, 7200]
+
+
+def test_in_process_result_has_its_method_and_certificates(client, make_job, tmp_path):
+    status = client.read_json("run", "--in-process", make_job(), "--output", tmp_path)
+    result = xarray.load_dataset(status["output"], decode_times=False)
+    assert result.method == "parareal"
+    assert result.slice_error_bound.max() == status["error_bound"] > 0

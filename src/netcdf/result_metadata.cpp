@@ -65,7 +65,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"source", fmt::format("parareal {}, model {} version {}", PARAREAL_VERSION,
                               problem.model().name(), problem.model().version())},
        {"result_status", description.is_partial ? "partial" : "complete"},
-       {"method", description.run_id.empty() ? "serial" : "parareal"},
+       {"method", description.is_serial() ? "serial" : "parareal"},
        {"run_id", description.run_id},
        {"earlier_run_ids", fmt::to_string(fmt::join(earlier_run_ids, " "))},
        {"predecessor_run_id", description.predecessor_run_id},
@@ -84,7 +84,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
 
 void write_certificates(OutputFile& file, const ResultDescription& description,
                         std::span<const CertifiedSlice> slices) {
-  if (description.run_id.empty()) return;
+  if (description.is_serial()) return;
   file.set_integer_attribute(kGlobalAttributes, "accepted_count", std::ssize(slices));
   if (slices.empty()) return;
   file.set_float_attribute(kGlobalAttributes, "error_bound",

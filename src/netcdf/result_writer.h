@@ -39,13 +39,16 @@ struct ResultDescription {
   double step_duration_s = 0;      // From PararealModelInfo.
   std::string title;               // The job's name.
   std::string job_json;            // The job, as the API formats it.
-  std::string run_id;              // Empty for a serial solve.
+  std::string run_id;              // Empty for a local solve.
   bool is_partial = false;         // The run is not complete.
   Series series = Series::kStates;
   std::vector<std::string> variable_names{};  // Of state variables and integrals; empty for all.
   std::vector<EarlierRun> earlier_runs{};     // In time order.
   std::string predecessor_run_id{};           // Empty unless the run is a continuation.
   std::optional<double> inherited_error_bound{};
+  bool is_in_process = false;  // A local solve that uses the job's method.
+
+  bool is_serial() const { return run_id.empty() && !is_in_process; }
 };
 
 // What the error bounds of a record need besides the certificates.

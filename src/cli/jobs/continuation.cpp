@@ -4,6 +4,7 @@
 
 #include "cli/client/run_checks.h"
 #include "cli/jobs/model_inheritance.h"
+#include "cli/jobs/resubmission.h"
 #include "common/file.h"
 #include "common/limits.h"
 #include "job/initial_error.h"
@@ -85,6 +86,21 @@ Result<Continuation> download_final_state(const RemoteRun& run) {
   return start;
 }
 
+// The submitted job has the grid and the open edges with which to read the inputs again.
+Result<Continuation> download_submitted_job(Connection& connection, const std::string& request_id,
+                                            const std::string& predecessor_id, const Error& error) {
+  if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kConflict) return error;
+  const Result<json> status = find_submitted_continuation(connection, request_id, predecessor_id);
+  if (!status) return status.error().code == ErrorCode::kNotFound ? error : status.error();
+  const Result<RemoteRun> run = connection.get_run(status->at("run_id"));
+  RETURN_IF_ERROR(run);
+  Result<LoadedJob> job = download_job(*run, *status);
+  RETURN_IF_ERROR(job);
+  Continuation start{job->get_problem().first_step_index(), {}, *job, predecessor_id};
+  start.predecessor_error = error;
+  return start;
+}
+
 // Loosens neither the default of `tolerance` nor a value that `document` gives.
 void inherit_tolerances(const pb::Problem& earlier, json& document) {
   if (!document.contains("tolerances")) {
@@ -146,7 +162,8 @@ void inherit_output(const pb::Job& earlier_job, json& document) {
 
 Result<std::optional<Continuation>> read_continuation(json& document,
                                                       const std::filesystem::path& job_directory,
-                                                      Connection& connection) {
+                                                      Connection& connection,
+                                                      const std::string& request_id) {
   const json source = document.value("continue_from", json());
   if (source.is_null()) return std::optional<Continuation>();
   if (!(source.is_string() || source.is_object()) || document.contains("first_step") ||
@@ -161,7 +178,9 @@ Result<std::optional<Continuation>> read_continuation(json& document,
     if (source.is_object()) return read_state_file(source, job_directory);
     const Result<RemoteRun> run = connection.get_run(source);
     RETURN_IF_ERROR(run);
-    return download_final_state(*run);
+    Result<Continuation> start = download_final_state(*run);
+    if (start || request_id.empty()) return start;
+    return download_submitted_job(connection, request_id, run->get_id(), start.error());
   }();
   RETURN_IF_ERROR(continuation);
   if (continuation->earlier_job) inherit_open_edges(*continuation->earlier_job, document);

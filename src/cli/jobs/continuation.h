@@ -18,13 +18,16 @@ struct Continuation {
   std::optional<StateBound> bound{};     // Of `state`, if it is known.
   pb::StateDescription description{};    // Of `state`, as far as it is known.
   std::optional<pb::Job> file_record{};  // The attribute of a state file.
+  // If set, the run is gone or has failed, and `earlier_job` is that of its submitted continuation.
+  std::optional<Error> predecessor_error{};
 };
 
 // Empty if `document` has no `continue_from`. A path is relative to `job_directory`. Adds the
-// inherited options of the input files to `document`.
+// inherited options of the input files to `document`. `request_id` may be empty.
 Result<std::optional<Continuation>> read_continuation(nlohmann::json& document,
                                                       const std::filesystem::path& job_directory,
-                                                      Connection& connection);
+                                                      Connection& connection,
+                                                      const std::string& request_id);
 
 // Replaces `continue_from` by `first_step` and the input `initial_state`, and adds the [model]
 // keys, inputs, tolerances and [output] of the earlier job that `document` lacks. The values of the

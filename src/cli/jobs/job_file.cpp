@@ -14,6 +14,8 @@
 #include "cli/jobs/model_inheritance.h"
 #include "cli/jobs/model_isolation.h"
 #include "cli/jobs/ocean_job.h"
+#include "cli/jobs/resubmission.h"
+#include "cli/jobs/submission.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
@@ -40,10 +42,16 @@ struct BatchCaches {
   InputCache inputs;
   CurrentAdjuster currents;
   std::set<std::string> printed_warnings;  // Of the current file, whose members repeat them.
+  std::string request_id;                  // Of the batch; may be empty.
+  size_t job_count = 0;                    // Of the earlier files.
+
+  std::string get_request_id(size_t member_offset) const {
+    return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
+  }
 };
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
-                           BatchCaches& caches, LoadedJob& job) {
+                           BatchCaches& caches, size_t member_offset, LoadedJob& job) {
   document.emplace("name", path.stem().string());
   document.emplace("owner", get_user_name());
   document.emplace("model", json::object());
@@ -51,7 +59,8 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   std::vector<std::string> warnings;
   // parse_job refuses a [model] that is not a table.
   if (document["model"].is_object()) {
-    auto read_result = read_continuation(document, path.parent_path(), connection);
+    auto read_result = read_continuation(document, path.parent_path(), connection,
+                                         caches.get_request_id(member_offset));
     RETURN_IF_ERROR(read_result);
     std::optional<Continuation> continuation = *std::move(read_result);
     netcdf::InputArrays grid;
@@ -63,6 +72,14 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
     const Result<netcdf::ModelInputs> inputs =
         caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
+    if (continuation && continuation->earlier_job)
+      job.overrides_digest = compute_overrides_digest(document);
+    if (continuation && continuation->predecessor_error) {
+      job.predecessor_error = continuation->predecessor_error;
+      job.job.set_predecessor_run_id(continuation->run_id);
+      if (document["name"].is_string()) job.job.set_name(document["name"].get<std::string>());
+      return {};
+    }
     RETURN_IF_ERROR(continuation && !continuation->earlier_job
                         ? apply_state_file_clock(*inputs, continuation->step_index,
                                                  continuation->file_record, document)
@@ -105,12 +122,17 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     auto& [variant_index, job] = *entry;
     job.source = fmt::format("{} --member {}", path.string(), index);
     if (is_new) {
-      const Result<void> loaded =
-          load_document(ensemble.variants[variant_index], path, connection, caches, job);
+      const Result<void> loaded = load_document(ensemble.variants[variant_index], path, connection,
+                                                caches, members.size(), job);
       if (!loaded) return job.attribute_error(loaded.error());
       caches.inputs.share_arrays(job);
     }
     members.emplace_back(job).job.set_name(fmt::format("{}-{:03}", job.job.name(), index));
+    if (!ensemble.perturbations.empty() && !job.overrides_digest.empty()) {
+      members.back().overrides_digest = add_perturbation_digest(
+          job.overrides_digest, ensemble.perturbations[index / variant_count]);
+    }
+    if (job.predecessor_error) continue;
     // The suffix may take the name past its size limit.
     const Result<pb::Job> parsed_job = parse_job(format_job(members.back().job));
     if (!parsed_job) return job.attribute_error(parsed_job.error());
@@ -120,7 +142,8 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     RETURN_IF_ERROR(require_initial_state(member, "[ensemble.perturbation]"));
   }
   StatePerturber perturber;
-  const auto perturb_member = [&](int offset) {
+  const auto perturb_member = [&](int offset) -> Result<void> {
+    if (members[offset].predecessor_error) return {};
     return perturber.perturb_initial_state(
         ensemble.perturbations[(first_index + offset) / variant_count], members[offset]);
   };
@@ -165,13 +188,15 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
     const int end_index = selection.index ? first_index + 1 : ensemble->get_member_count();
     return load_members(*ensemble, first_index, end_index, path, connection, caches);
   }
-  const Result<void> loaded = load_document(*std::move(document), path, connection, caches, job);
+  const Result<void> loaded =
+      load_document(*std::move(document), path, connection, caches, /*member_offset=*/0, job);
   if (!loaded) return job.attribute_error(loaded.error());
   return std::vector{std::move(job)};
 }
 
 Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
+    if (jobs[index].submitted_status) return {};
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
     if (is_model_installed(copy)) RETURN_IF_ERROR(describe_model(copy));
@@ -201,16 +226,20 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
 
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection,
-                                              const MemberSelection& selection) {
+                                              const MemberSelection& selection,
+                                              const std::string& request_id) {
   std::vector<LoadedJob> jobs;
   BatchCaches caches;
+  caches.request_id = request_id;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
     Result<std::vector<LoadedJob>> members = load_job_file(path, selection, connection, caches);
     RETURN_IF_ERROR(members);
     for (LoadedJob& job : *members) {
       caches.inputs.share_arrays(job);
+      RETURN_IF_ERROR(match_submitted_run(connection, caches.get_request_id(0), job));
       jobs.push_back(std::move(job));
+      ++caches.job_count;
     }
   }
   RETURN_IF_ERROR(validate_with_installed_models(jobs));

@@ -26,8 +26,10 @@ Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& c
                                 MemberSelection selection);
 
 // Returns one job per selected member, and also lets each model that this host has check its keys.
+// With the batch's `request_id`, a job may have only a submitted_status.
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,
                                               Connection& connection,
-                                              const MemberSelection& selection);
+                                              const MemberSelection& selection,
+                                              const std::string& request_id = "");
 
 }  // namespace parareal::cli

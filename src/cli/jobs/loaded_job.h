@@ -30,6 +30,11 @@ struct LoadedJob {
   int slots_per_solve = 1;
   // If set, `arrays` may lack later parts of split inputs, which this run has.
   std::optional<RemoteRun> part_source{};
+  // See resubmission.h. With a `predecessor_error`, `job` has only its name and predecessor, and
+  // `submitted_status` replaces its submission.
+  Digest overrides_digest{};
+  std::optional<Error> predecessor_error{};
+  std::optional<nlohmann::json> submitted_status{};
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;

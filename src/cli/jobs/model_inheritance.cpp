@@ -12,6 +12,7 @@
 #include "netcdf/input_options.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
+#include "scheme/problem/ocean_defaults.h"
 
 namespace parareal::cli {
 namespace {
@@ -73,11 +74,24 @@ Result<void> check_ocean_keys(const KeySet& changed_keys, const LoadedJob& earli
   return {};
 }
 
+// The value of a clock key of `table` in its normal form, which is null for the default.
+json normalize_clock_key(const json& table, const char* key) {
+  if (!table.contains(key)) return nullptr;
+  Result<pb::Job> job = parse_job({{"steps", 1}, {"slices", 1}, {"model", {{key, table[key]}}}});
+  if (!job) return table[key];
+  normalize_ocean_keys(*job->mutable_problem());
+  return format_job(*job).at("model").value(key, json());
+}
+
 Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earlier_table,
                                  json& document) {
   json& table = document["model"];
   table["inputs"].erase(
       "depth_bounds");  // The earlier run may have the same levels without bounds.
+  for (const char* key : {"start_date", "time_offset_s"}) {
+    if (normalize_clock_key(table, key) == normalize_clock_key(earlier_table, key))
+      table.erase(key);
+  }
   const KeySet changed_keys = merge_tables(earlier_table, table);
   RETURN_IF_ERROR(check_ocean_keys(changed_keys, earlier_job, earlier_table));
   if (changed_keys.contains("dt_s") && table["dt_s"].is_number()) {
@@ -169,7 +183,7 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
 }
 
 Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job) {
-  const json earlier_table = format_job(earlier_job.job).at("model");
+  const json earlier_table = format_submittable_job(earlier_job.job).at("model");
   if (document["model"]["name"] != earlier_table.at("name"))
     return refuse_keys({"name"}, earlier_job, "model");
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());

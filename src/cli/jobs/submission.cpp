@@ -27,10 +27,6 @@ std::string generate_request_id() {
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
 }
 
-std::string format_request_id(const std::string& batch_id, size_t job_index) {
-  return job_index == 0 ? batch_id : fmt::format("{}/{}", batch_id, job_index);
-}
-
 // Whether the nodes that are down can block some request IDs but not others (docs/guarantees.md).
 Result<bool> may_block_request_ids(ClusterClient& client) {
   const Result<json> cluster = client.call("GET", "/v1/cluster");
@@ -131,7 +127,7 @@ Result<json> post_with_inputs(ClusterClient& client, const std::string& target, 
 Result<void> validate_jobs_of_remote_models(ClusterClient& client,
                                             std::span<const LoadedJob> jobs) {
   for (const LoadedJob& job : jobs) {
-    if (is_model_installed(job)) continue;
+    if (job.submitted_status || is_model_installed(job)) continue;
     const json body{{"jobs", json::array({format_job(job.job)})}};
     const Result<json> plan = post_with_inputs(client, "/v1/plan?sample=0", body, {&job, 1});
     if (!plan) return job.attribute_error(plan.error());
@@ -185,6 +181,10 @@ std::vector<int> find_uploading_jobs(std::span<const LoadedJob> jobs) {
 
 }  // namespace
 
+std::string format_request_id(const std::string& batch_id, size_t job_index) {
+  return job_index == 0 ? batch_id : fmt::format("{}/{}", batch_id, job_index);
+}
+
 Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
   json body;
   for (const LoadedJob& job : jobs) body["jobs"].push_back(format_job(job.job));
@@ -209,12 +209,18 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
   const auto submit_job = [&](int index) -> Result<void> {
     std::string& id = ids[index];
     if (*may_replace_ids) id = choose_available_request_id(client, id);
-    const json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
+    json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
+    if (!jobs[index].overrides_digest.empty())
+      body["overrides_sha256"] = format_hex(jobs[index].overrides_digest);
+    const std::optional<json>& submitted_status = jobs[index].submitted_status;
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
     const std::vector<std::string>& urls = client.get_node_urls();
     Result<json> status =
-        post_with_inputs(client, "/v1/runs", body, jobs.subspan(index, 1),
-                         {urls[uploading_indexes[index] % kSubmissionThreadCount % urls.size()]});
+        submitted_status
+            ? Result<json>(*submitted_status)
+            : post_with_inputs(
+                  client, "/v1/runs", body, jobs.subspan(index, 1),
+                  {urls[uploading_indexes[index] % kSubmissionThreadCount % urls.size()]});
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;

@@ -10,6 +10,9 @@
 
 namespace parareal::cli {
 
+// The request ID of a job of a batch.
+std::string format_request_id(const std::string& batch_id, size_t job_index);
+
 // The cluster's prediction for `jobs`. Fails if one of them is invalid.
 Result<nlohmann::json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs);
 

@@ -107,8 +107,9 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
 
   std::vector<netcdf::CertifiedSlice> slices;
   for (SavedResult& result : chain->results) {
-    RETURN_IF_ERROR(
-        write_run(result, output_options.steps, static_cast<int>(slices.size()), **output));
+    const StepSelection steps =
+        &result == &last ? output_options.steps : output_options.steps.select_in_earlier_run();
+    RETURN_IF_ERROR(write_run(result, steps, static_cast<int>(slices.size()), **output));
     std::ranges::move(certify_slices(result.get_job().job, list_certificates(result.get_slices()),
                                      last.get_job().get_problem()),
                       std::back_inserter(slices));

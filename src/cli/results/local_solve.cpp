@@ -164,17 +164,18 @@ Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutpu
 }
 
 Result<nlohmann::json> solve_in_model_process(
-    LoadedJob& job, const OutputOptions& options,
+    LoadedJob& job, const OutputOptions& options, bool is_in_process,
     const std::function<Result<nlohmann::json>(LoadedJob&, ResultOutput&)>& write_result) {
   if (const Result<void> checked = require_inherited_error_bound(job.job); !checked)
     return job.attribute_error(checked.error());
   RETURN_IF_ERROR(job.load_all_inputs());
   const Result<ModelDescription> model = describe_model(job);
   RETURN_IF_ERROR(model);
+  ResultSource source{job, &*model, "", job.get_problem().slice_count()};
+  source.is_in_process = is_in_process;
   return run_in_model_process(job, [&]() -> Result<nlohmann::json> {
     // The output comes first, because the model may change the working directory.
-    const Result<std::unique_ptr<ResultOutput>> output =
-        ResultOutput::create(options, {job, &*model, "", job.get_problem().slice_count()});
+    const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(options, source);
     RETURN_IF_ERROR(output);
     RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory()));
     return write_result(job, **output);
@@ -184,11 +185,12 @@ Result<nlohmann::json> solve_in_model_process(
 }  // namespace
 
 Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
-  return solve_in_model_process(job, options, std::bind_front(write_serial_result, options.steps));
+  return solve_in_model_process(job, options, /*is_in_process=*/false,
+                                std::bind_front(write_serial_result, options.steps));
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {
-  return solve_in_model_process(job, options, write_in_process_result);
+  return solve_in_model_process(job, options, /*is_in_process=*/true, write_in_process_result);
 }
 
 }  // namespace parareal::cli

@@ -53,13 +53,14 @@ std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_
 std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selection,
                                                       const ResultSource& source) {
   std::vector<std::vector<int64_t>> steps;
-  const auto add_run = [&](const pb::Problem& problem, int slice_count) {
+  const auto add_run = [&](const StepSelection& run_selection, const pb::Problem& problem,
+                           int slice_count) {
     for (int index = 0; index < slice_count; ++index)
-      steps.push_back(selection.list_steps(problem, index));
+      steps.push_back(run_selection.list_steps(problem, index));
   };
   for (const netcdf::EarlierRun& run : source.earlier_runs)
-    add_run(run.problem, run.problem.slice_count());
-  add_run(source.job.get_problem(), source.slice_count);
+    add_run(selection.select_in_earlier_run(), run.problem, run.problem.slice_count());
+  add_run(selection, source.job.get_problem(), source.slice_count);
   return steps;
 }
 
@@ -118,7 +119,8 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   output->slice_count_ = source.slice_count;
   for (const netcdf::EarlierRun& run : source.earlier_runs) {
     RETURN_IF_ERROR(options.steps.validate(run.problem));
-    output->state_count_ += options.steps.count_steps(run.problem, run.problem.slice_count());
+    output->state_count_ +=
+        options.steps.select_in_earlier_run().count_steps(run.problem, run.problem.slice_count());
     output->slice_count_ += run.problem.slice_count();
   }
   if (options.steps.step_index && output->state_count_ == 0) {
@@ -244,7 +246,8 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
          .predecessor_run_id = job.predecessor_run_id(),
          .inherited_error_bound = job.has_inherited_error_bound()
                                       ? std::optional(job.inherited_error_bound())
-                                      : std::nullopt},
+                                      : std::nullopt,
+         .is_in_process = source.is_in_process},
         options_.netcdf_selection);
     RETURN_IF_ERROR(file);
     netcdf_files_.emplace(series, *std::move(file));

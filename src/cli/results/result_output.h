@@ -58,6 +58,7 @@ struct ResultSource {
   bool is_partial = false;
   std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
   std::vector<pb::Job> earlier_jobs{};             // One for each of `earlier_runs`.
+  bool is_in_process = false;                      // As in netcdf::ResultDescription.
 };
 
 // Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.

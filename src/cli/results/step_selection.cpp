@@ -38,7 +38,8 @@ std::vector<int64_t> StepSelection::list_steps(const pb::Problem& problem, int s
   for (int64_t step = (first / interval + 1) * interval; step <= end; step += interval) {
     steps.push_back(step);
   }
-  if (slice_index == problem.slice_count() - 1 && end % interval != 0) steps.push_back(end);
+  if (!is_run_continued && slice_index == problem.slice_count() - 1 && end % interval != 0)
+    steps.push_back(end);
   return steps;
 }
 

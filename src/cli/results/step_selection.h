@@ -14,7 +14,10 @@ namespace parareal::cli {
 struct StepSelection {
   std::optional<int64_t> step_index;     // Only this step.
   std::optional<int64_t> step_interval;  // Its multiples after the first step, and the last step.
+  bool is_run_continued = false;         // The run's last step is not that of the chain.
 
+  // For a run of a chain that another run follows.
+  StepSelection select_in_earlier_run() const { return {step_index, step_interval, true}; }
   bool is_default() const { return !step_index && !step_interval; }
   Result<void> validate(const pb::Problem& problem) const;
   // In ascending order.

@@ -86,6 +86,13 @@ Command& Command::add_option(const std::string& name, Value& target, const std::
   return *this;
 }
 
+Command& Command::add_optional_text(const std::string& name, std::optional<std::string>& target,
+                                    const std::string& description) {
+  app_.add_option_function<std::string>(
+      name, [&target](const std::string& text) { target = text; }, description);
+  return *this;
+}
+
 template <typename Target>
 Command& Command::add_number(const std::string& name, Target& target, int64_t minimum,
                              int64_t maximum, const std::string& description,

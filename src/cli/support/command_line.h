@@ -53,6 +53,9 @@ class Command {
   template <typename Value>
   Command& add_option(const std::string& name, Value& target, const std::string& description,
                       const std::string& environment_variable = "");
+  // Tells an empty value from an absent option.
+  Command& add_optional_text(const std::string& name, std::optional<std::string>& target,
+                             const std::string& description);
   // `Target` is int, std::optional<int>, std::optional<int64_t> or std::optional<double>.
   template <typename Target>
   Command& add_number(const std::string& name, Target& target, int64_t minimum, int64_t maximum,

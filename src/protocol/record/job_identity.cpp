@@ -86,19 +86,19 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
   const pb::Job& job = submission.job();
   const double bound = job.inherited_error_bound();
   const double stored_bound = stored_job.inherited_error_bound();
-  // A state file may have lost its bound, and release 156272f stored none.
-  if (job.problem().first_step_index() > 0 && find_initial_state(job.problem()) != nullptr &&
-      (!job.has_inherited_error_bound() ||
-       (!stored_job.has_inherited_error_bound() && !submission.has_predecessor_error_bound()))) {
+  // A state file may have lost its bound since the first submission.
+  if (!job.has_inherited_error_bound() && job.problem().first_step_index() > 0 &&
+      find_initial_state(job.problem()) != nullptr) {
     return true;
   }
   if (submission.has_predecessor_error_bound()) {
     return std::max(bound, submission.predecessor_error_bound()) ==
            std::max(stored_bound, submission.predecessor_error_bound());
   }
-  const bool may_be_raised =
-      !stored_job.predecessor_run_id().empty() && !stored_job.awaits_predecessor();
-  return may_be_raised ? bound <= stored_bound : bound == stored_bound;
+  if (stored_job.predecessor_run_id().empty() || stored_job.awaits_predecessor())
+    return bound == stored_bound;
+  // A continuation that release 156272f stored reports no bound once its predecessor is gone.
+  return bound <= stored_bound || !stored_job.has_inherited_error_bound();
 }
 
 // A queued job starts from its predecessor's final state, and from no other.

@@ -59,8 +59,7 @@ TEST(JobIdentityTest, DefaultSamplingMatchesAStoredDefault) {
 
 TEST(JobIdentityTest, InheritedOutputAndEdgesAreIgnoredOnlyIfTheStoredJobPredatesThem) {
   pb::Job stored_job;
-  stored_job.mutable_problem()->set_first_step_index(100);
-  stored_job.mutable_problem()->mutable_model()->add_inputs()->set_name("initial_state");
+  stored_job.set_predecessor_run_id("first");
   pb::ModelInput& input = *stored_job.mutable_problem()->mutable_model()->add_inputs();
   input.set_name("boundary_temperature");
   pb::ClientRequest::Submit submission;

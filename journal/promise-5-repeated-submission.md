@@ -1,0 +1,20 @@
+# A repeated submission was refused, or made a second run
+
+**Found by** four independent tests, run by models.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `submit --request-id` failed once a predecessor had failed or was deleted | The client needed that run to build the job | It recognizes the existing run by a digest of the job file's own keys, inputs and perturbation |
+| `--request-id ""` made a run each time | An empty ID meant none | It is refused |
+| A stated default of `start_date` or `time_offset_s`, or another spelling of a date, was another job | `ocean-heat` stores no default for them, and the date as text | Completion and both sides of `is_same_job` normalize them |
+
+**Rejected.** Rebuilding the job by inheriting from the existing run needs no digest, but would accept a file from which an
+override has been removed.
+
+**Cost.** 32 bytes per continuation. A job whose `start_date` was not in the normal form, such as one taken from an input file
+at midnight, has another `problem_sha256`; its request ID still matches.
+
+**What remains.** A continuation that 8fb0f03 stored has no such digest. Without its predecessor it is still refused, with a
+message that gives the existing run's ID.
+
+**Test.** `tests/test_request_ids.py`.

@@ -1,0 +1,53 @@
+#include "cli/jobs/resubmission.h"
+
+#include "common/run_id.h"
+#include "job/json_reader.h"
+
+namespace parareal::cli {
+
+using nlohmann::json;
+
+Digest compute_overrides_digest(json document) {
+  document.erase("inherits_edges");
+  return compute_digest(format_json(document));
+}
+
+Digest add_perturbation_digest(const Digest& overrides_digest, const Perturbation& perturbation) {
+  return compute_digest(overrides_digest +
+                        format_json({perturbation.amplitude, perturbation.variable_amplitudes,
+                                     perturbation.seed, perturbation.realization_index}));
+}
+
+Result<json> find_submitted_continuation(Connection& connection, const std::string& request_id,
+                                         const std::string& predecessor_id) {
+  const Result<RemoteRun> run = connection.get_run(compute_run_id(request_id));
+  RETURN_IF_ERROR(run);
+  Result<json> status = run->get_status("?job=1");
+  if (!status || status->value("predecessor_run_id", "") == predecessor_id) return status;
+  return make_error(ErrorCode::kNotFound, "run {} does not continue run {}", run->get_id(),
+                    predecessor_id);
+}
+
+Result<void> match_submitted_run(Connection& connection, const std::string& request_id,
+                                 LoadedJob& job) {
+  if (!job.predecessor_error) return {};
+  const Error error = job.attribute_error(*job.predecessor_error);
+  const Result<json> details =
+      find_submitted_continuation(connection, request_id, job.job.predecessor_run_id());
+  if (!details) return details.error().code == ErrorCode::kNotFound ? error : details.error();
+  const Result<RemoteRun> run = connection.get_run(details->at("run_id"));
+  RETURN_IF_ERROR(run);
+  if (details->value("overrides_sha256", "") != format_hex(job.overrides_digest) ||
+      details->at("name") != job.job.name()) {
+    return make_error(ErrorCode::kConflict,
+                      "{}, and request_id={:?} belongs to run_id={}, which is not known to be this "
+                      "job",
+                      error.message, request_id, run->get_id());
+  }
+  Result<json> status = run->get_status();
+  RETURN_IF_ERROR(status);
+  job.submitted_status = *std::move(status);
+  return {};
+}
+
+}  // namespace parareal::cli

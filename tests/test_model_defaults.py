@@ -1,0 +1,37 @@
+"""A run stays readable and continuable whatever defaults its model reports."""
+
+import array
+import hashlib
+
+import pytest
+from harness import SMALL_JOB, read_state
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+
+@pytest.mark.parametrize(
+    ("key", "default"), [("separator", r"\t"), ("title", "x" * 5000), ("inputs", "era5")], ids=len
+)
+def test_default_that_no_job_could_give(
+    start_cluster, make_job, model_directory, model_environment, tmp_path, key, default
+):
+    body = f'config->get_text(config, "{key}", "{default}");'
+    compile_slab_plugin(model_directory, create_body=body)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    second_id = cluster.complete_run(make_job(**SLAB_JOB, continue_from=first_id))
+    keys = {"predecessor_run_id": second_id, "first_step": 16, "awaits_predecessor": True}
+    third_id = cluster.submit_by_http(SLAB_JOB | keys)
+    cluster.run("wait", third_id)
+    cluster.run("verify", third_id, "--serial")
+    cluster.run("fetch", third_id, "--chain", "--raw", tmp_path, "--output", tmp_path / "chain.nc")
+    assert read_state(tmp_path / "slice_00011.f64")[0] == 24
+
+
+def test_input_with_more_bytes_than_its_shape_is_refused(cluster):
+    content = array.array("d", [10] * 1152).tobytes() + b"\n"
+    digest = hashlib.sha256(content).hexdigest()
+    assert cluster.send_request(0, "PUT", f"/v1/blobs/{digest}", content).status == 200
+    inputs = {"initial_state": {"shape": [1152], "sha256": digest}}
+    response = cluster.post_job(SMALL_JOB | {"model": SMALL_JOB["model"] | {"inputs": inputs}})
+    assert response.status == 400
+    assert "initial_state has size_bytes=9217" in response.body["error"]["message"]

@@ -1,0 +1,52 @@
+"""Continuations of runs that have neither a description nor an inherited_error_bound."""
+
+import json
+import os
+import sys
+
+import pytest
+from harness import write_job
+from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+
+STATUSES = {
+    run["status"]["name"]: run["status"]
+    for run in json.loads((RELEASE_DIRECTORY / "156272f.json").read_text())["runs"]
+}
+
+
+@pytest.fixture(scope="module")
+def stored_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("upgrade")
+    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", directory)
+    with start_stored_cluster(directory) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_message"), [({"dt_s": 300}, "clock"), ({"dx_m": 12345}, "grid")]
+)
+def test_node_derives_the_description_of_a_stored_run(stored_cluster, keys, expected_message):
+    run_id = STATUSES["throughput-complete"]["run_id"]
+    stored_cluster.wait_for_state(run_id, "complete")
+    job = stored_cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
+    job |= {"predecessor_run_id": run_id, "first_step": job["steps"], "awaits_predecessor": True}
+    response = stored_cluster.post_job(job | {"model": job["model"] | keys})
+    assert response.status == 400
+    assert expected_message in response.body["error"]["message"]
+
+
+def test_error_of_a_deleted_predecessor_is_unknown(stored_cluster, tmp_path):
+    stored_status = STATUSES["continued-complete"]
+    run_id = stored_status["run_id"]
+    stored_cluster.run("delete", STATUSES["means-complete"]["run_id"])
+    status = stored_cluster.read_json("status", run_id)
+    assert status["error_bound"] == sys.float_info.max
+    assert status["own_error_bound"] == stored_status["error_bound"]
+    stored_cluster.run("fetch", run_id, "--raw", tmp_path, "--output", tmp_path / "result.nc")
+    assert "user.parareal.error_bound" not in os.listxattr(tmp_path / "slice_00015.f64")
+
+    keys = {"continue_from": run_id, "steps": 100, "tolerance": 0, "model": {}}
+    process = stored_cluster.run("submit", write_job(tmp_path / "job.toml", **keys), exit_code=2)
+    assert "inherited_error_bound" in process.stderr
+    job_path = write_job(tmp_path / "job.toml", **keys, inherited_error_bound=0.25)
+    assert stored_cluster.read_json("run", job_path)["error_bound"] == pytest.approx(0.25)
