@@ -123,8 +123,7 @@ void Slice::advance() {
   if (is_dormant_ && is_progress_unknown()) return run_->poll_progress(kRetryPeriod);
   if (!computation_) {
     // This node's slice machine would misread a log or message of another version.
-    const std::vector<std::string>& model_ids = context_.runtime.get_config().models;
-    if (std::ranges::count(model_ids, get_model_id(run_->get_problem())) == 0) return;
+    if (!has_model(context_.membership.get_self(), get_model_id(run_->get_problem()))) return;
     if ((is_saved() || is_progress_unknown()) &&
         context_.membership.is_expected_to_return(run_->get_placed_name(slice_index_)))
       return;
