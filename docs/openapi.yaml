@@ -549,7 +549,7 @@ components:
         scheme: { $ref: "#/components/schemas/Scheme" }
         work_ratio: { type: number, description: Their solver work divided by the serial work. }
         degraded_slice_count:
-          { type: integer, description: Those with fewer than two copies on live nodes. }
+          { type: integer, description: Those of which a blob has fewer than two copies on live nodes. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
         node_reference_count:
