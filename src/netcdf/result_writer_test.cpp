@@ -110,8 +110,8 @@ TEST_F(ResultWriterTest, FailureKeepsThePreviousFileAndLeavesNoOther) {
   EXPECT_THAT(write_steps({5, 5}).error().message, HasSubstr("expected more than 5"));
   slices.pop_back();
   EXPECT_THAT(write_steps({11}).error().message, HasSubstr("step_index=11 has no certificate"));
-  description.fields[1].name = "time";
-  EXPECT_THAT(write_steps({5}).error().message, HasSubstr("variable \"time\""));
+  description.fields[1].name = "\xff";  // Not UTF-8.
+  EXPECT_THAT(write_steps({5}).error().message, HasSubstr("variable \"\xff\""));
   EXPECT_THAT(read_variable("step"), ElementsAre(10));
   EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory)), 1);
 }
