@@ -118,3 +118,14 @@ def test_split_errors_of_two_slices_are_each_solved_unsplit(
     assert [run["state"] for run in wait_for_ended_runs(cluster)] == ["complete"]
     failure_count = sum(cluster.read_log(index).count("gang failed") for index in range(4))
     assert 0 < failure_count <= 4 * job["slices"]
+
+
+@pytest.mark.parametrize("ending", ["_exit(1);", "return 1;"])
+def test_run_error_has_the_output_of_the_model(
+    start_cluster, model_directory, model_environment, ending
+):
+    compile_slab_plugin(model_directory, f'fputs("cannot open forcing.dat", stdout); {ending}')
+    cluster = start_cluster(3, environment=model_environment)
+    for step_count in range(1, 9):  # Each problem gets new workers.
+        run_id = cluster.submit_by_http(SLAB_JOB | {"steps": step_count, "slices": 1})
+        assert "forcing.dat" in cluster.wait_for_state(run_id, "failed")["error"]["message"]

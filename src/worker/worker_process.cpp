@@ -129,7 +129,10 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   response_handlers_.pop_front();
   provided_input_.reset();
   resident_size_bytes_ = response.resident_size_bytes();
-  const std::string output_suffix = output_->take_message_suffix();
+  // The worker may have begun a later request, whose error needs its output.
+  const bool keeps_output = !response_handlers_.empty() && response.error_code() == 0 &&
+                            response.result().failure().empty();
+  const std::string output_suffix = keeps_output ? "" : output_->take_message_suffix();
   if (!response.result().failure().empty())
     response.mutable_result()->mutable_failure()->append(output_suffix);
   if (response.error_code() == static_cast<int>(ErrorCode::kModelFailure))

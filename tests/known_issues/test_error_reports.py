@@ -2,20 +2,7 @@
 
 import re
 
-from model_builders import SLAB_JOB, compile_slab_plugin
-
-from .support import HEARTBEAT_OPTIONS, assert_promise, known_issue, submit_to_node
-
-
-@known_issue("promise-12", is_race=True)
-def test_run_error_has_output_of_model(start_cluster, model_directory, model_environment):
-    compile_slab_plugin(model_directory, 'fputs("cannot open forcing.dat", stderr); _exit(1);')
-    for _ in range(8):
-        cluster = start_cluster(3, *HEARTBEAT_OPTIONS, environment=model_environment)
-        run_id = submit_to_node(cluster, 0, SLAB_JOB | {"slices": 1})
-        message = cluster.wait_for_state(run_id, "failed")["error"]["message"]
-        assert_promise("forcing.dat" in message, message)
-        cluster.stop_nodes()
+from .support import assert_promise, known_issue
 
 
 @known_issue("promise-12", is_race=True)
