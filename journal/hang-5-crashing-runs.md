@@ -13,6 +13,9 @@ fault once the slice has killed the workers of its next owner, and such an owner
 returns to a node after worker deaths sets a `stall_cause`. Not counting faulty nodes was rejected: with one healthy
 and one faulty node the run would still never end, and a passing fault would fail a run that only that node can solve.
 
+Once all nodes with enough slots had a model fault, submissions got 503. `can_solve` now ignores a fault if no other
+node can solve the job.
+
 **Cost.** A node with a model fault can get a slice that has failed elsewhere.
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.

@@ -12,4 +12,5 @@ a grant that it is not equipped for, in case the lender has its roster entry fro
 
 **Cost.** None.
 
-**Test.** `test_wide_solve_stays_off_nodes_with_fewer_slots`.
+**Test.** `SmallNodeTest.GetsNoSolveThatNeedsMoreSlotsThanItHas`. `test_wide_solve_stays_off_nodes_with_fewer_slots`
+has the same jobs on real nodes, where the bug was a race.

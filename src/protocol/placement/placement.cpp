@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
-#include <limits>
 #include <map>
 #include <numeric>
 #include <tuple>
@@ -90,7 +89,10 @@ bool can_solve(const Membership& membership, const std::string& name, const pb::
     return membership.can_compute_despite_links(node_name, get_model_id(problem)) &&
            is_equipped(*membership.find(node_name), problem);
   };
-  if (!is_capable(name)) return false;
+  if (!is_capable(name)) {
+    return membership.is_eligible(name) && is_equipped(*membership.find(name), problem) &&
+           std::ranges::none_of(membership.get_roster(), is_capable, &pb::Member::name);
+  }
   // A node with bad links solves only the jobs that no node with good links can.
   return !membership.has_bad_links(name) ||
          std::ranges::none_of(membership.get_roster(), [&](const pb::Member* member) {
@@ -155,12 +157,11 @@ std::string find_substitute(const Membership& membership, const std::string& run
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index) {
   std::string owner_name = find_capable_owner(membership, run_id, definition, slice_index);
-  uint32_t owner_decline_count = std::numeric_limits<uint32_t>::max();
-  if (const pb::Member* owner = membership.find(owner_name)) {
-    const pb::DeclinedSlice* decline = find_declined_slice(*owner, run_id, slice_index);
-    if (!decline || !decline->has_worker_died()) return owner_name;
-    owner_decline_count = decline->decline_count();
-  }
+  if (owner_name.empty()) return owner_name;
+  const pb::DeclinedSlice* decline =
+      find_declined_slice(*membership.find(owner_name), run_id, slice_index);
+  if (!decline || !decline->has_worker_died()) return owner_name;
+  uint32_t owner_decline_count = decline->decline_count();
   // The run may be the cause of the other nodes' model faults, and fails only once they have tried.
   for (std::string& name : rank_eligible_nodes(membership, run_id, {})) {
     const pb::Member& member = *membership.find(name);

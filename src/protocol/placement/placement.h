@@ -24,7 +24,7 @@ int64_t get_required_memory_bytes(const pb::Problem& problem);
 // Whether the member, dead or alive, has the problem's model, and enough slots and memory.
 bool is_equipped(const pb::Member& member, const pb::Problem& problem);
 // Whether the node is equipped, and Membership::can_compute. Its bad links are ignored if no node
-// with good links can solve the problem.
+// with good links can solve the problem, and its model fault if no other node can.
 bool can_solve(const Membership& membership, const std::string& name, const pb::Problem& problem);
 
 // The nodes of a new run's slices, in slice order: a pseudo-random cycle of neighbours that depends
@@ -42,7 +42,7 @@ std::string find_substitute(const Membership& membership, const std::string& run
                             const pb::RunDefinition& definition, int slice_index);
 
 // The placed node, unless it cannot compute or has declined the slice more often than its
-// substitute. A node with a model fault is the owner only if no other is, or if the slice has
+// substitute. A node with a model fault is the owner also once the slice has
 // killed that one's workers.
 std::string find_slice_owner(const Membership& membership, const std::string& run_id,
                              const pb::RunDefinition& definition, int slice_index);
