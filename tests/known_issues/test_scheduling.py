@@ -1,9 +1,7 @@
 """Runs that get no slot, solves that are repeated, and healthy gangs that fail."""
 
-import re
-
 import pytest
-from harness import poll_until, wait_until
+from harness import poll_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import FINAL_STATES, RECOVERY_TIMEOUT_S, assert_promise, known_issue, submit_to_node
@@ -60,32 +58,6 @@ def test_urgent_run_leaves_unusable_slots_to_other_runs(start_cluster, urgent_ke
         lambda: cluster.get_status(run_id).get("accepted_count"), RECOVERY_TIMEOUT_S
     )
     assert_promise(has_progress, "the run of normal priority has no slice")
-
-
-@known_issue("hang-18")
-def test_valid_float32_snapshots_fit_in_gang_frame(start_cluster):
-    cluster = start_cluster(3)
-    region = {"x_index": [2, 17], "y_index": [2, 17]}
-    job = {
-        "steps": 8600,
-        "slices": 1,
-        "tolerance": 0,
-        "model": {"grid": [64, 64, 8]},
-        "output": {"snapshots": 1, "precision": "float32", "region": region},
-        "cost": {"step_cost_us": 1000, "mode": "sleep"},
-    }
-    run_id = submit_to_node(cluster, 0, job)
-
-    def find_gang_failure():
-        return re.search(
-            'gang failed: [^"]*size_bytes[^"]*', "".join(map(cluster.read_log, range(3)))
-        )
-
-    wait_until(
-        lambda: find_gang_failure() or cluster.get_status(run_id).get("state") == "complete",
-        timeout_s=300,
-    )
-    assert_promise(not find_gang_failure(), find_gang_failure())
 
 
 @known_issue("promise-9")

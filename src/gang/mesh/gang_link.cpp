@@ -9,8 +9,8 @@
 namespace parareal {
 namespace {
 
-// A control frame may hold one cost for each value of a state.
-constexpr size_t kMaxPayloadSizeBytes = kMaxBlobSizeBytes + (size_t{1} << 20);
+// One tile may have all of a slice's float32 diagnostics, which it sends as float64.
+constexpr size_t kMaxPayloadSizeBytes = 2 * kMaxBlobSizeBytes + (size_t{1} << 20);
 // A smaller frame costs one packet in any case.
 constexpr size_t kMinCompressedSizeBytes = 4096;
 

@@ -26,6 +26,15 @@ bool should_keep_state_resident(const NodeContext& context, const Run& run, cons
              max_solve_time_per_hop * estimate_delegation_cost(context, run.get_problem()).count();
 }
 
+bool has_moved_after_stall(const Membership& membership, Run& run, int slice_index) {
+  const auto has_stalled = [&](const pb::Member* member) {
+    const pb::DeclinedSlice* decline = find_declined_slice(*member, run.get_id(), slice_index);
+    return decline && !decline->stall_cause().empty();
+  };
+  return run.is_substitute(slice_index) &&
+         std::ranges::any_of(membership.get_roster(), has_stalled);
+}
+
 pb::GangRole get_gang_role(const TaskSequence& sequence) {
   pb::GangRole role;
   if (!sequence.segment_begin_index) return role;
@@ -38,9 +47,16 @@ pb::GangRole get_gang_role(const TaskSequence& sequence) {
 
 void TaskExecution::advance(const TaskConditions& conditions) {
   Scheduler& scheduler = executor_.scheduler;
+  Run& run = *request_.run;
+  const int slice_index = request_.task.slice_index();
+  // A stalled slice's gang may be the cause, so the next owner does without it. For the former
+  // owner, a late gang continues like its hedge.
+  const bool may_request =
+      conditions.may_start ? !has_moved_after_stall(executor_.context.membership, run, slice_index)
+                           : has_gang_ && has_plain_task() && !run.is_slice_saved(slice_index);
   has_gang_ = false;
-  answer_ = conditions.may_start && !conditions.is_repair ? request_from_gang(conditions.sequence)
-                                                          : GangAnswer();
+  answer_ =
+      may_request && !conditions.is_repair ? request_from_gang(conditions.sequence) : GangAnswer();
   const bool is_hedge = answer_.state == Reply::STATE_LATE;
   const bool needs_plain_task = !has_gang_ || is_hedge;
   if (const ScheduledTask* task = scheduler.find_task(task_id_)) {
@@ -104,15 +120,6 @@ GangAnswer TaskExecution::request_from_gang(const std::optional<TaskSequence>& r
       !context.runtime.get_environment().get_gang_environment() ||
       !can_solve(context.membership, context.runtime.get_name(), run.get_problem()) ||
       executor_.ledger.is_obsolete(GangKey(run.get_id(), get_gang_role(*sequence)))) {
-    return {};
-  }
-  // If the slice has stalled, its gang may be the cause.
-  const auto has_stalled = [&](const pb::Member* member) {
-    const pb::DeclinedSlice* decline = find_declined_slice(*member, run.get_id(), slice_index);
-    return decline && !decline->stall_cause().empty();
-  };
-  if (run.is_substitute(slice_index) &&
-      std::ranges::any_of(context.membership.get_roster(), has_stalled)) {
     return {};
   }
   pb::SweepRequest request;

@@ -141,22 +141,25 @@ void GangLeader::handle_failure(const GangFailure& failure) {
   const std::optional<pb::Task> task = current_task ? std::optional(*current_task) : std::nullopt;
   gang_.end_attempt(failure.cause == GangFailure::Cause::kMember ? failure.member_index : -1);
   if (failure.cause == GangFailure::Cause::kLeader) gang_.stop_coordinator();
-  if (!task) return;
+  if (task) count_failure(*task, failure.cause);
+}
+
+void GangLeader::count_failure(const pb::Task& task, GangFailure::Cause cause) {
   demand_.set_failure_count(get_failure_count() + 1);
-  if (failure.cause == GangFailure::Cause::kSplitMismatch) {
+  if (cause == GangFailure::Cause::kSplitMismatch) {
     *demand_.mutable_failure() =
         make_failure("split_changes_result",
                      fmt::format("slice_index={} gave different results on two layouts of tiles; "
                                  "fix the model's advance_tile, or set max_gang_size = 1",
-                                 task->slice_index()));
-  } else if (failure.cause == GangFailure::Cause::kSolve) {
-    split_error_slice_indexes_.insert(task->slice_index());
-    decline_slices(*task, 1);
+                                 task.slice_index()));
+  } else if (cause == GangFailure::Cause::kSolve) {
+    split_error_slice_indexes_.insert(task.slice_index());
+    decline_slices(task, 1);
   } else if (demand_.failure_count() >= kMaxFailureCount) {
     // The job itself may kill coordinators or members, so the attempts back off exponentially.
     const int count = get_fallback_count();
     demand_.set_fallback_count(count + 1);
-    decline_slices(*task, 1 << count);
+    decline_slices(task, 1 << count);
   }
 }
 
@@ -185,6 +188,9 @@ void GangLeader::advance_gang() {
   recruiter_.expire_leases();
   if (const std::optional<GangFailure> failure = gang_.find_failure(timeout))
     handle_failure(*failure);
+  // Members that cannot start never begin an attempt, and would be recruited again without end.
+  if (recruiter_.take_start_failure() && !recruiter_.has_started_member())
+    count_failure(latest_task_, GangFailure::Cause::kMember);
   maintain_sweeps();
   const SweepQueue::Limits limits = get_limits();
   if (queue_.get_current_task() || has_request_with_input() || queue_.has_next_task(limits))

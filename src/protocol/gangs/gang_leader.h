@@ -54,6 +54,7 @@ class GangLeader {
   int get_failure_count() const;
   int get_fallback_count() const;
   bool is_declined(const pb::Task& task) const;
+  void count_failure(const pb::Task& task, GangFailure::Cause cause);
   void decline_slices(const pb::Task& task, int slice_count);
   void advance_gang();
   void abandon_attempt();

@@ -283,6 +283,7 @@ bool GangRecruiter::handle_report(const Report& report) {
   const Instant now = context_.runtime.get_time();
   if (report.state() == Report::STATE_ENDED || !Report::State_IsValid(report.state())) {
     record_refusal(member->node_name);
+    has_start_failure_ |= member->state == Report::STATE_STARTING;
     if (member->state == Report::STATE_QUEUED) {
       members_.erase(member);
     } else {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/core/gang_environment.h"
@@ -33,6 +34,8 @@ class GangRecruiter {
   // Whether some member has a slot, ready or not.
   bool has_started_member() const;
   bool has_reclaimed_member() const { return std::ranges::any_of(members_, &Member::is_reclaimed); }
+  // Whether, since the last call, a member has ended while it created its model.
+  bool take_start_failure() { return std::exchange(has_start_failure_, false); }
   std::set<GangMemberId> list_member_ids() const;
   std::vector<uint32_t> get_node_hashes() const;
   // The best `size` of the members that are ready, or all of them.
@@ -89,6 +92,7 @@ class GangRecruiter {
   std::vector<Member> members_;  // In order of recruitment.
   std::map<std::string, Avoidance> avoidances_;
   int refusal_count_ = 0;  // Halved by each member that gets its slot.
+  bool has_start_failure_ = false;
   Instant exhausted_at_ = kDistantPast;
   CallbackGuard guard_;
 };
