@@ -4,8 +4,6 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import faults
-from harness import poll_until, wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import (
     HEARTBEAT_OPTIONS,
@@ -15,10 +13,8 @@ from .support import (
     assert_promise,
     complete_on_node,
     fill_disk_until_noticed,
-    has_exited,
     kill_nodes,
     known_issue,
-    start_command,
     submit_to_node,
 )
 
@@ -49,38 +45,6 @@ def test_minority_does_not_refuse_job_for_its_own_disk_space(start_cluster, make
     cluster.wait_until_connected([3, 4])
     job_path = make_job(**SLEEPING_JOB | {"slices": 200, "model": {"grid": [64, 48, 12]}})
     assert_refusal_is_not_final(cluster, 4, job_path)
-
-
-@known_issue("promise-4")
-def test_batch_with_invalid_job_creates_no_run(start_cluster, make_job):
-    cluster = start_cluster(3)
-    cluster.run(
-        "submit", make_job(**TINY_JOB), make_job(**TINY_JOB, slots_per_solve=4), exit_code=2
-    )
-    run_count = len(cluster.read_json("list")["runs"])
-    assert_promise(run_count == 0, f"run_count={run_count}")
-
-
-@known_issue("promise-4")
-def test_interrupted_submit_prints_its_request_id(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
-):
-    # Only the nodes have IS_NODE, so the client is interrupted while a node validates its job.
-    create_body = f"""if (getenv("IS_NODE")) {{
-                        fclose(fopen("{tmp_path}/validating", "w"));
-                        while (access("{tmp_path}/resumed", F_OK) != 0) usleep(10000);
-                      }}"""
-    compile_slab_plugin(model_directory, create_body=create_body)
-    cluster = start_cluster(3, environment=model_environment | {"IS_NODE": 1})
-    del cluster.environment["IS_NODE"]
-    with start_command(cluster, "submit", make_job(**SLAB_JOB)) as process:
-        wait_until((tmp_path / "validating").exists)
-        process.terminate()
-        has_exited(process, RECOVERY_TIMEOUT_S)
-        (tmp_path / "resumed").touch()
-        stdout, stderr = process.communicate()
-    runs = poll_until(lambda: cluster.read_json("list")["runs"], RECOVERY_TIMEOUT_S)
-    assert_promise(not runs or runs[0]["run_id"] in stdout or "--request-id" in stderr, stderr)
 
 
 @known_issue("promise-13", is_race=True)

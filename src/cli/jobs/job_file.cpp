@@ -22,6 +22,8 @@
 #include "cli/support/toml_file.h"
 #include "common/memory_limit.h"
 #include "job/job_json.h"
+#include "job/json_reader.h"
+#include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal::cli {
@@ -52,7 +54,7 @@ struct BatchCaches {
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
                            BatchCaches& caches, size_t member_offset, LoadedJob& job) {
-  document.emplace("name", path.stem().string());
+  document.emplace("name", json::parse(format_json(path.stem().string())));  // As valid UTF-8.
   document.emplace("owner", get_user_name());
   document.emplace("model", json::object());
   const json given_document = document;
@@ -200,6 +202,7 @@ Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
     if (is_model_installed(copy)) RETURN_IF_ERROR(describe_model(copy));
+    jobs[index].storage_bytes = estimate_storage_bytes(copy.get_problem());
     jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};
   };

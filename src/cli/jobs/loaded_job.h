@@ -30,6 +30,7 @@ struct LoadedJob {
   int slots_per_solve = 1;
   // If set, `arrays` may lack later parts of split inputs, which this run has.
   std::optional<RemoteRun> part_source{};
+  int64_t storage_bytes = 0;  // That the run needs, once read_job_files has created the model.
   // See resubmission.h. With a `predecessor_error`, `job` has only its name and predecessor, and
   // `submitted_status` replaces its submission.
   Digest overrides_digest{};

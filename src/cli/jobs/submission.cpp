@@ -1,13 +1,16 @@
 #include "cli/jobs/submission.h"
 
 #include <map>
+#include <numeric>
 #include <random>
 #include <set>
 
 #include "cli/support/console.h"
+#include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "common/run_id.h"
+#include "job/initial_error.h"
 #include "job/job_json.h"
 
 namespace parareal::cli {
@@ -76,15 +79,14 @@ void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch
   }
 }
 
-// Uploads either the later parts of split inputs, or all other inputs.
 Result<void> upload_inputs(const ClusterClient& client, const std::string& node_url,
-                           std::span<const LoadedJob> jobs, bool are_later_parts) {
+                           std::span<const LoadedJob> jobs,
+                           const std::function<bool(const pb::ModelInput&)>& is_selected) {
   std::set<Digest> uploaded_digests;
   for (const LoadedJob& job : jobs) {
     for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
       const Digest& digest = input.blob().digest();
-      if (is_later_part(input.name()) != are_later_parts || !uploaded_digests.insert(digest).second)
-        continue;
+      if (!is_selected(input) || !uploaded_digests.insert(digest).second) continue;
       const auto values = job.load_input(input);
       RETURN_IF_ERROR(values);
       const HttpRequest request{.method = "PUT",
@@ -102,11 +104,21 @@ Result<void> upload_inputs(const ClusterClient& client, const std::string& node_
 Result<json> post_to_node(const ClusterClient& client, const std::string& node_url,
                           const std::string& target, const json& body,
                           std::span<const LoadedJob> jobs) {
-  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, /*are_later_parts=*/false));
-  Result<json> response = client.call_node(node_url, "POST", target, body);
-  if (response || !response.error().message.ends_with(kMissingInputDescription)) return response;
-  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, /*are_later_parts=*/true));
-  return client.call_node(node_url, "POST", target, body);
+  const auto is_part = [](const pb::ModelInput& input) { return is_later_part(input.name()); };
+  RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, std::not_fn(is_part)));
+  std::set<std::string> messages;
+  while (true) {
+    Result<json> response = client.call_node(node_url, "POST", target, body);
+    if (response || !response.error().message.ends_with(kMissingInputDescription) ||
+        !messages.insert(response.error().message).second) {
+      return response;
+    }
+    // The input that the error names may have expired during the later uploads.
+    RETURN_IF_ERROR(upload_inputs(client, node_url, jobs, [&](const pb::ModelInput& input) {
+      return (messages.size() == 1 && is_part(input)) ||
+             response.error().message.find(format_hex(input.blob().digest())) != std::string::npos;
+    }));
+  }
 }
 
 Result<json> post_with_inputs(ClusterClient& client, const std::string& target, const json& body,
@@ -123,16 +135,60 @@ Result<json> post_with_inputs(ClusterClient& client, const std::string& target, 
   return document;
 }
 
-// read_job_files has validated the other jobs.
-Result<void> validate_jobs_of_remote_models(ClusterClient& client,
-                                            std::span<const LoadedJob> jobs) {
-  for (const LoadedJob& job : jobs) {
-    if (job.submitted_status || is_model_installed(job)) continue;
+// Applies the nodes' checks to the jobs at `indexes`. read_job_files has validated the installed
+// models' keys, so a node validates only one such job of each model and slot count.
+Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
+                           const std::vector<size_t>& indexes) {
+  std::set<json> validated_keys;
+  int64_t storage_bytes = 0;
+  for (const size_t index : indexes) {
+    const LoadedJob& job = jobs[index];
+    if (job.submitted_status) continue;
+    if (const Result<void> checked = require_inherited_error_bound(job.job);
+        !checked && !job.job.awaits_predecessor()) {
+      return job.attribute_error(checked.error());
+    }
+    const json key{job.get_problem().model().name(), job.job.expected_model_id(),
+                   job.slots_per_solve};
+    const bool runs_on_any_node = is_model_reentrant(job) && job.slots_per_solve == 1;
+    if (is_model_installed(job) && (runs_on_any_node || !validated_keys.insert(key).second)) {
+      storage_bytes += job.storage_bytes;
+      continue;
+    }
     const json body{{"jobs", json::array({format_job(job.job)})}};
     const Result<json> plan = post_with_inputs(client, "/v1/plan?sample=0", body, {&job, 1});
     if (!plan) return job.attribute_error(plan.error());
+    storage_bytes += plan->value("storage_bytes", int64_t{0});
   }
-  return {};
+  const Result<json> cluster = client.call("GET", "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  int64_t free_bytes = 0;
+  for (const json& node : cluster->value("nodes", json::array())) {
+    if (node.value("mode", "") == "active") free_bytes += node.value("free_disk_bytes", int64_t{0});
+  }
+  if (storage_bytes <= free_bytes) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the {} new runs need storage_bytes={}, but the cluster has "
+                    "free_disk_bytes={}; delete runs, add nodes or use fewer slices",
+                    indexes.size(), storage_bytes, free_bytes);
+}
+
+// A job whose request ID has a run needs no check, but looking up each run is slow.
+Result<void> validate_batch(ClusterClient& client, std::span<const LoadedJob> jobs,
+                            const std::string& batch_id) {
+  std::vector<size_t> indexes(jobs.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  Result<void> checked = validate_jobs(client, jobs, indexes);
+  if (checked || batch_id.empty() || checked.error().code == ErrorCode::kUnavailable)
+    return checked;
+  std::vector<size_t> new_indexes;
+  for (const size_t index : indexes) {
+    const Result<json> status =
+        client.call("GET", "/v1/runs/" + compute_run_id(format_request_id(batch_id, index)));
+    if (!status && status.error().code != ErrorCode::kNotFound) return status.error();
+    if (!status) new_indexes.push_back(index);
+  }
+  return new_indexes == indexes ? checked : validate_jobs(client, jobs, new_indexes);
 }
 
 // The serial duration of `job` on some of the nodes. A node that fails is left out.
@@ -195,7 +251,7 @@ Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          std::string request_id,
                          const std::function<void(const json& status)>& on_submitted) {
-  if (jobs.size() > 1) RETURN_IF_ERROR(validate_jobs_of_remote_models(client, jobs));
+  if (jobs.size() > 1) RETURN_IF_ERROR(validate_batch(client, jobs, request_id));
   const Result<bool> may_replace_ids = request_id.empty() ? may_block_request_ids(client) : false;
   RETURN_IF_ERROR(may_replace_ids);
   if (request_id.empty()) request_id = generate_request_id();
@@ -240,7 +296,9 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     print_warnings(jobs[index].source, statuses[index].value("warnings", json::array()));
     on_submitted(statuses[index]);
   }
-  if (!result && result.error().code == ErrorCode::kUnavailable) {
+  const bool has_runs = !std::ranges::all_of(statuses, &json::is_null);
+  if (!result &&
+      (has_runs || result.error().code == ErrorCode::kUnavailable || !check_interrupt())) {
     print_retry_notes(jobs, request_id, ids, statuses);
   }
   return result;

@@ -1,0 +1,20 @@
+# A refused batch was submitted in part
+
+**Found by** an independent test of the clients, run by a model. `submit` created the valid runs of a batch with a state of
+unknown error, too many `slots_per_solve` or a file name in Latin-1. After SIGTERM it printed no request ID, although runs existed.
+
+**Cause.** For an installed model, the client skipped the checks that only a node made. The name raised an exception when it was
+serialized. The request ID was printed only for an unreachable cluster.
+
+**Fix.** Before it submits, the client checks each job's bound and the batch's total storage, and has a node validate one job of
+each plug-in and slot count. If a check fails, it repeats them without the jobs whose request IDs have runs. Invalid bytes of a
+file name become U+FFFD. The request ID is printed after an interrupt, and after any error that follows an acknowledged run.
+
+**Rejected.** Validating every job on a node would upload each member's state and create its model twice.
+
+**Cost.** One request per batch, and one more validation per plug-in.
+
+**What remains.** A batch is not a transaction. The limit of active runs, or space that other runs have reserved, can still refuse
+its later jobs; the printed request ID then completes it.
+
+**Test.** `tests/test_batch_submission.py`.

@@ -1,0 +1,98 @@
+"""`submit` creates no run of an invalid batch, and hides no run that it has created."""
+
+import json
+import os
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import faults
+import numpy as np
+import pytest
+from harness import Client, format_toml, wait_until, write_job
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+
+@pytest.fixture
+def state_path(tmp_path):
+    np.full(16 * 12 * 6, 10.0).tofile(tmp_path / "state.f64")
+    return "state.f64"
+
+
+@pytest.mark.parametrize("key", ["slots_per_solve", "inherited_error_bound"])
+def test_batch_with_an_invalid_job_creates_no_run(cluster, make_job, state_path, tmp_path, key):
+    source = {"path": state_path, "step": 10}
+    keys = {key: 100000} if key == "slots_per_solve" else {"continue_from": source}
+    valid_path = make_job(name=tmp_path.name)
+    assert key in cluster.run("submit", valid_path, make_job(**keys), exit_code=2).stderr
+    assert tmp_path.name not in [run["name"] for run in cluster.read_json("list")["runs"]]
+
+
+def test_batch_that_exceeds_the_disks_creates_no_run(start_cluster, make_job):
+    cluster = start_cluster(3)
+    faults.mount_small_disks(cluster, 0, 1, 2)
+    # Each run needs 56 MiB of the 216 MiB, and saves no slice during the test.
+    cost = {"mode": "sleep", "step_cost_us": 1e7}
+    path = make_job(slices=50, tolerance=0, cost=cost, model={"grid": [64, 48, 12]})
+    assert "storage_bytes" in cluster.run("submit", *[path] * 5, exit_code=2).stderr
+    assert cluster.read_json("list")["runs"] == []
+
+
+def test_file_name_need_not_be_utf8(cluster, make_job, tmp_path):
+    path = write_job(tmp_path / os.fsdecode(b"s\xfcd.toml"))
+    statuses = cluster.read_json_lines("submit", make_job(), path, errors="replace")
+    cluster.run("wait", *(status["run_id"] for status in statuses))
+    assert statuses[1]["name"] == "s\ufffdd"
+
+
+def test_interrupted_submit_prints_its_request_id(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    create_body = f"""fclose(fopen("{tmp_path}/validating", "w"));
+                      while (access("{tmp_path}/resumed", F_OK) != 0) usleep(10000);"""
+    compile_slab_plugin(model_directory, create_body=create_body)
+    client = Client(start_cluster(2, environment=model_environment).config_path)
+    with client.start("submit", make_job(**SLAB_JOB)) as process:
+        try:
+            wait_until((tmp_path / "validating").exists)
+            process.terminate()
+            _, stderr = process.communicate(timeout=60)
+        finally:
+            (tmp_path / "resumed").touch()
+    assert "--request-id" in stderr
+
+
+class ExpiringUploadHandler(BaseHTTPRequestHandler):
+    """Forwards requests to a node, which lacks the first upload as if it had expired."""
+
+    def do_GET(self):
+        content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.upload_count += self.command == "PUT"
+        status, body = 200, {}
+        if self.command != "PUT" or self.server.upload_count > 1:
+            status, body = self.server.cluster.send_request(0, self.command, self.path, content)
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+    def do_PUT(self):
+        self.do_GET()
+
+    def do_POST(self):
+        self.do_GET()
+
+
+def test_expired_input_is_uploaded_again(start_cluster, make_job, state_path, tmp_path):
+    with ThreadingHTTPServer(("127.0.0.1", 0), ExpiringUploadHandler) as proxy:
+        proxy.cluster, proxy.upload_count = start_cluster(2), 0
+        config = {
+            "api_urls": [f"http://127.0.0.1:{proxy.server_port}"],
+            "token_file": str(proxy.cluster.directory / "token"),
+        }
+        (tmp_path / "client.toml").write_text(format_toml(config))
+        threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+        try:
+            job_path = make_job(continue_from={"path": state_path, "step": 0})
+            Client(tmp_path / "client.toml").submit(job_path)
+        finally:
+            proxy.shutdown()
+    assert proxy.upload_count == 2
