@@ -59,7 +59,10 @@ void grow_cluster_after_proposal(Scenario& scenario, int node_index, int node_co
   EXPECT_TRUE(is_retryable(interrupt_creation_at_node(scenario, node_index, request)));
   scenario.get_node(node_index).pause();
   SimulatedCluster& cluster = scenario.get_cluster();
-  while (std::ssize(cluster.get_nodes()) < node_count) cluster.add_node();
+  // The added nodes vote last, so every first phase includes the vote with the accepted value.
+  while (std::ssize(cluster.get_nodes()) < node_count) {
+    cluster.add_node({.machine = {.sync_duration = 20ms}});
+  }
   scenario.get_loop().run_for(30s);
   scenario.get_node(node_index).resume();
   scenario.get_loop().run_for(30s);

@@ -125,16 +125,29 @@ void FaultInjector::wipe_disk() {
   node.get_disk().restore_image({});
 }
 
+// Half of the rollbacks include the other disks of the node's failure domain.
 void FaultInjector::roll_back_disk() {
-  SimulatedNode& node = draw_node();
-  loop_.log("FAULT takes a snapshot of {}", node.get_name());
-  schedule(draw_fault_duration() / 2, [this, &node, image = node.get_disk().get_image()] {
-    if (!reserve_data_loss(node)) return;
-    loop_.log("FAULT rolls back the disk of {}", node.get_name());
-    interrupt_node(node, CrashKind::kPowerLoss);
-    node.get_disk().restore_image(image);
-    node.get_disk().lose_page_cache(random_);
-    if (rolled_back_names_.insert(node.get_name()).second) supervise_rolled_back_node(node);
+  SimulatedNode& first_node = draw_node();
+  const bool includes_domain = random_.draw_boolean(0.5);
+  std::map<int, DiskImage> images;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (&node == &first_node ||
+        (includes_domain && &node != intact_node_ &&
+         node.get_config().failure_domain == first_node.get_config().failure_domain)) {
+      loop_.log("FAULT takes a snapshot of {}", node.get_name());
+      images[node.get_index()] = node.get_disk().get_image();
+    }
+  }
+  schedule(draw_fault_duration() / 2, [this, &first_node, images = std::move(images)] {
+    if (!reserve_data_loss(first_node)) return;
+    for (const auto& [index, image] : images) {
+      SimulatedNode& node = cluster_.get_nodes()[index];
+      loop_.log("FAULT rolls back the disk of {}", node.get_name());
+      interrupt_node(node, CrashKind::kPowerLoss);
+      node.get_disk().restore_image(image);
+      node.get_disk().lose_page_cache(random_);
+      if (rolled_back_names_.insert(node.get_name()).second) supervise_rolled_back_node(node);
+    }
   });
 }
 

@@ -38,17 +38,17 @@ TEST(RecordAvailabilityTest, ComputationFinishesWithoutAMajorityAndTheErrorGives
     scenario.submit_job();
     scenario.wait_until_accepted(2);
     for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
-    for (const int index : {0, 1, 2}) scenario.get_node(index).start();
+    for (const int index : {0, 1, 2, 3}) scenario.get_node(index).start();
     scenario.get_loop().run_for(5min);
     EXPECT_THAT(
         cluster.execute_request(scenario.get_node(0), make_get_request(scenario.get_run_id()))
             .error_message(),
-        testing::HasSubstr("`parareal cluster remove n3 n4 n5 n6 n7`"));
+        testing::HasSubstr("`parareal cluster remove n4 n5 n6 n7`"));
 
     // Only the lost copies of the first slices are computed again.
     cluster.set_task_observer(
         [](const TaskStart& start) { EXPECT_LT(start.task.slice_index(), 10); });
-    for (const char* name : {"n3", "n4", "n5", "n6", "n7"}) {
+    for (const char* name : {"n4", "n5", "n6", "n7"}) {
       cluster.execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
     }
     scenario.wait_until_complete();

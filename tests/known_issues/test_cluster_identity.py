@@ -1,13 +1,12 @@
 """Data directories and seeds that belong to another cluster, or to another copy of one."""
 
 import shutil
-import time
+import signal
 
 import faults
 from harness import Cluster, poll_until
 
 from .support import (
-    HEARTBEAT_INTERVAL_S,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     assert_promise,
@@ -94,11 +93,12 @@ def test_reinstalled_first_seed_founds_no_second_cluster(start_cluster):
 def test_two_old_disks_of_five_do_not_make_run_unknown(start_cluster):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     complete_on_node(cluster, 0, request_id="earlier")
-    kill_nodes(cluster, 1, 4)
-    snapshots = {index: faults.snapshot_disk(cluster, index) for index in (1, 4)}
-    cluster.start_nodes()
-    time.sleep(12 * HEARTBEAT_INTERVAL_S)  # The restarted nodes catch up while all peers are alive.
     kill_nodes(cluster, 2, 3)
+    snapshots = {}
+    for index in (1, 4):  # A snapshot from before a start that the peers have seen is detected.
+        cluster.signal_node(index, signal.SIGSTOP)
+        snapshots[index] = faults.snapshot_disk(cluster, index)
+        cluster.signal_node(index, signal.SIGCONT)
     run_id = complete_on_node(cluster, 0)
     cluster.stop_nodes()
     for index, snapshot_directory in snapshots.items():

@@ -51,7 +51,7 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
       ++pending_count_;
       request_blobs(copy);
     }
-    const bool is_on_majority = complete_count_ >= get_quorum_size(context_.membership, summary_);
+    const bool is_on_majority = complete_count_ >= get_quorum_size(context_, summary_);
     if (handler_ && (is_on_majority || pending_count_ == 0)) {
       std::exchange(handler_, nullptr)(is_on_majority);
     }

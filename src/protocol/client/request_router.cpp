@@ -17,12 +17,18 @@ namespace {
 constexpr Intervals kHedgeDelay{1.5};
 constexpr Intervals kRequestTimeout{kQuorumTimeout.count + 1};
 
-pb::ClientResponse answer_for_lost_record(Catalog& catalog, pb::RunSummary summary,
+pb::ClientResponse answer_for_lost_record(NodeContext& context, pb::RunSummary summary,
                                           const pb::ClientRequest& request) {
+  // The record may have moved to other holders before these were retired.
+  const pb::RunSummary* published = context.catalog.find(summary.run_id());
+  if (!context.settled_roster.covers_all_retirements() ||
+      (published && is_newer_summary(*published, summary))) {
+    return make_unavailable_response(context.membership, summary);
+  }
   if (request.has_delete_run()) {
     // No holder is left to disagree.
     summary.set_is_deleted(true);
-    catalog.merge(summary, /*is_rumor=*/true);
+    context.catalog.merge(summary, /*is_rumor=*/true);
     return make_deleted_run_response(summary.run_id());
   }
   pb::ClientResponse response;
@@ -45,7 +51,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
         handler_(std::move(handler)),
         started_at_(context.runtime.get_time()) {
     *message_.mutable_forwarded_request() = std::move(request);
-    if (std::ssize(names_) < get_quorum_size(context.membership, summary_)) names_.clear();
+    if (std::ssize(names_) < get_quorum_size(context, summary_)) names_.clear();
   }
 
   void ask_next_holder() {
@@ -73,8 +79,7 @@ class Forwarding : public std::enable_shared_from_this<Forwarding> {
     } else if (handler_ && reply && reply->has_record_missing() &&
                reply->record_missing().version() == summary_.version() &&
                ++lacking_count_ == count_surviving_holders(context_.membership, summary_)) {
-      end(answer_for_lost_record(context_.catalog, summary_,
-                                 message_.forwarded_request().request()));
+      end(answer_for_lost_record(context_, summary_, message_.forwarded_request().request()));
     }
     ask_next_holder();
   }
@@ -144,7 +149,8 @@ class Search : public std::enable_shared_from_this<Search> {
   }
 
   void add_denial(const pb::Envelope& reply) {
-    denials_.add_answer(reply.sender(), /*is_caught_up=*/false);
+    denials_.add_answer(reply.sender(), reply.run_information().is_sender_caught_up(),
+                        reply.run_information().starts_hash() == context_.membership.hash_starts());
     if (is_asking_group_ && reply.run_information().has_accepted_creation()) {
       holder_denials_.add_quorum(
           {context_.membership, reply.run_information().accepted_creation()});
@@ -191,6 +197,13 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
       down_names.push_back(holder.name());
     }
   }
+  // The survivors of a lost majority wait for the roster to settle, which any member can prevent.
+  if (down_names.empty() &&
+      2 * count_surviving_holders(membership, summary) <= summary.holders_size()) {
+    for (const pb::Member* member : membership.get_roster()) {
+      if (!membership.is_alive(*member)) down_names.push_back(member->name());
+    }
+  }
   std::ranges::sort(down_names);
   const std::string remedy =
       down_names.empty() ? "none is known to be down, so try again"
@@ -217,7 +230,7 @@ void route_request(NodeContext& context, const std::string& run_id,
   } else if (count_surviving_holders(context.membership, *summary) > 0) {
     forward_request(context, *summary, request, std::move(handler));
   } else {
-    handler(answer_for_lost_record(context.catalog, *summary, request));
+    handler(answer_for_lost_record(context, *summary, request));
   }
 }
 

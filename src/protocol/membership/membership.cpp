@@ -36,6 +36,14 @@ uint64_t hash_roster_entry(const pb::Member& member) {
                       compute_hash(member.process().failure_domain(), member.process().disk_id()));
 }
 
+uint64_t hash_member_starts(const pb::Member& member) {
+  uint64_t hash = 0;
+  for (const uint64_t id : member.highest_start_ids()) {
+    hash ^= compute_hash(member.name(), id + member.process().start_number());
+  }
+  return hash;
+}
+
 auto get_mode_order(const pb::Member& member) {
   return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
 }
@@ -67,6 +75,15 @@ pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
   for (const uint64_t id : second.known_disk_ids()) insert_id(*merged.mutable_known_disk_ids(), id);
   for (const uint64_t id : second.retired_disk_ids()) {
     insert_id(*merged.mutable_retired_disk_ids(), id);
+  }
+  if (second.highest_start_number() > first.highest_start_number()) {
+    merged.set_highest_start_number(second.highest_start_number());
+    merged.clear_highest_start_ids();
+  }
+  if (second.highest_start_number() == merged.highest_start_number()) {
+    for (const uint64_t id : second.highest_start_ids()) {
+      insert_id(*merged.mutable_highest_start_ids(), id);
+    }
   }
   return merged;
 }
@@ -100,6 +117,13 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   pb::Member self = find(config.name) ? get_self() : pb::Member();
   self.set_name(config.name);
   insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
+  // A new disk has start_number 0, and is not an old one.
+  if (!identities.empty()) {
+    own_process_.set_start_number(self.highest_start_number() + 1);
+    self.set_highest_start_number(own_process_.start_number());
+    self.clear_highest_start_ids();
+    self.add_highest_start_ids(self_reference_.boot_id());
+  }
   publish_self(std::move(self), /*is_disk_full=*/false);
   handle_own_entry(get_self());
   if (!identities.empty() && identities[0].name() != config.name) {
@@ -216,6 +240,28 @@ bool Membership::is_expected_to_return(const std::string& name) const {
 
 bool Membership::has_just_restarted() const {
   return !runtime_.has_elapsed(restarted_at_, kOutageGracePeriod);
+}
+
+bool Membership::has_old_disk(const std::string& name) const {
+  const pb::Member* member = find(name);
+  return member && member->process().start_number() > 0 &&
+         (member->process().start_number() < member->highest_start_number() ||
+          member->highest_start_ids_size() > 1);
+}
+
+uint64_t Membership::hash_starts(
+    const google::protobuf::RepeatedPtrField<pb::NodeReference>& nodes) const {
+  uint64_t hash = 0;
+  for (const pb::NodeReference& node : nodes) {
+    if (const pb::Member* member = find(node.name())) hash += hash_member_starts(*member);
+  }
+  return hash;
+}
+
+uint64_t Membership::hash_starts() const {
+  uint64_t hash = 0;
+  for (const pb::Member* member : get_roster()) hash += hash_member_starts(*member);
+  return hash;
 }
 
 const std::string& Membership::get_failure_domain(const std::string& name) const {

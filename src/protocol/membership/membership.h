@@ -63,6 +63,12 @@ class Membership {
   bool is_expected_to_return(const std::string& name) const;
   // Whether this node has restarted so recently that other nodes may still be starting.
   bool has_just_restarted() const;
+  // Whether the node's process began with a disk that lacks one of its earlier starts. False proves
+  // nothing: a rollback leaves no trace unless a node has seen a start that it undid.
+  bool has_old_disk(const std::string& name) const;
+  // Equal on two nodes if they know of the same starts of `nodes`, or of all members of the roster.
+  uint64_t hash_starts(const google::protobuf::RepeatedPtrField<pb::NodeReference>& nodes) const;
+  uint64_t hash_starts() const;
   // Both are empty or 0 for an unknown name.
   const std::string& get_failure_domain(const std::string& name) const;
   uint64_t get_boot_id(const std::string& name) const;

@@ -24,8 +24,8 @@ class CreationQuorum {
   // The run before its creation. Its holders are the nodes to ask.
   const pb::RunSummary& get_summary() const { return summary_; }
 
-  void add_answer(const pb::NodeReference& node, bool is_caught_up) {
-    for (Quorum& quorum : quorums_) quorum.add_answer(node, is_caught_up);
+  void add_answer(const pb::NodeReference& node, bool is_caught_up, bool knows_same_starts = true) {
+    for (Quorum& quorum : quorums_) quorum.add_answer(node, is_caught_up, knows_same_starts);
   }
   bool is_met() const { return std::ranges::all_of(quorums_, &Quorum::is_met); }
   bool tolerates_old_disk() const {

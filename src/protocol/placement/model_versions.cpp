@@ -13,7 +13,9 @@ std::optional<pb::Failure> find_version_failure(const Membership& membership,
   const std::string required_id = get_model_id(problem);
   std::string other_id;
   for (const pb::Member* member : membership.get_roster()) {
-    if (membership.needs_replacement(make_reference(*member))) continue;
+    // A draining node may be resumed.
+    if (!membership.is_alive(*member) && membership.needs_replacement(make_reference(*member)))
+      continue;
     for (const std::string& model_id : member->process().models()) {
       if (model_id == required_id) return std::nullopt;
       if (has_model_name(model_id, problem.model().name()) && membership.is_alive(member->name())) {

@@ -8,7 +8,7 @@
 namespace parareal {
 
 // The failure "version_changed", if a live node has the problem's model under another model ID, and
-// every node with the problem's ID is draining, removed or dead for kRepairDelay.
+// every node with the problem's ID is removed, dead and draining, or dead for kRepairDelay.
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 

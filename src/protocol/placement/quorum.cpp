@@ -25,6 +25,14 @@ std::vector<Quorum::Voter> make_holder_voters(const pb::RunSummary& summary) {
   return voters;
 }
 
+bool has_usable_answer(const Quorum::Voter& voter) {
+  return voter.has_answered && voter.knows_same_starts;
+}
+
+bool has_caught_up_answer(const Quorum::Voter& voter) {
+  return has_usable_answer(voter) && voter.is_caught_up;
+}
+
 }  // namespace
 
 Quorum::Quorum(const Membership& membership, std::vector<Voter> voters, QuorumOptions options)
@@ -83,11 +91,12 @@ void Quorum::select_voters(const std::string& run_id) {
   }
 }
 
-void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up) {
+void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up, bool knows_same_starts) {
   for (Voter& voter : voters_) {
     if (!is_same_disk(voter.node, node)) continue;
     voter.has_answered = true;
     voter.is_caught_up = is_caught_up;
+    voter.knows_same_starts = knows_same_starts;
   }
 }
 
@@ -97,29 +106,55 @@ bool Quorum::covers_all_groups(bool trusts_caught_up_voters) const {
       })) {
     return true;
   }
+  const std::vector<std::set<const Voter*>> old_disk_sets = list_old_disk_sets();
   for (int count = 0; count < std::ssize(bounds_); ++count) {
     const RosterBounds& bounds = bounds_[count];
     for (int size = std::max(bounds.min_group_size, 1); size <= bounds.max_group_size; ++size) {
       // A catch-up can miss a vote that is still in transit, so only a group that could not
       // tolerate a loss otherwise relies on it.
       const bool may_share_one_voter = trusts_caught_up_voters && size <= kMaxSmallGroupSize;
-      if (compute_margin(count, size, &Voter::has_answered) < 2 &&
-          !(may_share_one_voter && compute_margin(count, size, &Voter::is_caught_up) >= 1)) {
+      if (compute_margin(count, size, has_usable_answer) < 2 &&
+          !(may_share_one_voter && compute_margin(count, size, has_caught_up_answer) >= 1)) {
         return false;
+      }
+      for (const std::set<const Voter*>& old_disks : old_disk_sets) {
+        const auto is_reliable = [&](const Voter& voter) {
+          return has_usable_answer(voter) && !old_disks.contains(&voter);
+        };
+        if (compute_margin(count, size, is_reliable) < 0) return false;
       }
     }
   }
   return true;
 }
 
+std::vector<std::set<const Quorum::Voter*>> Quorum::list_old_disk_sets() const {
+  std::set<const Voter*> known_old_disks;
+  std::map<std::string_view, std::set<const Voter*>> sets_by_domain;
+  for (const Voter& voter : voters_) {
+    if (!has_usable_answer(voter) || voter.is_caught_up) continue;
+    // The voters of a summary have their names as Voter::failure_domain.
+    sets_by_domain[membership_->get_failure_domain(voter.node.name())].insert(&voter);
+    if (membership_->has_old_disk(voter.node.name())) known_old_disks.insert(&voter);
+  }
+  std::vector<std::set<const Voter*>> sets;
+  for (auto& [domain, old_disks] : sets_by_domain) {
+    old_disks.insert(known_old_disks.begin(), known_old_disks.end());
+    if (old_disks.size() > 1) sets.push_back(std::move(old_disks));
+  }
+  return sets;
+}
+
 int Quorum::compute_margin(int unstable_domain_count, int group_size,
-                           bool Voter::* is_counted) const {
+                           const std::function<bool(const Voter&)>& is_counted) const {
+  std::map<std::string_view, int> missing_counts_by_domain;
   std::set<std::string_view> missing_names;
   std::set<std::string_view> stable_domains;
   std::set<std::string_view> unstable_domains;
   for (const Voter& voter : voters_) {
-    if (voter.*is_counted || voter.min_index >= group_size) continue;
+    if (is_counted(voter) || voter.min_index >= group_size) continue;
     missing_names.insert(voter.node.name());
+    ++missing_counts_by_domain[voter.failure_domain];
     (voter.has_stable_domain ? stable_domains : unstable_domains).insert(voter.failure_domain);
   }
   const int lost_domain_count =
@@ -127,7 +162,14 @@ int Quorum::compute_margin(int unstable_domain_count, int group_size,
       std::min(static_cast<int>(unstable_domains.size()), unstable_domain_count);
   const DomainSizes& sizes = bounds_[unstable_domain_count].min_domain_sizes;
   const int domain_count = static_cast<int>(sizes.size());
-  const int answer_count = std::max(group_size - static_cast<int>(missing_names.size()),
+  // However many voters a domain has, a group has only its share of them.
+  const int max_share = group_size - count_surviving_members(sizes, group_size, 1);
+  int missing_count = 0;
+  for (const auto& [domain, count] : missing_counts_by_domain) {
+    missing_count += std::min(count, max_share);
+  }
+  missing_count = std::min(missing_count, static_cast<int>(missing_names.size()));
+  const int answer_count = std::max(group_size - missing_count,
                                     count_surviving_members(sizes, group_size, lost_domain_count));
   const int margin = 2 * answer_count - group_size;
   // This is the condition on which choose_group_size exceeds one member per domain.

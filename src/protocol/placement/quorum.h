@@ -1,6 +1,8 @@
 // Counts answers until they intersect every majority of every group that any node may have used.
 #pragma once
 
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +27,8 @@ class Quorum {
     bool has_answered = false;
     // The voter has not restarted since it last caught up, so its disk is not an old one.
     bool is_caught_up = false;
+    // Otherwise the voter may know of a rollback that undid another voter's answer.
+    bool knows_same_starts = true;
     // Quorum sets these. No group has the voter at a lower index than `min_index`.
     bool has_stable_domain = true;
     int min_index = 0;
@@ -38,11 +42,13 @@ class Quorum {
   // Keeps the voters that may be in the run's group under some roster.
   void select_voters(const std::string& run_id);
   // Does nothing if `node` is no voter.
-  void add_answer(const pb::NodeReference& node, bool is_caught_up);
+  void add_answer(const pb::NodeReference& node, bool is_caught_up, bool knows_same_starts = true);
 
-  // Whether every majority contains an answering voter that cannot have forgotten its vote.
+  // Whether every majority contains an answering voter that cannot have forgotten its vote. Of the
+  // voters that have not caught up, those of any one failure domain may have, as may those whose
+  // disks are known to be old. Also true once all surviving voters have answered.
   bool is_met() const { return covers_all_groups(/*trusts_caught_up_voters=*/true); }
-  // Whether every majority contains two answering voters, or all surviving voters have answered.
+  // As is_met, but every majority must contain two answering voters, even in a small group.
   bool tolerates_old_disk() const { return covers_all_groups(/*trusts_caught_up_voters=*/false); }
 
  private:
@@ -54,8 +60,11 @@ class Quorum {
   };
 
   bool covers_all_groups(bool trusts_caught_up_voters) const;
+  // The sets of voters that may have forgotten their votes together, except those of one voter.
+  std::vector<std::set<const Voter*>> list_old_disk_sets() const;
   // A lower bound on the size of such a group minus twice the number of its missing voters.
-  int compute_margin(int unstable_domain_count, int group_size, bool Voter::* is_counted) const;
+  int compute_margin(int unstable_domain_count, int group_size,
+                     const std::function<bool(const Voter&)>& is_counted) const;
 
   const Membership* membership_;
   std::vector<Voter> voters_;

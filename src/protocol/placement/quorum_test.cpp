@@ -99,6 +99,31 @@ TEST(QuorumTest, MetQuorumHasAMajorityOfTheGroupUnderEveryPossibleRoster) {
   }
 }
 
+TEST(QuorumTest, SilentVotersAndTheRestartedOnesOfOneDomainAreNoMajority) {
+  for (const int domain_count : {2, 3, 4, 5, 8}) {
+    TestCluster test(kNodeCount, domain_count);
+    test.context.settled_roster.settle_current_roster({});
+    const pb::RunSummary group = choose_first_holders(test.context.membership, "0123456789abcdef");
+    for (unsigned answer_mask = 0; answer_mask <= kAllNodes; ++answer_mask) {
+      CreationQuorum quorum = *test.context.settled_roster.make_creation_quorum(group.run_id());
+      std::vector<int> answer_counts(domain_count);
+      int silent_count = 0;
+      for (const pb::NodeReference& holder : group.holders()) {
+        const unsigned bit = get_node_bit(holder.name());
+        if ((answer_mask & bit) == 0) {
+          ++silent_count;
+        } else {
+          quorum.add_answer(holder, /*is_caught_up=*/false);
+          ++answer_counts[std::countr_zero(bit) % domain_count];
+        }
+      }
+      EXPECT_EQ(quorum.is_met(),
+                2 * (silent_count + std::ranges::max(answer_counts)) <= group.holders_size())
+          << domain_count << " " << answer_mask;
+    }
+  }
+}
+
 TEST(QuorumTest, RosterWithAJoinSettlesWithoutOneDomain) {
   for (const int domain_count : {3, 4, 5}) {
     for (int node_count = domain_count; node_count < 30; ++node_count) {

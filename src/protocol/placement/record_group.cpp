@@ -28,7 +28,7 @@ int choose_group_size(const DomainSizes& sizes, GroupLimits limits) {
   const int lost_count =
       std::min(count_tolerated_domains(domain_count), limits.max_lost_domain_count);
   // With two domains no loss is tolerated, but every majority must have a member in each.
-  const int min_margin = lost_count > 0 ? 2 : 0;
+  const int min_margin = lost_count > 0 ? limits.min_margin : 0;
   int size = count_surviving_members(sizes, limits.max_size, /*lost_domain_count=*/0);
   while (size > domain_count &&
          2 * count_surviving_members(sizes, size, std::max(lost_count, 1)) - size < min_margin) {

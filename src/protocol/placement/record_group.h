@@ -20,6 +20,8 @@ struct GroupLimits {
   int max_size = kMaxRecordHolderCount;
   // A group need not tolerate the loss of more failure domains than this.
   int max_lost_domain_count = kMaxRecordHolderCount;
+  // By how many members the survivors of such a loss outnumber the lost ones.
+  int min_margin = 2;
 };
 
 // How many of `domain_count` failure domains a group with one member in each can lose.

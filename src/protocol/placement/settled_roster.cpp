@@ -25,6 +25,12 @@ SettledRoster::SettledRoster(const Membership& membership, MetadataWriter& metad
   }
 }
 
+bool SettledRoster::covers_all_retirements() const {
+  return is_current() && std::ranges::none_of(value_.entries(), [&](const auto& entry) {
+           return membership_.is_retired(entry.node());
+         });
+}
+
 void SettledRoster::adopt(const pb::SettledRoster& value) {
   if (value.change_count() <= value_.change_count()) return;
   set_value(value);

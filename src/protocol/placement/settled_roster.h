@@ -20,6 +20,9 @@ class SettledRoster {
   bool is_current() const {
     return value_.has_version_2_groups() && value_.roster_hash() == membership_.get_roster_hash();
   }
+  // Whether it settled after every retirement that this node knows of. A disk's retirement can
+  // arrive before its successor's entry, and so before the roster's hash changes.
+  bool covers_all_retirements() const;
   bool contains_self() const { return contains_self_; }
 
   // Takes a peer's value if it is later. That peer's roster and catalog are merged already.

@@ -24,6 +24,7 @@ class PaxosRound : public std::enable_shared_from_this<PaxosRound> {
   void start_phase() {
     pending_count_ = 0;
     counter_->start_phase(request_, value_);
+    starts_hash_ = context_.membership.hash_starts(request_.base().summary().holders());
     pb::Envelope message = make_envelope(get_run_id());
     *message.mutable_vote_request() = request_;
     for (const pb::NodeReference& holder : request_.base().summary().holders()) {
@@ -70,7 +71,7 @@ class PaxosRound : public std::enable_shared_from_this<PaxosRound> {
     outcome_.highest_round = std::max(outcome_.highest_round, acceptor.promised().round());
     has_seen_higher_ballot_ |= is_lower_ballot(request_.ballot(), acceptor.promised());
     if (!vote.is_granted()) return;
-    counter_->add_granted_vote(holder, vote);
+    counter_->add_granted_vote(holder, vote, vote.starts_hash() == starts_hash_);
     if (!request_.has_value() && is_lower_ballot(highest_accepted_, acceptor.accepted()) &&
         is_valid_register(acceptor.accepted_value(), get_run_id())) {
       highest_accepted_ = acceptor.accepted();
@@ -91,6 +92,7 @@ class PaxosRound : public std::enable_shared_from_this<PaxosRound> {
   ProposalHandler handler_;
   pb::Ballot highest_accepted_;
   ProposalOutcome outcome_;
+  uint64_t starts_hash_ = 0;  // At the start of the phase.
   bool has_seen_higher_ballot_ = false;
   int pending_count_ = 0;
 };

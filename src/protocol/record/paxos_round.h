@@ -27,7 +27,10 @@ class VoteCounter {
   virtual ~VoteCounter() = default;
   // Discards the earlier votes. May add nodes to ask to the holders of the request's base.
   virtual void start_phase(pb::VoteRequest& request, const pb::Register& value) = 0;
-  virtual void add_granted_vote(const pb::NodeReference& node, const pb::Vote& vote) = 0;
+  // Without `knows_same_starts`, an earlier voter may have lost its vote in a rollback, and caught
+  // up from this node before this vote.
+  virtual void add_granted_vote(const pb::NodeReference& node, const pb::Vote& vote,
+                                bool knows_same_starts) = 0;
   // Returns a summary of whose holders too few have voted, or nullptr if the phase is complete.
   virtual const pb::RunSummary* find_awaited_summary() const = 0;
 };

@@ -5,33 +5,41 @@ namespace {
 
 class HolderVoteCounter final : public VoteCounter {
  public:
-  HolderVoteCounter(const Membership& membership, pb::RunSummary summary)
-      : membership_(&membership), summary_(std::move(summary)) {}
+  HolderVoteCounter(const NodeContext& context, pb::RunSummary summary)
+      : context_(&context), summary_(std::move(summary)) {}
 
   const pb::RunSummary& get_summary() const { return summary_; }
 
   void start_phase(pb::VoteRequest& /*request*/, const pb::Register& /*value*/) override {
     granted_count_ = 0;
+    consistent_count_ = 0;
   }
-  void add_granted_vote(const pb::NodeReference& node, const pb::Vote& /*vote*/) override {
-    granted_count_ += is_holder(summary_, node);
+  void add_granted_vote(const pb::NodeReference& node, const pb::Vote& /*vote*/,
+                        bool knows_same_starts) override {
+    if (!is_holder(summary_, node)) return;
+    ++granted_count_;
+    consistent_count_ += knows_same_starts;
   }
   const pb::RunSummary* find_awaited_summary() const override {
-    return granted_count_ < get_quorum_size(*membership_, summary_) ? &summary_ : nullptr;
+    const bool is_unanimous =
+        granted_count_ >= count_surviving_holders(context_->membership, summary_);
+    const int count = is_unanimous ? granted_count_ : consistent_count_;
+    return count < get_quorum_size(*context_, summary_) ? &summary_ : nullptr;
   }
 
  private:
-  const Membership* membership_;
+  const NodeContext* context_;
   pb::RunSummary summary_;
   int granted_count_ = 0;
+  int consistent_count_ = 0;  // Of the votes with knows_same_starts.
 };
 
 // A value names the group under its first proposer's roster, which may precede the settled one. A
 // majority of those holders must accept it as well, since a handover passes on only them.
 class CreationVoteCounter final : public VoteCounter {
  public:
-  CreationVoteCounter(const Membership& membership, CreationQuorum quorum)
-      : membership_(membership), empty_quorum_(std::move(quorum)) {}
+  CreationVoteCounter(const NodeContext& context, CreationQuorum quorum)
+      : context_(context), empty_quorum_(std::move(quorum)) {}
 
   void start_phase(pb::VoteRequest& request, const pb::Register& value) override {
     for (const pb::NodeReference& holder : value.summary().holders()) {
@@ -40,14 +48,15 @@ class CreationVoteCounter final : public VoteCounter {
     is_second_phase_ = request.has_value();
     quorum_ = empty_quorum_;
     holder_promises_ = Quorum(membership_, value.summary());
-    holder_votes_ = HolderVoteCounter(membership_, value.summary());
+    holder_votes_ = HolderVoteCounter(context_, value.summary());
   }
 
-  void add_granted_vote(const pb::NodeReference& node, const pb::Vote& vote) override {
+  void add_granted_vote(const pb::NodeReference& node, const pb::Vote& vote,
+                        bool knows_same_starts) override {
     has_earlier_value_ |= vote.acceptor().has_accepted_value();
-    quorum_.add_answer(node, vote.is_sender_caught_up());
-    holder_promises_.add_answer(node, vote.is_sender_caught_up());
-    holder_votes_.add_granted_vote(node, vote);
+    quorum_.add_answer(node, vote.is_sender_caught_up(), knows_same_starts);
+    holder_promises_.add_answer(node, vote.is_sender_caught_up(), knows_same_starts);
+    holder_votes_.add_granted_vote(node, vote, knows_same_starts);
   }
 
   const pb::RunSummary* find_awaited_summary() const override {
@@ -64,11 +73,12 @@ class CreationVoteCounter final : public VoteCounter {
   }
 
  private:
-  const Membership& membership_;
+  const NodeContext& context_;
+  const Membership& membership_ = context_.membership;
   const CreationQuorum empty_quorum_;
   CreationQuorum quorum_ = empty_quorum_;
   Quorum holder_promises_{membership_, pb::RunSummary()};
-  HolderVoteCounter holder_votes_{membership_, {}};
+  HolderVoteCounter holder_votes_{context_, {}};
   bool is_second_phase_ = false;
   bool has_earlier_value_ = false;
 };
@@ -88,7 +98,7 @@ void propose_register(NodeContext& context, const pb::Register& base, pb::Regist
   *request.mutable_base() = base;
   request.mutable_ballot()->set_round(round);
   start_paxos_round(context, std::move(request), std::move(value),
-                    std::make_unique<HolderVoteCounter>(context.membership, base.summary()),
+                    std::make_unique<HolderVoteCounter>(context, base.summary()),
                     std::move(handler));
 }
 
@@ -104,7 +114,7 @@ void propose_creation(NodeContext& context, CreationQuorum quorum, pb::Register 
   request.mutable_ballot()->set_roster_change_count(context.membership.count_roster_changes());
   request.mutable_ballot()->set_round(round);
   start_paxos_round(context, std::move(request), std::move(value),
-                    std::make_unique<CreationVoteCounter>(context.membership, std::move(quorum)),
+                    std::make_unique<CreationVoteCounter>(context, std::move(quorum)),
                     std::move(handler));
 }
 

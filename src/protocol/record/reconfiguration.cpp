@@ -10,6 +10,7 @@ namespace parareal {
 namespace {
 
 constexpr int kMinHolderCount = 2;
+constexpr size_t kMinDomainCount = 2;
 constexpr int kMaxAddedHolderCount = 2;
 // The fewest failure domains of which a group can lose one.
 constexpr size_t kMinRedundantDomainCount = 3;
@@ -41,10 +42,52 @@ Members list_candidates(const pb::RunSummary& summary, const Membership& members
   return candidates;
 }
 
+size_t count_domains(const Members& members) {
+  std::set<std::string_view> domains;
+  for (const pb::Member* member : members) domains.insert(member->process().failure_domain());
+  return domains.size();
+}
+
+Members list_surviving_holders(const pb::RunSummary& summary, const Membership& membership) {
+  Members members;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (!membership.is_retired(holder)) members.push_back(membership.find(holder.name()));
+  }
+  return members;
+}
+
+// A smaller group survives fewer losses, so holders leave without a replacement only if they must.
+Members choose_target_group(const pb::RunSummary& summary, const Membership& membership) {
+  Members candidates = list_candidates(summary, membership);
+  const auto append_holders = [&](const auto& predicate) {
+    for (const pb::Member* member : list_surviving_holders(summary, membership)) {
+      if (predicate(*member) && std::ranges::count(candidates, member) == 0) {
+        candidates.push_back(member);
+      }
+    }
+  };
+  const Members usable_group = choose_group(candidates, kRecordLimits);
+  // A dead holder may return. Without it, its domain could not balance the live holders of others.
+  append_holders([](const pb::Member& member) { return member.mode() == pb::NODE_MODE_ACTIVE; });
+  if (count_domains(candidates) < kMinDomainCount) {
+    append_holders([&](const pb::Member& member) { return membership.is_alive(member); });
+  }
+  // A bare majority after the loss of domains is all that one holder per domain would leave.
+  GroupLimits retention_limits = kRecordLimits;
+  retention_limits.max_size = summary.holders_size();
+  retention_limits.min_margin = 1;
+  return std::ranges::max({usable_group, choose_group(candidates, kRecordLimits),
+                           choose_group(candidates, retention_limits)},
+                          {}, [](const Members& group) { return group.size(); });
+}
+
 bool may_remove_holder(const pb::RunSummary& summary, const Membership& membership,
                        const Members& group, const pb::NodeReference& holder) {
   if (summary.holders_size() <= kMinHolderCount) return false;
   if (membership.is_retired(holder)) return true;
+  Members remaining_holders = list_surviving_holders(summary, membership);
+  std::erase(remaining_holders, membership.find(holder.name()));
+  if (count_domains(remaining_holders) < kMinDomainCount) return false;
   if (!membership.is_alive(holder)) {
     if (membership.find(holder.name())->mode() != pb::NODE_MODE_ACTIVE) return true;
     // A small group keeps the only holder of a failure domain, which may return.
@@ -71,7 +114,7 @@ bool reconfigure_replicas(pb::Register& value, const Membership& membership) {
                           [&](const auto& holder) { return !membership.find(holder.name()); })) {
     return false;
   }
-  const Members group = choose_group(list_candidates(summary, membership), kRecordLimits);
+  const Members group = choose_target_group(summary, membership);
   Members added_members = group;
   std::vector<int> leaving_indexes;
   for (int index = 0; index < holders.size(); ++index) {

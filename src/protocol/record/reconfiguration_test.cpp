@@ -73,12 +73,39 @@ TEST(ReconfigurationTest, DeadThirdDomainStays) {
   }
 }
 
-TEST(ReconfigurationTest, RecordWithoutSpareNodesShrinksToFiveHolders) {
+TEST(ReconfigurationTest, RecordWithoutSpareNodesKeepsDeadHoldersUntilTheirRemoval) {
   TestCluster test(10, 10);
+  Membership& membership = test.context.membership;
   pb::Register value = make_register(test, 10);
   for (int index = 1; index <= 6; ++index) test.kill_node(fmt::format("node{}", index));
-  EXPECT_EQ(reconfigure_fully(value, test.context.membership), 5);
+  EXPECT_FALSE(reconfigure_replicas(value, membership));
+  for (int index = 1; index <= 5; ++index) {
+    membership.set_mode(fmt::format("node{}", index), pb::NODE_MODE_REMOVED);
+  }
+  EXPECT_EQ(reconfigure_fully(value, membership), 5);
   EXPECT_EQ(value.summary().holders_size(), 5);
+}
+
+TEST(ReconfigurationTest, DrainOfMostOfADomainDropsOnlyTheHoldersThatWouldBeAMajority) {
+  TestCluster test(16, 3);
+  pb::Register value = make_register(test, 16);
+  for (const char* name : {"node5", "node8", "node11", "node14"}) {
+    test.context.membership.set_mode(name, pb::NODE_MODE_DRAINING);
+  }
+  EXPECT_EQ(reconfigure_fully(value, test.context.membership), 5);
+  EXPECT_EQ(value.summary().holders_size(), 11);
+}
+
+TEST(ReconfigurationTest, RetirementThatLeavesTheRosterHashUnchangedShrinksNoQuorum) {
+  TestCluster test(3, 3);
+  const pb::RunSummary summary = make_register(test, 3).summary();
+  test.context.settled_roster.settle_current_roster({});
+  for (const char* name : {"node1", "node2"}) {
+    pb::Member member = *test.context.membership.find(name);
+    member.add_retired_disk_ids(member.process().disk_id());
+    test.context.membership.merge(member, /*is_rumor=*/false);
+  }
+  EXPECT_EQ(get_quorum_size(test.context, summary), 2);
 }
 
 TEST(ReconfigurationTest, DrainNeverLeavesARecordWithoutALiveMajority) {
@@ -101,9 +128,12 @@ TEST(ReconfigurationTest, QuorumShrinksOnlyOnceAMajorityIsRetired) {
   membership.set_mode("node1", pb::NODE_MODE_REMOVED);
   membership.set_mode("node2", pb::NODE_MODE_REMOVED);
   test.kill_node("node3");
-  EXPECT_EQ(get_quorum_size(membership, summary), 3);
+  test.context.settled_roster.settle_current_roster({});
+  EXPECT_EQ(get_quorum_size(test.context, summary), 3);
   membership.set_mode("node3", pb::NODE_MODE_REMOVED);
-  EXPECT_EQ(get_quorum_size(membership, summary), 2);
+  EXPECT_EQ(get_quorum_size(test.context, summary), 3);
+  test.context.settled_roster.settle_current_roster({});
+  EXPECT_EQ(get_quorum_size(test.context, summary), 2);
 }
 
 }  // namespace

@@ -79,6 +79,7 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);
   reply.mutable_vote()->set_is_sender_caught_up(context_.is_caught_up);
+  reply.mutable_vote()->set_starts_hash(membership.hash_starts(request.base().summary().holders()));
   sync_.reply_when_durable(Caller(message), std::move(reply));
 }
 
@@ -260,6 +261,7 @@ bool RecordReplica::needs_decision(bool is_acting) {
   // A failure is proposed by whichever holder learns of it.
   if (is_running && (find_failure() || inputs_.has_overdue_input())) return true;
   if (!is_acting) return false;
+  if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
   const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
   if (expiry_time_ms && runtime.get_environment().get_wall_time_ms() >= *expiry_time_ms)
@@ -300,8 +302,7 @@ void RecordReplica::advance_decision() {
   is_deciding_ = true;
   confirm([this, handle_outcome](std::optional<int> saved_count) {
     pb::Register value = state_.get_register();
-    if (!saved_count || !is_created(value.summary()) ||
-        !decisions_.front().change(value, sync_.get_latest_wall_time_ms())) {
+    if (!saved_count || !is_created(value.summary()) || !apply_next_change(value)) {
       is_deciding_ = false;
       end_decision(saved_count);
       return;
@@ -316,6 +317,18 @@ void RecordReplica::advance_decision() {
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,
                      guard_.wrap(handle_outcome));
   });
+}
+
+bool RecordReplica::apply_next_change(pb::Register& value) const {
+  const int64_t wall_time_ms = sync_.get_latest_wall_time_ms();
+  if (!may_have_lost_outcome(context_.membership, value.summary())) {
+    return decisions_.front().change(value, wall_time_ms);
+  }
+  return set_outcome(
+      value, pb::RUN_STATE_FAILED, wall_time_ms,
+      make_failure("record_lost",
+                   "most disks that had the run's record are lost, and its outcome may be lost "
+                   "with them; submit the job again with a new request ID"));
 }
 
 void RecordReplica::end_decision(std::optional<int> saved_count) {
@@ -361,7 +374,10 @@ bool RecordReplica::change_holders(pb::Register& value) const {
     return false;
   }
   // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
-  return sync_.has_majority_of(value.summary()) ||
+  const int responsive_count = sync_.count_responsive_holders(value.summary());
+  if (2 * responsive_count > value.summary().holders_size()) return true;
+  // The new holder's catch-up then needs every other surviving holder.
+  return responsive_count + 1 >= count_surviving_holders(context_.membership, value.summary()) &&
          std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
            return context_.membership.needs_replacement(holder) &&
                   !is_holder(value.summary(), holder);

@@ -66,6 +66,7 @@ class RecordReplica {
   // Whether apply_due_change may have something to do, or the register is not published.
   bool needs_decision(bool is_acting);
   void advance_decision();
+  bool apply_next_change(pb::Register& value) const;
   void end_decision(std::optional<int> saved_count);
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;

@@ -181,10 +181,14 @@ RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::
 }
 
 bool RecordService::read_record(const pb::Envelope& query, pb::Envelope& reply) {
+  pb::RunInformation& information = *reply.mutable_run_information();
+  if (query.run_query().has_roster_hash()) {
+    information.set_is_sender_caught_up(context_.is_caught_up);
+    information.set_starts_hash(context_.membership.hash_starts());
+  }
   const RecordReplica* replica = find_replica(query.run_id());
   if (!replica) return false;
   const RecordState& state = replica->get_state();
-  pb::RunInformation& information = *reply.mutable_run_information();
   if (!is_created(state.get_summary())) {
     if (state.get_acceptor().has_accepted_value()) {
       *information.mutable_accepted_creation() = state.get_acceptor().accepted_value().summary();
@@ -293,6 +297,10 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
           return dequeue_run(value, request.dequeue_run(), now_ms);
         },
         answer);
+  } else if (may_have_lost_outcome(context_.membership, replica->get_state().get_summary()) &&
+             !lacks_register(message.run_id())) {
+    // Every decision first fails such a run.
+    replica->decide([](pb::Register&, int64_t) { return false; }, answer);
   } else if (request.get_run().is_long_poll()) {
     replica->confirm_in_batch(answer);
   } else {
@@ -303,7 +311,7 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
 pb::ClientResponse RecordService::answer_request(const RecordState& state,
                                                  std::optional<int> saved_count,
                                                  const pb::ClientRequest& request) const {
-  if (!saved_count) {
+  if (!saved_count || may_have_lost_outcome(context_.membership, state.get_summary())) {
     return make_error_response(make_error(ErrorCode::kUnavailable, "no majority answered"));
   }
   if (state.get_summary().is_deleted()) {

@@ -31,9 +31,17 @@ bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {
          std::tuple(second.roster_change_count(), second.round(), second.proposal_id());
 }
 
-int get_quorum_size(const Membership& membership, const pb::RunSummary& summary) {
-  return std::clamp(count_surviving_holders(membership, summary), 1,
-                    summary.holders_size() / 2 + 1);
+int get_quorum_size(const NodeContext& context, const pb::RunSummary& summary) {
+  const int majority_size = summary.holders_size() / 2 + 1;
+  const int surviving_count = count_surviving_holders(context.membership, summary);
+  return surviving_count < majority_size && context.settled_roster.covers_all_retirements()
+             ? std::max(surviving_count, 1)
+             : majority_size;
+}
+
+bool may_have_lost_outcome(const Membership& membership, const pb::RunSummary& summary) {
+  return summary.state() == pb::RUN_STATE_RUNNING &&
+         2 * count_surviving_holders(membership, summary) < summary.holders_size();
 }
 
 int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary) {

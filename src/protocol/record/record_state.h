@@ -23,8 +23,11 @@ bool is_valid_register(const pb::Register& value, const std::string& run_id);
 bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second);
 
 // The size of a quorum of `summary`'s holders: a majority, or all survivors once the disks of a
-// majority are retired.
-int get_quorum_size(const Membership& membership, const pb::RunSummary& summary);
+// majority are retired and the roster has settled. Until then, `summary` may have been superseded
+// before those disks were retired, without this node knowing.
+int get_quorum_size(const NodeContext& context, const pb::RunSummary& summary);
+// Whether the run is running, but its retired holders alone could have decided an outcome.
+bool may_have_lost_outcome(const Membership& membership, const pb::RunSummary& summary);
 int count_surviving_holders(const Membership& membership, const pb::RunSummary& summary);
 
 // Every change is written to the metadata. All changes are monotonic merges.

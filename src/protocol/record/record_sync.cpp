@@ -36,9 +36,10 @@ int64_t RecordSync::get_latest_wall_time_ms() const {
   return time_ms;
 }
 
-bool RecordSync::has_majority_of(const pb::RunSummary& summary) const {
-  return 2 * count_holders(summary, true, [](const Peer&) { return true; }) >
-         summary.holders_size();
+int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
+  return count_holders(summary, true, [&](const Peer& peer) {
+    return !context_.runtime.has_elapsed(peer.called_at, kQuorumTimeout);
+  });
 }
 
 std::vector<int> RecordSync::list_missing_inputs() const {
@@ -115,6 +116,7 @@ void RecordSync::handle_request(const pb::Envelope& message) {
                         /*include_slices=*/true);
   *sync.mutable_acceptor() = state_.get_acceptor();
   sync.set_is_caught_up(is_caught_up_);
+  sync.set_starts_hash(context_.membership.hash_starts(state_.get_summary().holders()));
   for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
   sync.set_wall_time_ms(context_.runtime.get_environment().get_wall_time_ms());
   reply_when_durable(Caller(message), std::move(reply));
@@ -133,7 +135,7 @@ void RecordSync::advance(BackgroundSync background) {
   const bool should_catch_up =
       !is_caught_up_ && (background != BackgroundSync::kNone || !confirmations_.empty() ||
                          !context_.runtime.has_elapsed(peer_confirmation_time_, kRetryPeriod));
-  uint64_t required_call_number = should_catch_up ? first_catch_up_call_number_ : 0;
+  uint64_t required_call_number = 0;
   for (const Confirmation& confirmation : confirmations_) {
     if (confirmation.saved_count) continue;
     required_call_number = std::max(required_call_number, confirmation.first_call_number);
@@ -151,7 +153,8 @@ void RecordSync::advance(BackgroundSync background) {
     const bool needs_update = confirmations_.empty()
                                   ? is_behind && background == BackgroundSync::kUpdatePeers
                                   : is_behind || !peer.is_caught_up;
-    if (peer.call_number >= required_call_number && !needs_update) {
+    if (peer.call_number >= required_call_number && !needs_update &&
+        (!should_catch_up || counts_in_catch_up(holder, peer))) {
       continue;
     }
     is_idle_ = false;
@@ -228,6 +231,10 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
   peer.revisions.assign(sync.revisions().begin(), sync.revisions().end());
   peer.saved_count = std::ranges::find(peer.revisions, 0) - peer.revisions.begin();
   peer.is_caught_up = sync.is_caught_up();
+  // The voters of an undecided creation may disagree on its holders.
+  peer.knows_same_starts =
+      !is_created(state_.get_summary()) ||
+      sync.starts_hash() == context_.membership.hash_starts(state_.get_summary().holders());
   peer.wall_time_ms = sync.wall_time_ms();
   peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),
                                     sync.missing_input_indexes().end());
@@ -238,9 +245,18 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
   peer.synced_change_count = is_equal ? std::optional(state_.get_change_count()) : std::nullopt;
   // A call that can make no progress yet is not repeated at once.
   const bool is_in_roster = peer.boot_id == context_.membership.get_boot_id(reply.sender().name());
-  if (is_unchanged && (!peer.is_caught_up || !is_in_roster || state_.get_conflict_index())) {
+  if (is_unchanged && (!peer.is_caught_up || !peer.knows_same_starts || !is_in_roster ||
+                       state_.get_conflict_index())) {
     peer.failed_at = context_.runtime.get_time();
   }
+}
+
+bool RecordSync::counts_in_catch_up(const pb::NodeReference& holder, const Peer& peer) const {
+  if (peer.call_number < first_catch_up_call_number_ || !peer.knows_same_starts) return false;
+  const Membership& membership = context_.membership;
+  return peer.is_caught_up || (!membership.has_old_disk(holder.name()) &&
+                               membership.get_failure_domain(holder.name()) !=
+                                   context_.runtime.get_config().failure_domain);
 }
 
 void RecordSync::check_catch_up() {
@@ -257,12 +273,14 @@ void RecordSync::check_catch_up() {
   for (const pb::NodeReference& holder : summary.holders()) {
     if (is_same_disk(holder, context_.membership.get_self_reference())) continue;
     const auto peer = peers_by_disk_id_.find(holder.disk_id());
-    if (peer != peers_by_disk_id_.end() && peer->second.call_number >= first_catch_up_call_number_)
-      continue;
-    ++missing_count;
-    silent_count += !context_.membership.is_retired(holder);
+    const bool has_answered =
+        peer != peers_by_disk_id_.end() && peer->second.call_number >= first_catch_up_call_number_;
+    missing_count += !has_answered || !counts_in_catch_up(holder, peer->second);
+    silent_count += !has_answered && !context_.membership.is_retired(holder);
   }
-  is_caught_up_ = missing_count < summary.holders_size() / 2 || silent_count == 0;
+  is_caught_up_ = missing_count < summary.holders_size() / 2 ||
+                  (silent_count == 0 && count_surviving_holders(context_.membership, summary) >=
+                                            get_quorum_size(context_, summary));
 }
 
 bool RecordSync::advance_confirmation(Confirmation& confirmation) {
@@ -319,8 +337,7 @@ int RecordSync::count_holders(const pb::RunSummary& summary, bool includes_self,
 bool RecordSync::has_quorum(bool includes_self,
                             const std::function<bool(const Peer&)>& predicate) const {
   const pb::RunSummary& summary = state_.get_summary();
-  return count_holders(summary, includes_self, predicate) >=
-         get_quorum_size(context_.membership, summary);
+  return count_holders(summary, includes_self, predicate) >= get_quorum_size(context_, summary);
 }
 
 }  // namespace parareal

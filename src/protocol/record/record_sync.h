@@ -40,8 +40,9 @@ class RecordSync {
   // The latest of the holders' clocks.
   int64_t get_latest_wall_time_ms() const;
 
-  // Whether the holders that have caught up at this version are a majority of `summary`'s.
-  bool has_majority_of(const pb::RunSummary& summary) const;
+  // Counts the holders of `summary` that have caught up at this version, and have answered within
+  // kQuorumTimeout.
+  int count_responsive_holders(const pb::RunSummary& summary) const;
 
   // The ascending indexes of the job's inputs that this node has not stored.
   std::vector<int> list_missing_inputs() const;
@@ -75,6 +76,7 @@ class RecordSync {
     int saved_count = 0;
     std::vector<uint32_t> revisions;
     bool is_caught_up = false;
+    bool knows_same_starts = false;
     int64_t wall_time_ms = 0;
     std::vector<int> missing_input_indexes;
     Instant called_at = kDistantPast;
@@ -96,6 +98,8 @@ class RecordSync {
   void merge(const pb::RecordSync& sync);
   void call_peer(const pb::NodeReference& holder, Peer& peer);
   void handle_reply(Peer& peer, uint64_t call_number, const pb::Envelope& reply);
+  // Whether the holder has answered, and cannot have lost data together with this node.
+  bool counts_in_catch_up(const pb::NodeReference& holder, const Peer& peer) const;
   // Returns whether the confirmation has ended.
   bool advance_confirmation(Confirmation& confirmation);
   // Counts the holders of `summary` that have caught up at this version and satisfy `predicate`.

@@ -17,6 +17,8 @@ constexpr Intervals kStalledRetryPeriod{5};
 // From this size on, settlement is checked at each tick. A check per reply would dominate the
 // start.
 constexpr size_t kLargeRosterSize = 64;
+// Bounds the connections that a catch-up opens at once.
+constexpr size_t kMaxPendingQueryCount = 2 * kMaxFullMeshSize;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void RosterHandover::handle_tick() {
   if (!context_.runtime.has_elapsed(progress_time_, kCallTimeout) ||
       context_.runtime.restart_if_elapsed(last_retry_time_, kStalledRetryPeriod)) {
     if (roster_.size() >= kLargeRosterSize) check_settlement();
-    query_members(/*should_repeat=*/!context_.settled_roster.is_current());
+    query_members(/*should_repeat=*/true);
     check_catch_up();
   }
 }
@@ -49,13 +51,25 @@ bool RosterHandover::is_needed() const {
 }
 
 bool RosterHandover::is_queried(const std::string& name) const {
-  return is_full_mesh() || name == context_.runtime.get_name() || neighbours_.contains(name);
+  return is_full_mesh() || name == context_.runtime.get_name() || neighbours_.contains(name) ||
+         (is_catch_up_direct_ && !context_.is_caught_up);
+}
+
+bool RosterHandover::needs_answer(const std::string& name, bool should_repeat) const {
+  const auto answer = direct_senders_by_name_.find(name);
+  return answer == direct_senders_by_name_.end() ||
+         (should_repeat && !(context_.settled_roster.is_current() && answer->second.is_caught_up &&
+                             answer->second.knows_same_starts));
 }
 
 void RosterHandover::follow_roster() {
   const uint64_t roster_hash = context_.membership.get_roster_hash();
   if (std::exchange(roster_hash_, roster_hash) == roster_hash) return;
   roster_ = context_.membership.get_roster();
+  // A small group relies on one voter that has caught up.
+  is_catch_up_direct_ =
+      !context_.is_caught_up &&
+      (roster_.size() < kLargeRosterSize || choose_group(roster_).size() <= kMaxSmallGroupSize);
   answers_.assign(roster_.size(), kNoAnswer);
   direct_senders_by_name_.clear();
   collected_runs_by_content_.clear();
@@ -71,11 +85,11 @@ void RosterHandover::query_members(bool should_repeat) {
   message.mutable_handover_query()->set_roster_hash(roster_hash_);
   *message.mutable_handover_query()->mutable_run_bucket_hashes() =
       context_.catalog.get_table().get_bucket_hashes();
-  for (const pb::Member* member : roster_) {
-    const std::string& name = member->name();
+  for (size_t count = 0; count < roster_.size() && pending_names_.size() < kMaxPendingQueryCount;
+       ++count) {
+    const std::string& name = roster_[next_query_index_++ % roster_.size()]->name();
     if (!is_queried(name) || !context_.membership.is_alive(name) ||
-        (!should_repeat && direct_senders_by_name_.contains(name)) ||
-        !pending_names_.insert(name).second) {
+        !needs_answer(name, should_repeat) || !pending_names_.insert(name).second) {
       continue;
     }
     const auto end_query = [this, name](const pb::Envelope* reply) {
@@ -97,6 +111,7 @@ void RosterHandover::handle_query(const pb::Envelope& message) {
   pb::Handover& handover = *reply.mutable_handover();
   handover.set_roster_hash(roster_hash_);
   handover.set_answers(answers_);
+  handover.set_starts_hash(context_.membership.hash_starts());
   const auto own_entry = std::ranges::find(roster_, &context_.membership.get_self());
   CHECK(own_entry != roster_.end(), "node {} is not in its own roster",
         context_.runtime.get_name());
@@ -134,7 +149,13 @@ void RosterHandover::handle_reply(const pb::Envelope& reply) {
     has_new_answer |= handover.answers()[index] > answers_[index];
     answers_[index] = std::max(answers_[index], handover.answers()[index]);
   }
-  if (direct_senders_by_name_.emplace(reply.sender().name(), reply.sender()).second) {
+  const auto sender = std::ranges::find(roster_, reply.sender().name(), &pb::Member::name);
+  const DirectAnswer answer{
+      reply.sender(),
+      sender != roster_.end() && handover.answers()[sender - roster_.begin()] == kAnsweredCaughtUp,
+      handover.starts_hash() == context_.membership.hash_starts()};
+  if (direct_senders_by_name_.insert_or_assign(reply.sender().name(), answer).second) {
+    progress_time_ = context_.runtime.get_time();
     check_catch_up();
   }
   if (!has_new_answer) return;
@@ -162,20 +183,22 @@ void RosterHandover::check_settlement() {
   }
 }
 
-// Relayed answers may be older than the vote that this node forgot, so only direct ones count. The
-// neighbours stand for the other members that are not suspected.
+// Relayed answers may be older than the vote that this node forgot, so only direct ones count. In a
+// large cluster with large groups, the neighbours stand for the other members that are not
+// suspected.
 void RosterHandover::check_catch_up() {
   if (context_.is_caught_up || (!is_full_mesh() && !neighbours_.is_current())) return;
   const Membership& membership = context_.membership;
   std::vector<Quorum::Voter> voters = context_.settled_roster.get_voters();
   for (Quorum::Voter& voter : voters) {
     const std::string& name = voter.node.name();
-    voter.has_answered = !is_queried(name) && membership.is_alive(voter.node) &&
-                         !membership.find(name)->process().is_suspected();
+    voter.has_answered = voter.is_caught_up = !is_queried(name) &&
+                                              membership.is_alive(voter.node) &&
+                                              !membership.find(name)->process().is_suspected();
   }
   Quorum quorum = context_.settled_roster.make_quorum(std::move(voters));
-  for (const auto& [name, sender] : direct_senders_by_name_) {
-    quorum.add_answer(sender, /*is_caught_up=*/false);
+  for (const auto& [name, answer] : direct_senders_by_name_) {
+    quorum.add_answer(answer.sender, answer.is_caught_up, answer.knows_same_starts);
   }
   // A decided run is published soon. An interrupted creation may never be.
   const std::vector<pb::RunSummary> runs = get_unpublished_runs();

@@ -1,6 +1,6 @@
 // Collects the runs that the other members know. That settles a changed roster, and lets a
 // restarted node, whose disk may be an old one, count fully in the creation of runs again. A node
-// asks only its neighbours, which pass on what they have collected.
+// usually asks only its neighbours, which pass on what they have collected.
 #pragma once
 
 #include <map>
@@ -21,13 +21,20 @@ class RosterHandover {
   void handle_tick();
 
  private:
+  struct DirectAnswer {
+    pb::NodeReference sender;
+    bool is_caught_up = false;
+    bool knows_same_starts = false;
+  };
+
   bool is_needed() const;
   bool is_full_mesh() const { return roster_.size() <= kMaxFullMeshSize; }
   bool is_queried(const std::string& name) const;
   // Discards what was collected under another roster.
   void follow_roster();
-  // With `should_repeat`, also asks the members that have answered.
+  // With `should_repeat`, also asks the members whose next answer may add something.
   void query_members(bool should_repeat);
+  bool needs_answer(const std::string& name, bool should_repeat) const;
   void handle_query(const pb::Envelope& message);
   void handle_reply(const pb::Envelope& reply);
   void check_settlement();
@@ -41,12 +48,15 @@ class RosterHandover {
 
   uint64_t roster_hash_ = 0;
   Members roster_;
+  // Whether a catch-up asks all members, and not only the neighbours.
+  bool is_catch_up_direct_ = false;
   // As Handover.answers.
   std::string answers_;
-  std::map<std::string, pb::NodeReference> direct_senders_by_name_;
+  std::map<std::string, DirectAnswer> direct_senders_by_name_;
   std::map<std::string, pb::RunSummary> collected_runs_by_content_;
 
   std::set<std::string> pending_names_;
+  size_t next_query_index_ = 0;  // Modulo the roster's size.
   Instant progress_time_ = kDistantPast;
   Instant last_retry_time_ = kDistantPast;
   DeferredCall query_call_;

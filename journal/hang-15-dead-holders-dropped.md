@@ -1,0 +1,22 @@
+# Runs were unavailable with most nodes up
+
+**Found by** an independent test with a history checker, run by a model.
+
+**Symptom.** Two of 16 nodes rebooted for 20 s while 7 others were lost. With 9 nodes up, every run answered 503.
+
+**Cause.** Without a spare node, a holder was dropped after 14 s of silence. The 7 were then half of 14 holders.
+
+**Fix.** A dead holder stays until it is replaced, drained or removed.
+
+**Cost.** A cluster without spare nodes that gradually loses half of them now needs `cluster remove` for its stored runs, as it
+did for new ones. If it loses more than half before that, its active runs fail.
+
+**Tests.** `RecordQuorumTest.SevenLossesDuringTwoRebootsLeaveTheRunAvailable`.
+`ReconfigurationTest.RecordWithoutSpareNodesKeepsDeadHoldersUntilTheirRemoval` replaces the test of the shrinking.
+
+## Still open: a restart while one of three holders is down
+
+R is down, and Q restarts. P cannot tell that from this history: P is cut off for a moment, Q and R decide a cancel, R dies, and Q is
+restored from a snapshot of just before the cancel. P and Q have the same state in both. A marker of a clean shutdown does not
+help, since the snapshot can contain one, and start numbers show only rollbacks across a start that P has seen. Answering would
+undo an acknowledged cancel with one old disk, so the run answers 503 until R returns or is removed.

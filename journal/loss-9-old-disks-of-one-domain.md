@@ -1,0 +1,36 @@
+# Old disks confirmed each other
+
+**Found by** an independent test with a history checker, run by a model.
+
+**Symptom.** Three hosts ran two nodes each. A and B completed a run while C was down. B was restored from a snapshot, and
+started with C while A was down. The run was unknown, and another job replaced it. Two old disks among five
+single-node domains did the same.
+
+**Cause.** The catch-up of a record, the creation quorum and the denial of a run allowed for one old disk.
+
+**Fix.** The silent holders, together with one domain's holders that have not caught up, are never a majority.
+`RecordSync` and `Quorum` both apply this. The answers of all holders still suffice, so a full restart needs no operator.
+
+## Five single-node domains
+
+The first analysis said that this form has no fix, since four restarted nodes cannot tell it from a restart of all five
+with one of them dead. That holds only if the rollback leaves no trace on the other two. A snapshot of a stopped node
+does leave one: the node starts again, and its peers see that start. Starts are now numbered, and a number that is not
+above all earlier ones marks the disk as old. Such disks are discounted in addition to one domain. Answers carry a hash of
+the known starts, so that no caller counts an answer before gossip has brought it the sender's evidence. The reported case passes.
+
+The argument does hold for the rest. Take two histories:
+
+1. C and D stop. Snapshots of B and E are taken. A, B and E decide something. B and E are restored, and A stops.
+2. C and D stop. A, B and E lose power at the time of the snapshots.
+
+B to E have the same disks in both, so they must behave alike. Waiting for A is safe in the first, and in the second lets one dead
+machine block every run after a power cut. With 16 holders, two dead ones would. The operator's only remedy would be to remove
+A, which loses the decision too. We kept the availability, and list the limit in `run-record.md`. The mark also ends at the node's
+next restart, even if it has not caught up by then.
+
+**Cost.** After a restart of all nodes, 16 holders tolerate 2 dead ones in 3 domains and 4 in 4, instead of 7. With one holder per
+domain nothing changes. While a holder is dead, another's restart can cause 503 until gossip has spread it.
+
+**Tests.** `RecordQuorumTest.OldDisksOfOneDomain*`, `DisksThatLackAKnownStart*` and `RestartOfAllNodes*`;
+`QuorumTest.SilentVotersAndTheRestartedOnesOfOneDomainAreNoMajority`. The simulator's seeds now roll back whole domains.

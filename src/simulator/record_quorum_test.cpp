@@ -1,0 +1,286 @@
+// No minority of a run's holders decides as a majority, and no change of holders weakens the
+// record.
+#include <gtest/gtest.h>
+
+#include "protocol/core/metadata_writer.h"
+#include "simulator/scenario.h"
+
+namespace parareal::simulator {
+namespace {
+
+using namespace std::chrono_literals;
+using NodeIndexes = std::vector<int>;
+
+class RecordQuorumTest : public testing::Test {
+ protected:
+  // Node i is in the failure domain i % domain_count.
+  void form_cluster(int node_count, int domain_count) {
+    for (int index = 0; index < node_count; ++index) {
+      cluster_.add_node({.failure_domain = fmt::format("domain{}", index % domain_count)});
+    }
+    cluster_.wait_until_formed();
+    run_for(5s);
+  }
+
+  void TearDown() override { EXPECT_EQ(scenario_.get_violation(), ""); }
+  void run_for(Duration duration) { scenario_.get_loop().run_for(duration); }
+
+  void crash_nodes(const NodeIndexes& indexes) {
+    for (const int index : indexes) scenario_.get_node(index).crash(CrashKind::kProcess);
+  }
+  void start_nodes(const NodeIndexes& indexes) {
+    for (const int index : indexes) scenario_.get_node(index).start();
+  }
+  void take_snapshots(const NodeIndexes& indexes) {
+    for (const int index : indexes)
+      snapshots_[index] = scenario_.get_node(index).get_disk().get_image();
+  }
+  // A node without a snapshot gets an empty disk.
+  void restore_disks(const NodeIndexes& indexes) {
+    crash_nodes(indexes);
+    for (const int index : indexes)
+      scenario_.get_node(index).get_disk().restore_image(snapshots_[index]);
+    start_nodes(indexes);
+  }
+  void drain_nodes(const NodeIndexes& indexes) {
+    for (const int index : indexes) {
+      cluster_.execute_request(
+          make_mode_request(scenario_.get_node(index).get_name(), pb::NODE_MODE_DRAINING));
+    }
+  }
+
+  pb::ClientResponse get_run(int node_index) {
+    return cluster_.execute_request(scenario_.get_node(node_index),
+                                    make_get_request(scenario_.get_run_id()));
+  }
+  pb::ClientResponse cancel_run(int node_index) {
+    return cluster_.execute_request(scenario_.get_node(node_index),
+                                    make_cancel_request(scenario_.get_run_id()));
+  }
+  pb::ClientResponse submit_run(int node_index) {
+    return cluster_.execute_request(scenario_.get_node(node_index),
+                                    make_submit_request("scenario", scenario_.get_job()));
+  }
+
+  // The intact and the restored nodes cancel the run, and only the intact ones keep that.
+  void expect_cancel_to_survive_rollback(const NodeIndexes& intact_indexes,
+                                         const NodeIndexes& restored_indexes,
+                                         const NodeIndexes& absent_indexes) {
+    crash_nodes(absent_indexes);
+    scenario_.submit_job();
+    ASSERT_EQ(cancel_run(intact_indexes[0]).run().state(), pb::RUN_STATE_CANCELLED);
+    run_for(1s);  // Delivers the messages in transit.
+    crash_nodes(intact_indexes);
+    restore_disks(restored_indexes);
+    start_nodes(absent_indexes);
+    for (int count = 0; count < 20; ++count) {
+      ASSERT_TRUE(is_retryable(get_run(restored_indexes[0])));
+      ASSERT_TRUE(is_retryable(submit_run(restored_indexes[0])));
+      run_for(count * 100ms);
+    }
+    start_nodes(intact_indexes);
+    EXPECT_EQ(scenario_.get_status().state(), pb::RUN_STATE_CANCELLED);
+  }
+
+  Scenario scenario_{{.node_count = 0, .solve_duration = 1h}};
+  SimulatedCluster& cluster_ = scenario_.get_cluster();
+  std::map<int, DiskImage> snapshots_;
+};
+
+TEST_F(RecordQuorumTest, OldDisksOfOneDomainDoNotForgetARun) {
+  form_cluster(6, 3);
+  take_snapshots({1, 4});
+  expect_cancel_to_survive_rollback({0, 3}, {1, 4}, {2, 5});
+}
+
+TEST_F(RecordQuorumTest, OldDisksOfOneDomainDoNotForgetAnOutcome) {
+  form_cluster(6, 3);
+  scenario_.submit_job();
+  run_for(2s);
+  take_snapshots({1, 4});
+  expect_cancel_to_survive_rollback({0, 3}, {1, 4}, {2, 5});
+}
+
+TEST_F(RecordQuorumTest, DisksThatLackAKnownStartDoNotForgetARun) {
+  form_cluster(5, 5);
+  take_snapshots({1, 4});
+  restore_disks({1, 4});
+  run_for(5s);
+  expect_cancel_to_survive_rollback({0}, {1, 4}, {2, 3});
+}
+
+TEST_F(RecordQuorumTest, DisksThatLackAKnownStartDoNotForgetAnOutcome) {
+  form_cluster(5, 5);
+  scenario_.submit_job();
+  run_for(2s);
+  take_snapshots({1, 4});
+  for (int count = 0; count < 2; ++count) {
+    crash_nodes({1, 4});
+    start_nodes({1, 4});
+    run_for(5s);
+  }
+  expect_cancel_to_survive_rollback({0}, {1, 4}, {2, 3});
+}
+
+TEST_F(RecordQuorumTest, VoteThatARollbackUndidDecidesNoCreation) {
+  form_cluster(5, 5);
+  take_snapshots({1});
+  // n0 and n1 accept, and the request to n2 is delayed until n1 has caught up without its vote.
+  std::optional<NetworkMessage> delayed_request;
+  bool is_decided = false;
+  bool is_proposer_isolated = false;
+  cluster_.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    is_decided |= envelope.record_sync().version() > 0 || envelope.has_forwarded_request();
+    if (message.source_index != 0 && message.destination_index != 0) return true;
+    if (is_proposer_isolated) return envelope.has_vote();
+    if (!envelope.vote_request().has_value()) return true;
+    if (message.destination_index == 2) delayed_request = message;
+    return message.destination_index == 1;
+  });
+  cluster_.send_request(scenario_.get_node(0), make_submit_request("scenario", scenario_.get_job()),
+                        [](const pb::ClientResponse&) {});
+  run_for(100ms);
+  is_proposer_isolated = true;
+  restore_disks({1});
+  run_for(2s);
+  if (!delayed_request) FAIL() << "n0 has not reached the second phase";
+  scenario_.get_node(2).receive_message(delayed_request->bytes);
+  run_for(500ms);
+  EXPECT_FALSE(is_decided);
+  cluster_.get_network().set_filter({});
+}
+
+TEST_F(RecordQuorumTest, RestartedNodeAsksMembersThatAreNotItsNeighbours) {
+  form_cluster(24, 3);
+  std::set<int> asked_indexes;
+  crash_nodes({0});
+  start_nodes({0});
+  cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+    if (message.source_index == 0 && parse_envelope(message).has_handover_query()) {
+      asked_indexes.insert(message.destination_index);
+    }
+  });
+  run_for(5s);
+  EXPECT_EQ(asked_indexes.size(), 23);
+}
+
+TEST_F(RecordQuorumTest, RestartOfAllNodesToleratesTwoDeadHoldersInThreeDomains) {
+  form_cluster(16, 3);
+  scenario_.submit_job();
+  for (SimulatedNode& node : cluster_.get_nodes()) node.crash(CrashKind::kPowerLoss);
+  for (int index = 0; index < 14; ++index) start_nodes({index});
+  run_for(5s);
+  EXPECT_TRUE(get_run(0).has_run());
+  EXPECT_TRUE(cluster_.execute_request(make_submit_request("next", scenario_.get_job())).has_run());
+}
+
+TEST_F(RecordQuorumTest, NodeThatLearnsOfRetiredDisksBeforeTheCatalogDecidesNothing) {
+  form_cluster(3, 3);
+  scenario_.submit_job();
+  run_for(2s);
+  cluster_.add_node({.failure_domain = "domain2"});
+  isolate_node(cluster_, 2);
+  run_for(30s);
+  for (const int index : {0, 1}) {
+    restore_disks({index});
+    run_for(30s);
+  }
+  ASSERT_EQ(cancel_run(3).run().state(), pb::RUN_STATE_CANCELLED);
+
+  pb::Envelope rumors;
+  cluster_.get_network().set_observer(
+      [&](const NetworkMessage& message) { rumors = parse_envelope(message); });
+  run_for(1s);
+  rumors.set_is_reply(false);
+  rumors.mutable_rumors()->Clear();
+  for (const pb::Member& member :
+       load_messages<pb::Member>(scenario_.get_node(3).get_disk().get_stored_state(), "member/")) {
+    *rumors.mutable_rumors()->add_members() = member;
+  }
+  scenario_.get_node(2).receive_message(rumors.SerializeAsString());
+  EXPECT_TRUE(is_retryable(get_run(2)));
+  EXPECT_TRUE(is_retryable(cancel_run(2)));
+}
+
+TEST_F(RecordQuorumTest, RunThatLostMostOfItsDisksFailsInsteadOfUndoingItsOutcome) {
+  form_cluster(3, 3);
+  cluster_.get_checker().allow_record_loss();
+  scenario_.submit_job();
+  run_for(2s);
+  crash_nodes({0});
+  ASSERT_EQ(cancel_run(1).run().state(), pb::RUN_STATE_CANCELLED);
+  run_for(1s);
+  restore_disks({1, 2});
+  start_nodes({0});
+  EXPECT_EQ(scenario_.get_status().failure().code(), "record_lost");
+}
+
+TEST(LostMajorityTest, FailedRunKeepsItsSavedSlices) {
+  Scenario scenario({.problem = {.step_count = 4000, .slice_count = 40, .tolerance = 0}});
+  scenario.get_cluster().get_checker().allow_record_loss();
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  scenario.get_loop().run_for(1s);
+  for (const int index : {2, 3, 4}) {
+    scenario.get_node(index).crash(CrashKind::kPowerLoss);
+    scenario.get_node(index).get_disk().restore_image({});
+    scenario.get_node(index).start();
+  }
+  const pb::RunStatus run = scenario.get_status();
+  EXPECT_EQ(run.failure().code(), "record_lost");
+  ASSERT_GE(run.accepted_count(), 2);
+  const pb::ClientRequest request =
+      make_fetch_request(run.run_id(), run.slices(1).certificate().output().digest());
+  EXPECT_EQ(scenario.get_cluster().execute_request(request).error_message(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST_F(RecordQuorumTest, SevenSuccessiveLossesLeaveTheRunAvailable) {
+  form_cluster(16, 3);
+  scenario_.submit_job();
+  crash_nodes({5, 8, 11, 14});
+  run_for(1min);
+  const pb::RunStatus run = scenario_.get_status();
+  for (int index = 0; index < 3; ++index) {
+    cluster_.get_node(run.record_holder_names(index)).crash(CrashKind::kProcess);
+  }
+  EXPECT_EQ(scenario_.get_status().record_holder_names_size(), 16);
+}
+
+TEST_F(RecordQuorumTest, SevenLossesDuringTwoRebootsLeaveTheRunAvailable) {
+  form_cluster(16, 16);
+  scenario_.submit_job();
+  crash_nodes({1, 2});
+  run_for(30s);
+  crash_nodes({9, 10, 11, 12, 13, 14, 15});
+  start_nodes({1, 2});
+  run_for(20s);
+  EXPECT_TRUE(get_run(0).has_run());
+}
+
+TEST_F(RecordQuorumTest, DrainOfOneOfTwoDomainsLeavesTheRecordInBoth) {
+  form_cluster(6, 2);
+  scenario_.submit_job();
+  drain_nodes({1, 3, 5});
+  run_for(30s);
+  const pb::RunStatus run = scenario_.get_status();
+  const int64_t draining_count = std::ranges::count_if(
+      run.record_holder_names(),
+      [&](const std::string& name) { return cluster_.get_node(name).get_index() % 2 == 1; });
+  EXPECT_EQ(2 * draining_count, run.record_holder_names_size());
+}
+
+TEST_F(RecordQuorumTest, DrainWhileAHolderIsDownLeavesTheRunAvailable) {
+  form_cluster(5, 3);
+  scenario_.submit_job();
+  crash_nodes({2});
+  run_for(30s);
+  const auto holder_names = scenario_.get_status().record_holder_names();
+  drain_nodes({std::ranges::count(holder_names, "n0") > 0 ? 0 : 3});
+  run_for(30s);
+  EXPECT_TRUE(get_run(1).has_run());
+}
+
+}  // namespace
+}  // namespace parareal::simulator
