@@ -301,12 +301,14 @@ TEST(FaultyNodeTest, OscillatingGrantRecruitsAtMostOncePerTick) {
     const pb::Envelope envelope = parse_envelope(message);
     recruit_count += envelope.has_recruit_request();
     notice.set_protocol_version(envelope.protocol_version());
+    notice.set_cluster_hash(envelope.cluster_hash());
   });
   scenario.get_loop().run_for(1s);
   notice.mutable_slot_demands()->set_is_release_notice(true);
   for (int index = 0; index < 200; ++index) {
-    cluster.execute_request(leader, make_mode_request(name, index % 2 == 0 ? pb::NODE_MODE_DRAINING
-                                                                           : pb::NODE_MODE_ACTIVE));
+    const pb::NodeMode mode = index % 2 == 0 ? pb::NODE_MODE_DRAINING : pb::NODE_MODE_ACTIVE;
+    cluster.send_request(leader, make_mode_request(name, mode),
+                         [](const auto& response) { EXPECT_EQ(response.error_message(), ""); });
     // A release notice makes the leader read its grant again.
     leader.receive_message(notice.SerializeAsString());
     scenario.get_loop().run_for(10ms);
