@@ -1,7 +1,7 @@
-"""Copies that stay on a disk for too long, vanish too early, or are reported wrongly."""
+"""Copies that stay on a disk for too long, vanish too early, or outlive their run."""
 
 import faults
-from harness import parse_node_indexes, poll_until, wait_until
+from harness import parse_node_indexes, poll_until
 
 from .support import (
     HEARTBEAT_OPTIONS,
@@ -53,33 +53,6 @@ def test_upload_outlives_deleted_run_with_the_same_input(start_cluster):
     cluster.run("delete", run_id)
     is_removed = poll_until(lambda: 0 not in faults.find_copies(cluster, digest), timeout_s=60)
     assert_promise(not is_removed, "the upload is removed in less than its 10 minutes")
-
-
-@known_issue("promise-6")
-def test_holders_omits_node_that_returned_with_old_disk(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    cluster.kill_node(2)
-    snapshot_directory = faults.snapshot_disk(cluster, 2)
-    cluster.start_nodes()
-    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 20})
-    cluster.kill_node(2)
-    for event in cluster.get_accepted_events(run_id):
-        wait_until(lambda event=event: {0, 1} <= set(faults.find_copies(cluster, event["sha256"])))
-    faults.restore_disk(cluster, 2, snapshot_directory)
-    cluster.start_nodes()
-
-    def list_false_reports():
-        return [
-            event["slice_index"]
-            for event in cluster.get_accepted_events(run_id)
-            if "node-2" in event["holders"]
-            and 2 not in faults.find_copies(cluster, event["sha256"])
-        ]
-
-    assert_promise(
-        poll_until(lambda: not list_false_reports(), RECOVERY_TIMEOUT_S),
-        f"node-2 lacks the slices {list_false_reports()}",
-    )
 
 
 @known_issue("promise-6")

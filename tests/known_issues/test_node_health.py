@@ -19,11 +19,11 @@ from .support import (
 )
 
 SPLIT_JOB = {
-    "steps": 100000,
+    "steps": 5000,
     "slices": 500,
     "tolerance": 0,
     "model": {"grid": [48, 48, 4]},
-    "cost": {"mode": "sleep", "step_cost_us": 5000},
+    "cost": {"mode": "sleep", "step_cost_us": 100000},
 }
 
 
@@ -42,8 +42,7 @@ def test_fault_of_one_model_does_not_shrink_gangs_of_another(
     cluster.wait_until_connected()
     submit_to_node(cluster, 0, SLAB_JOB | {"steps": 20000, "slices": 200, "priority": "low"})
     wait_until(lambda: get_member(cluster, 2).get("model_faults"))
-    job = SPLIT_JOB | {"priority": "urgent", "cost": {"mode": "sleep", "step_cost_us": 100000}}
-    run_id = submit_to_node(cluster, 0, job, "urgent")
+    run_id = submit_to_node(cluster, 0, SPLIT_JOB | {"priority": "urgent"}, "urgent")
 
     def get_gang_size():
         return cluster.get_status(run_id).get("gang_size", 0)

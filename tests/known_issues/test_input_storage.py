@@ -1,0 +1,75 @@
+"""Valid jobs whose inputs are not stored."""
+
+import http.server
+import json
+import threading
+
+import faults
+import xarray
+from harness import Client, format_toml, poll_until
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+from .support import (
+    HEARTBEAT_OPTIONS,
+    RECOVERY_TIMEOUT_S,
+    assert_promise,
+    fill_disk_until_noticed,
+    known_issue,
+    upload_job_input,
+)
+
+
+@known_issue("promise-3")
+def test_added_nodes_admit_job_with_input_while_most_are_full(start_cluster):
+    """A majority of the record holders must store the inputs, and full nodes remain holders."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0, 1, 2)
+    for index in range(3):
+        fill_disk_until_noticed(cluster, index)
+    cluster.start_nodes("--nodes", 5)
+    job, _ = upload_job_input(cluster, 3)
+    is_accepted = poll_until(
+        lambda: cluster.post_job(job, node_index=3).status == 200, RECOVERY_TIMEOUT_S
+    )
+    assert_promise(is_accepted, cluster.post_job(job, node_index=3))
+
+
+@known_issue("promise-24")
+def test_submit_repeats_upload_that_expires_twice(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    """An upload expires after 10 minutes. A proxy that drops two imitates two expiries."""
+    compile_slab_plugin(model_directory, create_body='config->get_input(config, "depth");')
+    cluster = start_cluster(2, environment=model_environment)
+    dropped_paths = []
+
+    class ProxyHandler(http.server.BaseHTTPRequestHandler):
+        def forward_request(self):
+            content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.command == "PUT" and len(dropped_paths) < 2:
+                dropped_paths.append(self.path)
+                status, body = 200, {}
+            else:
+                status, body = cluster.send_request(0, self.command, self.path, content)
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        do_GET = do_PUT = do_POST = forward_request  # noqa: N815
+
+    xarray.Dataset({"depth": ("x", [3.0, 4.0])}).to_netcdf(tmp_path / "input.nc")
+    model = {"name": "slab", "inputs": {"depth": {"path": "input.nc", "variable": "depth"}}}
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        config_path = cluster.directory / "proxy.toml"
+        config_path.write_text(
+            format_toml(
+                {"api_urls": [f"http://127.0.0.1:{proxy.server_port}"], "token_file": "token"}
+            )
+        )
+        process = Client(config_path, model_environment).run(
+            "submit", make_job(**SLAB_JOB | {"model": model}), exit_code=None
+        )
+        proxy.shutdown()
+    assert dropped_paths
+    assert_promise(process.returncode == 0, process.stderr)
