@@ -10,7 +10,7 @@ Found by an independent test of the NetCDF connector, run by a model.
 
 Requiring `period_s` for all hourly files but ERA5's was rejected: differenced totals have the same attributes as running
 ones, and were read correctly. Only the values differ, so the test is statistical. Running totals still pass if they
-shrink over the selected records, or have ECMWF's attributes, no restart and a mean below 1,400 W/m² times one hour.
+shrink over the selected records, or have ECMWF's attributes, no restart, no monotonic growth beyond a day and a mean below 1,400 W/m² times one hour.
 
 Cost: a true hourly series of another producer that grows by 20% needs `period_s = 3600`, which gives the same arrays.
 `tests/test_netcdf_fluxes.py` shows each case.

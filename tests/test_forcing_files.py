@@ -307,7 +307,7 @@ def test_converted_ecmwf_flux_needs_the_key_positive(solver, origin):
     ],
 )
 def test_hourly_flux_of_era5_covers_the_hour_before_its_stamp(solver, variable, factor, attributes):
-    dataset = make_records(HOURS[1:49], factor * 10 * np.arange(48), **attributes)
+    dataset = make_records(HOURS[1:49], factor * 10 * np.r_[0:24, 24:0:-1], **attributes)
     inputs = write_flux(solver, dataset.rename(thetao=variable), variable=variable)
     assert read_flux(solver, inputs, "2019-01-01 02:30")[0] == 20
 
@@ -425,7 +425,7 @@ def test_missing_currents_in_the_water_need_the_key_allow_missing(solver, select
     inputs = write_basin(solver, [10, 12, 15], **axes)
     dataset = make_daily_fields(0.1, **axes) * xarray.DataArray([1, 2, 3], dims="lat")
     dataset.thetao[selection] = 0
-    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s")
+    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s", allow_adjustment=True)
     expected = solver.compute_surface(inputs, 400, **model)
     dataset.thetao[selection] = np.nan
     solver.write_input(dataset)
@@ -438,7 +438,7 @@ def test_missing_currents_in_the_water_need_the_key_allow_missing(solver, select
 def test_currents_may_end_one_cell_before_the_coast(solver):
     inputs = write_coast(solver)
     dataset = make_dataset([np.nan, np.nan, 0.1, 0.1], **COAST)
-    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s")
+    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s", allow_adjustment=True)
     assert solver.compute_surface(inputs)[:, 1:] == pytest.approx(10)
 
 

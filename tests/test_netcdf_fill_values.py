@@ -152,3 +152,10 @@ def test_truncated_file_with_header_padding_is_refused(
     assert solver.read_forcing("2019-01-01", units="degC") == 7
     path.write_bytes(path.read_bytes()[:-4])
     assert "truncated" in solver.read_refusal({"surface_temperature": make_input(units="degC")})
+
+
+def test_degree_sign_may_be_in_latin_1(solver, tmp_path):
+    solver.write_input(make_dataset(7))
+    with netCDF4.Dataset(tmp_path / "input.nc", "a") as file:
+        file["thetao"].units = "°C".encode("latin-1")
+    assert solver.read_forcing("2019-01-01") == 7

@@ -81,7 +81,8 @@ def test_cdo_mean_of_sums_needs_the_key_period_s(solver, tmp_path):
         ("J m-2", np.cumsum(10 + 40 * np.sin(np.arange(72) * np.pi / 12))),
         ("J m-2", 50 * (1 + np.arange(48) % 3)),
         ("J m**-2", 50 * (1 + np.arange(6, 54) % 12)),
-        ("J m**-2", 100 * np.arange(1, 37)),
+        ("J m**-2", 100 * np.arange(1, 19)),
+        ("J m**-2", 20 * np.arange(1, 49)),
     ],
 )
 def test_running_totals_are_not_read_as_single_hours(solver, units, totals):

@@ -202,7 +202,10 @@ def test_keys_without_effect_get_a_warning(tmp_path):
     keys["vertical_diffusivity_m2_s"] = 1e-3
     for inputs in (
         {"bathymetry": make_input("deptho")},
-        {"initial_temperature": make_input(), "eastward_velocity": make_input(units="cm/s")},
+        {
+            "initial_temperature": make_input(),
+            "eastward_velocity": make_input(units="cm/s", allow_adjustment=True),
+        },
     ):
         reference, _ = solve_job(tmp_path, {"inputs": inputs})
         for key, value in keys.items():

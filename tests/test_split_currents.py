@@ -63,8 +63,10 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
         return {"dt_s": 21600, "convection": False, "region": REGION, "inputs": inputs}
 
     write_currents(tmp_path / "input.nc")
-    split_currents = {"eastward_velocity": make_input("uo")}
-    unsplit_currents = {"eastward_velocity": make_input("uo", time_index=[120, 270])}
+    split_currents = {"eastward_velocity": make_input("uo", allow_adjustment=True)}
+    unsplit_currents = {
+        "eastward_velocity": make_input("uo", allow_adjustment=True, time_index=[120, 270])
+    }
     cluster = start_cluster_with_three_holders(start_cluster)
     cost = {"step_cost_us": 20000, "mode": "sleep"}
     first_id = cluster.make_client(0).submit(

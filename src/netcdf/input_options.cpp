@@ -139,10 +139,10 @@ std::array<bool, kEdgeNames.size()> read_open_edges(const json& table, TableRead
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
-  TableReader reader(
-      table, "model.inputs." + name,
-      {"path", "variable", "units", "positive", "time_index", "time_stamp", "period_s", "repeat",
-       "max_gap_days", "missing_value", "allow_missing", "use_valid_range", "edges"});
+  TableReader reader(table, "model.inputs." + name,
+                     {"path", "variable", "units", "positive", "time_index", "time_stamp",
+                      "period_s", "repeat", "max_gap_days", "missing_value", "allow_missing",
+                      "use_valid_range", "edges", "allow_adjustment"});
   const std::string path = reader.get_text("path");
   Result<std::vector<std::filesystem::path>> paths = expand_path_pattern(job_directory, path);
   if (!paths) {
@@ -174,6 +174,10 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                  "positive", "this key only for bathymetry and surface_heat_flux");
   reader.require(!table.contains("edges") || name == "boundary_temperature", "edges",
                  "this key only for boundary_temperature");
+  // The client's adjustment of the currents reads this key.
+  reader.require(
+      !reader.get_boolean("allow_adjustment").has_value() || name.ends_with("ward_velocity"),
+      "allow_adjustment", "this key only for eastward_velocity and northward_velocity");
   for (const char* key : {"repeat", "max_gap_days"}) {
     reader.require(!table.contains(key) || !is_one_of(name, {"initial_temperature", "bathymetry"}),
                    key, "this key only for an input that varies in time");

@@ -82,9 +82,12 @@ Result<void> check_hourly_accumulations(const OceanField& field,
   const std::vector<double> magnitudes = compute_mean_magnitudes(fluxes, records.size());
   RETURN_IF_ERROR(check_daily_restarts(records, magnitudes));
   if (std::ranges::all_of(records, &SelectedRecord::has_bounds)) return {};
-  // ERA5 is known to hold single hours, so for ECMWF's files growth alone is no evidence.
-  if (std::ranges::max(magnitudes) <= kMaxMeanFlux && !has_periodic_restarts(magnitudes) &&
-      (is_ecmwf_flux(field.source.get_variable(), field.options) || !has_growth(magnitudes))) {
+  // ERA5 holds single hours, which may grow over its records, but not through a whole day.
+  const bool is_growing =
+      has_growth(magnitudes) && (!is_ecmwf_flux(field.source.get_variable(), field.options) ||
+                                 (magnitudes.size() > 24 && std::ranges::is_sorted(magnitudes)));
+  if (!is_growing && std::ranges::max(magnitudes) <= kMaxMeanFlux &&
+      !has_periodic_restarts(magnitudes)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,

@@ -1,5 +1,5 @@
 set(loader_sources model_environment.cpp model_files.cpp model_loader.cpp model_process.cpp
-                   python_model.cpp python_process.cpp)
+                   python_model.cpp python_process.cpp ocean_job_checks.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
                        EXCLUDE ${loader_sources})
 

@@ -25,6 +25,7 @@
 #include "worker/model_environment.h"
 #include "worker/model_loader.h"
 #include "worker/nice_values.h"
+#include "worker/ocean_job_checks.h"
 #include "worker/process_tree.h"
 #include "worker/solver_sampling.h"
 #include "worker/worker_channel.h"
@@ -167,6 +168,7 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
+    model_inputs_ = request.inputs();
     // A gang's coordinator has no model.
     if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
         !temporary_directory_.empty()) {
@@ -186,6 +188,14 @@ class WorkerServer {
 
   Result<void> complete_and_describe_problem(pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
+    std::vector<MappedInputs> inputs;
+    RETURN_IF_ERROR(
+        check_new_ocean_job(problem_, [&](int index) -> Result<std::span<const double>> {
+          Result<MappedInputs> input =
+              map_inputs({model_inputs_.begin() + index, model_inputs_.begin() + index + 1});
+          RETURN_IF_ERROR(input);
+          return inputs.emplace_back(*std::move(input)).arrays.front();
+        }));
     *response.mutable_problem() = problem_;
     RETURN_IF_ERROR(complete_problem(**model_, *response.mutable_problem()));
     Result<pb::StateDescription> description = describe_state(**model_);
@@ -242,6 +252,7 @@ class WorkerServer {
   const std::filesystem::path temporary_directory_;
   DaemonChannel& channel_;
   pb::Problem problem_;
+  WorkerInputs model_inputs_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
   GangRoles gang_roles_;

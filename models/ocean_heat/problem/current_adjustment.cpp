@@ -58,7 +58,36 @@ void visit_gradients(const Grid& grid, std::span<const double> potential, const 
   }
 }
 
+std::vector<bool> mark_open_columns(const Grid& grid, const OpenBoundary& boundary) {
+  std::vector<bool> is_open(grid.get_column_count());
+  for (int y_index = 0; y_index < std::ssize(boundary.rows); ++y_index) {
+    for (const OpenBoundary::Column& column : boundary.rows[y_index]) {
+      is_open[grid.get_state_index(column.x_index, y_index, 0)] = true;
+    }
+  }
+  return is_open;
+}
+
 }  // namespace
+
+double measure_divergence(const Grid& grid, const OpenBoundary& boundary,
+                          const FaceVelocities& velocities) {
+  const std::vector<bool> is_open = mark_open_columns(grid, boundary);
+  double transport_sum = 0, inflow_sum = 0;
+  for (int level = 0; level < grid.nz; ++level) {
+    std::vector<double> inflows_m2_s(is_open.size());
+    visit_open_faces(grid, level, [&](const OpenFace& face) {
+      const double transport_m2_s = face.length_m * face.get_velocity(velocities);
+      if (!is_open[face.column_index]) inflows_m2_s[face.column_index] += transport_m2_s;
+      if (!is_open[face.neighbour_column_index]) {
+        inflows_m2_s[face.neighbour_column_index] -= transport_m2_s;
+      }
+      transport_sum += std::abs(transport_m2_s);
+    });
+    for (const double inflow_m2_s : inflows_m2_s) inflow_sum += std::abs(inflow_m2_s);
+  }
+  return transport_sum == 0 ? 0 : inflow_sum / transport_sum;
+}
 
 Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
                                                        const OpenBoundary& boundary,
@@ -66,12 +95,7 @@ Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
                                                        int level) {
   const std::vector<double> zeros(grid.get_column_count());
   PoissonProblem problem{grid.nx, zeros, zeros, zeros, zeros};
-  std::vector<bool> is_open(zeros.size());
-  for (int y_index = 0; y_index < std::ssize(boundary.rows); ++y_index) {
-    for (const OpenBoundary::Column& column : boundary.rows[y_index]) {
-      is_open[grid.get_state_index(column.x_index, y_index, 0)] = true;
-    }
-  }
+  const std::vector<bool> is_open = mark_open_columns(grid, boundary);
   double max_transport_m2_s = 0;
   visit_open_faces(grid, level, [&](const OpenFace& face) {
     const double conductance = face.length_m / face.spacing_m;

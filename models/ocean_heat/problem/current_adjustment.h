@@ -20,6 +20,10 @@ Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
                                                        const OpenBoundary& boundary,
                                                        const FaceVelocities& velocities, int level);
 
+// The sum of the magnitudes of the cells' net inflows, relative to that of their faces' transports.
+double measure_divergence(const Grid& grid, const OpenBoundary& boundary,
+                          const FaceVelocities& velocities);
+
 // `potential` is [nz][ny][nx].
 void subtract_potential_gradient(const Grid& grid, std::span<const double> potential,
                                  FaceVelocities& velocities);

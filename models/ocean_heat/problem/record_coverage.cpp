@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "ocean_heat/basin/record_times.h"
 
@@ -18,10 +19,18 @@ std::string format_year(double year) {
       kCalendar.get_date(kCalendar.get_day_number({0}) + 365 * std::clamp(year, -1e6, 1e6)));
 }
 
+// Exceeds the median spacing by enough for the longest month.
+double compute_max_regular_spacing(std::span<const double> times) {
+  std::vector<double> spacings;
+  std::ranges::transform(times.subspan(1), times, std::back_inserter(spacings), std::minus());
+  std::ranges::sort(spacings);
+  return 1.1 * spacings[(spacings.size() - 1) / 2];
+}
+
 }  // namespace
 
 Result<void> check_record_coverage(const Parameters& parameters, const Inputs& inputs,
-                                   int64_t step_index) {
+                                   int64_t step_index, bool is_new_job) {
   const Clock& clock = parameters.clock;
   const double time_s =
       clock.compute_forcing_offset_s() + static_cast<double>(step_index) * parameters.dt_s;
@@ -34,8 +43,10 @@ Result<void> check_record_coverage(const Parameters& parameters, const Inputs& i
         std::pair("boundary_temperature", inputs.boundary_temperature_times),
         std::pair(velocity_name, inputs.velocity_times)}) {
     if (!are_dated(times) || times.size() < 2) continue;
-    if (year >= times[0] - kMaxExtrapolation * (times[1] - times[0]) &&
-        year <= times.back() + kMaxExtrapolation * (times.back() - times[times.size() - 2])) {
+    const double max_spacing = is_new_job ? compute_max_regular_spacing(times) : times.back();
+    if (year >= times[0] - kMaxExtrapolation * std::min(times[1] - times[0], max_spacing) &&
+        year <= times.back() + kMaxExtrapolation *
+                                   std::min(times.back() - times[times.size() - 2], max_spacing)) {
       continue;
     }
     return make_error(ErrorCode::kInvalidArgument,

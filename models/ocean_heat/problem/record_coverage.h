@@ -9,8 +9,9 @@
 
 namespace parareal::ocean_heat {
 
-// Refuses a `step_index` that lies outside the intervals of any input's dated records.
+// Refuses a `step_index` that lies outside the intervals of any input's dated records. Stored jobs
+// may rely on a gap before the outermost record, which widens its interval unless `is_new_job`.
 Result<void> check_record_coverage(const Parameters& parameters, const Inputs& inputs,
-                                   int64_t step_index);
+                                   int64_t step_index, bool is_new_job = false);
 
 }  // namespace parareal::ocean_heat

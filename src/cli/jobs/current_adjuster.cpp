@@ -21,6 +21,8 @@ using nlohmann::json;
 constexpr const char* kPotentialName = "velocity_potential";
 // The levels of one record keep the cores busy while the others are loaded and measured.
 constexpr int kConcurrentRecordCount = 3;
+// Beyond this, less than a fifth of the kinetic energy of the given currents remains.
+constexpr double kMaxRelativeChange = 0.9;
 
 // Removes every part of input `name` from the table `inputs`.
 void erase_input(json& inputs, std::string_view name) {
@@ -64,6 +66,18 @@ ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::Adjustmen
 bool inherits_currents(const json& given_document) {
   return given_document.value("continue_from", json()).is_string() &&
          select_current_keys(given_document.at("model")).empty();
+}
+
+// Inherited currents were accepted with the run that gave them.
+bool limits_adjustment(const json& given_document) {
+  const json inputs = given_document.at("model").value("inputs", json::object());
+  bool has_currents = false;
+  for (const char* name : {"eastward_velocity", "northward_velocity"}) {
+    if (!inputs.contains(name)) continue;
+    if (inputs[name].value("allow_adjustment", false)) return false;
+    has_currents = true;
+  }
+  return has_currents;
 }
 
 Result<void> set_velocity_rates(json& document, LoadedJob& job) {
@@ -130,6 +144,7 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
   adjustment.arrays = std::move(owner.arrays);
   // Rounding to float alone gives a change of about 1e-7.
   if (const double ratio = size.rms_change_m_s / size.rms_velocity_m_s; ratio > 1e-6) {
+    adjustment.relative_change = ratio;
     adjustment.size_text =
         fmt::format("{:.3g}% ({:.2g} of {:.2g} m/s root mean square, at most {:.2g} m/s)",
                     100 * ratio, size.rms_change_m_s, size.rms_velocity_m_s, size.max_change_m_s);
@@ -190,6 +205,14 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
   }
   if (is_significant &&
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
+    if (adjustment.relative_change > kMaxRelativeChange && limits_adjustment(given_document)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "conserving heat would change the given currents by {}; expected at most "
+                        "{:g}%: open the edges that they cross with boundary_temperature and its "
+                        "key `edges`, select a model.region that contains whole gyres, or set "
+                        "allow_adjustment = true in a velocity input",
+                        adjustment.size_text, 100 * kMaxRelativeChange);
+    }
     warnings.push_back(fmt::format(
         "the given currents were adjusted by {} to conserve heat: the model has no "
         "vertical velocity and no flow through the {}edges of the region",

@@ -25,6 +25,7 @@ class CurrentAdjuster {
     nlohmann::json inputs;  // Entries of model.inputs; null if the currents have no divergence.
     decltype(LoadedJob::arrays) arrays;
     std::string size_text;  // Empty if the change is negligible.
+    double relative_change = 0;
   };
 
   Result<void> set_potential(const nlohmann::json& given_document, nlohmann::json& document,

@@ -1,0 +1,17 @@
+# input-9: uploaded currents destroyed heat, and two warnings hid another problem
+
+These were documented limits. An independent test of the NetCDF connector, run by a model, measured them.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An uploaded current cooled an insulated basin by 2.3 K in 30 days. | Only the client removes divergence. | The admitting node refuses divergent currents without `velocity_potential`. |
+| A uniform current was removed completely. | The walls block it, and the model has no vertical velocity. | A change of over 90% needs `allow_adjustment`. |
+| An ensemble over `dx_m` had equal members. | The inputs give the grid. | Varying a key without effect is refused. |
+
+Adjusting uploaded currents on the node was rejected: the potential is an input, so it is part of the job's identity. Refusing a
+change of over 90% without a key was tried, and refused 14 existing tests with small closed basins, as it would such jobs of users.
+
+A smaller change still gives only a warning. A plausible jet between walls changes by 70%, and keeping it needs a vertical velocity.
+A job with `first_step` is not checked for divergence, because it may continue an older run.
+
+Cost: the admitting node reads every record of uploaded currents once. `tests/test_ocean_job_checks.py` shows each case.

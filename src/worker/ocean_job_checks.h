@@ -1,0 +1,20 @@
+// Applies the built-in model's checks of new jobs, in the client and on the node that admits one.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "common/result.h"
+#include "scheme/scheme.pb.h"
+
+namespace parareal {
+
+// Returns the values of the problem's input with this index, which stay valid during the check.
+using InputLoader = std::function<Result<std::span<const double>>(int input_index)>;
+
+// Accepts any problem of another model, and any completed one, which may be stored.
+// `has_own_start_date` says that the job is known not to inherit that key.
+Result<void> check_new_ocean_job(const pb::Problem& problem, const InputLoader& load_input,
+                                 bool has_own_start_date = false);
+
+}  // namespace parareal
