@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from collections.abc import Mapping
@@ -9,12 +10,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from parareal._warnings import warn_caller
 from parareal.errors import (
     ClusterUnavailableError,
     ConfigurationError,
     PararealError,
     RefusedError,
     RunFailedError,
+    SubmissionWarning,
 )
 
 _ERRORS_BY_EXIT_CODE = {1: RunFailedError, 2: RefusedError, 3: ClusterUnavailableError}
@@ -57,6 +60,9 @@ class Executable:
             check=False,
         )
         if process.returncode == 0:
+            category = SubmissionWarning if command == "submit" else UserWarning
+            for message in re.findall("^warning: (.*)", process.stderr, re.MULTILINE):
+                warn_caller(message, category)
             return [json.loads(line) for line in process.stdout.splitlines()]
         # Progress lines may precede the error.
         message = ("\n" + process.stderr).rpartition("\nerror: ")[2].strip()

@@ -4,7 +4,6 @@ import json
 import os
 import tempfile
 import uuid
-import warnings
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -13,6 +12,7 @@ from parareal._config import read_config
 from parareal._executable import Executable
 from parareal._jobs import format_job_file, needs_executable, normalize_job
 from parareal._transport import Transport
+from parareal._warnings import warn_caller
 from parareal.errors import RefusedError, SubmissionWarning
 from parareal.records import RunStatus
 from parareal.run import Run
@@ -92,9 +92,6 @@ class Client:
             answers = self._submit_mapping(normalize_job(job), request_id, allows_ensemble)
         else:
             answers = self._submit_file(job, request_id, allows_ensemble)
-        for answer in answers:
-            for message in answer.get("warnings", []):
-                warnings.warn(message, SubmissionWarning, stacklevel=3)
         return [
             Run(
                 answer["run_id"],
@@ -131,4 +128,6 @@ class Client:
         answer = self._transport.request_json(
             "POST", "/v1/runs", body, extra_timeout_s=_VALIDATION_TIMEOUT_S
         )
+        for message in answer.get("warnings", []):
+            warn_caller(message, SubmissionWarning)
         return [answer]

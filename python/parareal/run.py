@@ -8,7 +8,6 @@ import time
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -52,6 +51,7 @@ class Run:
         self._target = f"/v1/runs/{quote(run_id, safe='')}"
         self._transport = transport
         self._executable = executable
+        self._cached_details: dict[str, Any] | None = None
 
     def __repr__(self) -> str:
         return f"Run({self.run_id!r})"
@@ -175,9 +175,9 @@ class Run:
         chain_from: str | None = None,
     ) -> xarray.Dataset:
         """Calls `fetch_netcdf`, and opens the file with xarray, which reads it lazily."""
-        import xarray  # Optional, and checked before the download.
+        from parareal import _datasets  # Its imports are optional, and checked before the download.
 
-        return xarray.open_dataset(
+        return _datasets.open_dataset(
             self.fetch_netcdf(
                 path,
                 step=step,
@@ -209,6 +209,7 @@ class Run:
             checked_count = checker.checked_count if checker else 0
             target = f"{self._target}/slices?from={checked_count}&wait_s={wait_s:.3f}"
             answer = self._transport.request_json("GET", target, extra_timeout_s=wait_s)
+            is_last_answer = time.monotonic() >= deadline
             # The problem of a queued run is provisional.
             if answer["state"] != "queued":
                 checker = checker or CertificateChecker(self._details)
@@ -224,17 +225,21 @@ class Run:
                     return
             if answer["state"] in FINAL_STATES:
                 raise RunFailedError(self._describe_failure(answer))
-            if time.monotonic() >= deadline:
+            # The caller may have spent the time since an earlier answer.
+            if is_last_answer:
                 raise TimeoutError(
                     f"run {self.run_id} has saved {answer['accepted_count']} of "
                     f"{answer['slice_count']} slices after timeout_s={timeout_s}"
                 )
 
-    @cached_property
+    # Before Python 3.12, cached_property holds one lock for all instances.
+    @property
     def _details(self) -> dict[str, Any]:
-        details = self._transport.request_json("GET", f"{self._target}?job=1")
-        check_problem(details, self._problem_sha256)
-        return details
+        if self._cached_details is None:
+            details = self._transport.request_json("GET", f"{self._target}?job=1")
+            check_problem(details, self._problem_sha256)
+            self._cached_details = details
+        return self._cached_details
 
     def _describe_failure(self, answer: dict[str, Any]) -> str:
         if answer["state"] == "cancelled":
