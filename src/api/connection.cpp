@@ -270,11 +270,11 @@ class Connection {
     const uint64_t size_bytes = *parser.content_length();
     if (size_bytes > kMaxBlobSizeBytes) co_return refuse_body_size(kMaxBlobSizeBytes);
     const auto upload = state_->service.backend.create_blob_upload(digest, size_bytes);
-    if (!upload) co_return make_error_response(upload.error());
+    if (!upload) co_return refuse_upload(upload.error());
 
     co_await invite_body(parser);
     const Result<void> copied = co_await copy_body(size_bytes, **upload);
-    if (!copied) co_return make_error_response(copied.error());
+    if (!copied) co_return refuse_upload(copied.error());
     keeps_alive_ = allows_reuse(parser);
     const std::function commit = [&](Callback<void> callback) {
       (*upload)->commit(std::move(callback));
@@ -288,9 +288,15 @@ class Connection {
     if (committed) {
       return make_json_response({{"sha256", format_hex(digest)}, {"size_bytes", size_bytes}});
     }
-    Error error = committed.error();
-    // A digest mismatch is the client's mistake, not a fault of this node.
-    if (error.code == ErrorCode::kDataLoss) error.code = ErrorCode::kInvalidArgument;
+    return refuse_upload(committed.error());
+  }
+
+  // A digest mismatch is the client's mistake. Another node may not have a fault of this one's
+  // disk.
+  static Response refuse_upload(Error error) {
+    const bool is_final =
+        error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kInvalidArgument;
+    error.code = is_final ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable;
     return make_error_response(error);
   }
 

@@ -43,12 +43,24 @@ Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int6
       available_bytes -= summary.storage_bytes();
     }
   }
+  int unreachable_count = 0;
+  int64_t unreachable_bytes = 0;
   for (const pb::Member* member : context.membership.get_roster()) {
+    const int64_t free_bytes = loads.get_sample(*member).free_disk_bytes();
     if (context.membership.is_eligible(member->name())) {
-      available_bytes += loads.get_sample(*member).free_disk_bytes();
+      available_bytes += free_bytes;
+    } else if (member->mode() == pb::NODE_MODE_ACTIVE && !member->process().is_disk_full()) {
+      ++unreachable_count;
+      unreachable_bytes += free_bytes > 0 ? free_bytes : storage_bytes;  // 0 is unknown.
     }
   }
   if (storage_bytes <= available_bytes) return {};
+  if (storage_bytes <= available_bytes + unreachable_bytes) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the run needs storage_bytes={}, which the cluster lacks without the {} "
+                      "nodes that node {} does not reach",
+                      storage_bytes, unreachable_count, context.runtime.get_name());
+  }
   return make_error(ErrorCode::kResourceExhausted,
                     "the run needs storage_bytes={}, but the cluster has {} bytes that active runs "
                     "have not reserved; delete runs, add nodes or use fewer slices",
