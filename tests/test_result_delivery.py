@@ -5,7 +5,8 @@ import subprocess
 
 import netCDF4
 import pytest
-from harness import BINARY_DIRECTORY, Client, Cluster, write_job
+from harness import BINARY_DIRECTORY, SLOW_JOB, Client, Cluster, write_job
+from known_issues.support import TINY_JOB
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 
@@ -82,3 +83,52 @@ def test_closed_standard_streams_do_not_reach_the_result(
     subprocess.run([*command, *arguments], env=model_environment, check=True)
     with netCDF4.Dataset(tmp_path / "job.nc") as dataset:
         assert list(dataset["state"][:, 0]) == [2, 4, 6, 8]
+
+
+def test_step_files_of_two_runs_are_not_mixed(cluster, make_job, tmp_path):
+    long_id, short_id = (
+        cluster.complete_run(make_job(**TINY_JOB | {"steps": steps})) for steps in (40, 20)
+    )
+    cluster.run("fetch", long_id, "--every", 5, "--raw", tmp_path / "raw")
+    process = cluster.run(
+        "fetch", short_id, "--every", 5, "--raw", tmp_path / "raw", exit_code=None
+    )
+    paths = list(tmp_path.glob("raw/step_*"))
+    assert process.returncode == 2 or len(paths) == 4, paths
+
+
+def test_step_files_of_partial_run_keep_their_label(cluster, make_job, tmp_path):
+    raw_directory = tmp_path / "raw"
+    cancelled_id = cluster.submit(make_job(**SLOW_JOB))
+    cluster.wait_for_slices(cancelled_id, 1)
+    cluster.run("cancel", cancelled_id)
+    cluster.run("fetch", cancelled_id, "--partial", "--every", 5, "--raw", raw_directory)
+    assert (raw_directory / "PARTIAL").exists()
+    cluster.run(
+        "fetch", cluster.complete_run(make_job(**TINY_JOB)), "--raw", raw_directory, exit_code=None
+    )
+    paths = list(raw_directory.glob("step_*"))
+    assert (raw_directory / "PARTIAL").exists() or not paths, paths
+
+
+def test_raw_output_keeps_start_state_of_its_job(client, make_job, tmp_path):
+    client.run("serial", make_job(**TINY_JOB), "--raw", tmp_path / "raw")
+    state_path = tmp_path / "raw/slice_00003.f64"
+    start_state = state_path.read_bytes()
+    job_path = make_job(
+        **TINY_JOB, continue_from={"path": str(state_path), "step": 40}, inherited_error_bound=0
+    )
+    process = client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
+    assert state_path.read_bytes() == start_state, process
+
+
+def test_snapshots_of_another_job_do_not_remain_beside_means(client, make_job, tmp_path):
+    output = {"means": 10, "sampling": 1}
+    means_path, snapshots_path = tmp_path / "study.nc", tmp_path / "study.snapshots.nc"
+    client.run(
+        "serial", make_job(**TINY_JOB, output=output | {"snapshots": 10}), "--output", means_path
+    )
+    assert snapshots_path.exists()
+    job_path = make_job(**TINY_JOB | {"steps": 80, "output": output})
+    process = client.run("serial", job_path, "--output", means_path, exit_code=None)
+    assert not snapshots_path.exists() or snapshots_path.name in process.stderr, process

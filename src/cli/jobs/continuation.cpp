@@ -42,6 +42,7 @@ Result<Continuation> read_state_file(const json& source,
   }
   Continuation start{step_index, std::vector<double>(bytes->size() / sizeof(double)), {}, {}};
   std::memcpy(start.state.data(), bytes->data(), bytes->size());
+  start.file_path = path;
   start.file_record = read_state_record({path, step_index, compute_digest(start.state)});
   if (!start.file_record) return start;
   const pb::Job& record = *start.file_record;
@@ -188,6 +189,7 @@ Result<std::optional<Continuation>> read_continuation(json& document,
 }
 
 Result<void> apply_continuation(Continuation continuation, json& document, LoadedJob& job) {
+  if (!continuation.file_path.empty()) job.input_paths.push_back(continuation.file_path);
   document.erase("continue_from");
   document["first_step"] = continuation.step_index;
   // Any other file at step 0 is an initial condition, which has no error.

@@ -20,6 +20,7 @@ struct Continuation {
   std::optional<pb::Job> file_record{};  // The attribute of a state file.
   // If set, the run is gone or has failed, and `earlier_job` is that of its submitted continuation.
   std::optional<Error> predecessor_error{};
+  std::filesystem::path file_path{};  // Empty for a run.
 };
 
 // Empty if `document` has no `continue_from`. A path is relative to `job_directory`. Adds the

@@ -21,14 +21,25 @@ bool is_slice_file(const fs::path& path) {
   return path.filename().native().starts_with("slice_") && path.extension() == ".f64";
 }
 
-Result<void> check_no_other_slices(const fs::path& path, const std::set<std::string>& file_names) {
-  if (std::ranges::none_of(file_names, is_slice_file)) return {};
+bool is_step_file(const fs::path& path) {
+  return path.filename().native().starts_with("step_") && path.extension() == ".f64";
+}
+
+// Single steps, and the steps before a series, such as its predecessor's, may share a directory.
+Result<void> check_no_other_states(const fs::path& path, const std::set<std::string>& file_names) {
+  if (file_names.empty()) return {};
+  const auto get_order = [](const std::string& name) { return std::pair(name.size(), name); };
+  const std::string first_name = std::ranges::min(file_names, {}, get_order);
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
     const std::string name = entry.path().filename();
-    if (is_slice_file(name) && !file_names.contains(name)) {
+    const bool is_in_series = is_slice_file(first_name)
+                                  ? is_slice_file(name)
+                                  : file_names.size() > 1 && is_step_file(name) &&
+                                        get_order(name) > get_order(first_name);
+    if (is_in_series && !file_names.contains(name)) {
       return make_error(ErrorCode::kConflict,
                         "--raw={} holds {}, which is not part of this result; expected a directory "
-                        "without slices of a longer run",
+                        "without states of a longer run",
                         path.string(), name);
     }
   }
@@ -43,7 +54,7 @@ Result<std::unique_ptr<RawDirectory>> RawDirectory::create(
   if (!destination.has_filename()) destination = destination.parent_path();
   // A new directory appears with one rename. An existing one may be a mount point.
   const bool is_new = !fs::exists(destination);
-  if (!is_new) RETURN_IF_ERROR(check_no_other_slices(destination, file_names));
+  if (!is_new) RETURN_IF_ERROR(check_no_other_states(destination, file_names));
   const fs::path staging_path =
       add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
   RETURN_IF_ERROR(create_directories_durably(staging_path));
@@ -69,14 +80,19 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
     fs::rename(staging_path_, path_);
     return sync_path(path_.parent_path());
   }
-  // The label also covers the time in which the directory holds both old and new slices.
   const fs::path label_path = path_ / kPartialLabelFileName;
   const std::vector<fs::path> files(fs::directory_iterator(staging_path_), {});
-  const bool has_slices = std::ranges::any_of(files, is_slice_file);
-  if (has_slices || !partial_label.empty())
+  const auto is_kept_state = [&](const fs::path& file) {
+    return (is_slice_file(file) || is_step_file(file)) &&
+           !fs::exists(staging_path_ / file.filename());
+  };
+  const bool keeps_partial_states =
+      fs::exists(label_path) && std::ranges::any_of(fs::directory_iterator(path_), is_kept_state);
+  // The label also covers the time in which the directory holds both old and new states.
+  if (!partial_label.empty() || (files.size() > 1 && !keeps_partial_states))
     RETURN_IF_ERROR(replace_file(label_path, partial_label));
   for (const fs::path& file : files) fs::rename(file, path_ / file.filename());
-  if (has_slices && partial_label.empty()) {
+  if (partial_label.empty() && !keeps_partial_states) {
     // Without this fsync, a power loss could keep the removal and lose a rename.
     RETURN_IF_ERROR(sync_path(path_));
     fs::remove(label_path);

@@ -15,7 +15,7 @@ namespace parareal::cli {
 // destination never holds a truncated file or, after an error, part of a result.
 class RawDirectory {
  public:
-  // Fails if the directory holds slice files other than `file_names`, which would then pass for
+  // Fails if the directory holds state files other than `file_names` that would pass for
   // part of this result.
   static Result<std::unique_ptr<RawDirectory>> create(const std::filesystem::path& path,
                                                       const std::set<std::string>& file_names);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "common/limits.h"
 #include "job/job_json.h"
@@ -214,6 +215,8 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
     for (const int64_t step : steps_by_slice[index]) file_names.insert(get_file_name(index, step));
   }
+  for (const std::string& name : file_names)
+    RETURN_IF_ERROR(check_not_input(source.job, fs::path(options_.raw_directory) / name));
   Result<std::unique_ptr<RawDirectory>> directory =
       RawDirectory::create(options_.raw_directory, file_names);
   RETURN_IF_ERROR(directory);
@@ -228,6 +231,12 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
   const auto series_list =
       options_.netcdf_selection.list_series(problem, !options_.steps.is_default());
   RETURN_IF_ERROR(series_list);
+  // It is not removed, because it may be the only copy of another result.
+  if (const fs::path other_path = get_second_path(options_.netcdf_path);
+      series_list->size() == 1 && fs::exists(options_.netcdf_path) && fs::exists(other_path)) {
+    print_warnings(other_path.string(),
+                   {"this file is not part of the new result, and was not replaced"});
+  }
   for (const netcdf::Series series : *series_list) {
     Result<std::vector<ModelField>> fields = describe_checked_fields(source.job, *source.model);
     RETURN_IF_ERROR(fields);
