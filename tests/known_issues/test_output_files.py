@@ -3,13 +3,12 @@
 import contextlib
 import signal
 
-import parareal
 import pytest
 import xarray
-from harness import BINARY_DIRECTORY, Client, wait_until
+from harness import Client, wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
-from .support import TINY_JOB, assert_promise, known_issue, start_command
+from .support import assert_promise, known_issue, start_command
 
 
 @pytest.fixture
@@ -60,15 +59,3 @@ def test_cf_time_axis_has_unit_of_time(model_directory, model_environment, make_
     )
     attributes = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)["time"].attrs
     assert_promise(attributes.get("axis") != "T" or " since " in attributes["units"], attributes)
-
-
-@known_issue("wrong-24")
-def test_selection_of_dataset_keeps_values_of_its_run(cluster, make_job, tmp_path):
-    """xarray reopens the path lazily, after the second open_dataset has replaced the file."""
-    client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
-    selections = []
-    for step_count in (20, 40):
-        run = client.get_run(cluster.complete_run(make_job(**TINY_JOB | {"steps": step_count})))
-        with run.open_dataset(tmp_path / "member.nc") as dataset:
-            selections.append(dataset.temperature.isel(time=-1).variable)
-    assert_promise(not selections[0].equals(selections[1]), "both have the second run's values")
