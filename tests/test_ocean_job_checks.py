@@ -5,10 +5,34 @@ import pytest
 from netcdf_files import (
     CommandSolver,
     make_dataset,
+    make_input,
+    make_records,
+    solve_job,
     write_basin,
 )
 
 AXES = {"lat": [40.0, 41.0, 42.0], "lon": [10.0, 11.0, 12.0]}
+
+
+def test_start_date_with_a_clock_time_without_a_colon_is_refused(cluster, tmp_path):
+    model = {"grid": [4, 4, 2], "start_date": "2021-07-16 1200"}
+    assert "model.start_date=" in solve_job(tmp_path, model, exit_code=2)[1]
+    response = cluster.post_job({"steps": 2, "slices": 1, "model": model})
+    assert response.status == 400 and "model.start_date=" in str(response.body)
+    result, _ = solve_job(tmp_path, model | {"start_date": "2021-07-16 +1200"}, "--step", 0)
+    assert str(result.time.values[0]) == "2021-07-15 12:00:00"
+
+
+def test_gap_does_not_extend_the_outermost_records(tmp_path):
+    solver = CommandSolver(tmp_path)
+    stamps = np.datetime64("2019-03-01T12") + 24 * np.r_[0, 30:40, 70]
+    keys = solver.write_input(make_records(stamps, [15] * 12), max_gap_days=31)
+    for date in ("2019-02-25", "2019-05-14"):
+        assert "cover the run" in solver.read_refusal(
+            {"surface_temperature": keys}, start_date=date
+        )
+    for date in ("2019-03-01", "2019-05-10"):
+        assert solver.read_forcing(date, max_gap_days=31) == 15
 
 
 @pytest.mark.parametrize(
@@ -49,3 +73,13 @@ def test_current_that_the_walls_remove_needs_the_key_allow_adjustment(tmp_path):
     assert solver.compute_surface(open_inputs) == pytest.approx(10)
     inputs["eastward_velocity"]["allow_adjustment"] = True
     assert solver.compute_surface(inputs) == pytest.approx(10)
+
+
+@pytest.mark.parametrize(("key", "exit_code"), [("dx_m", 2), ("horizontal_diffusivity_m2_s", 0)])
+def test_ensemble_over_a_key_without_effect_is_refused(tmp_path, key, exit_code):
+    make_dataset(10).to_netcdf(tmp_path / "input.nc")
+    model = {"dx_m": 100, "inputs": {"initial_temperature": make_input()}}
+    ensemble = {"values": {"model": {key: [5000, 20000]}}}
+    _, message = solve_job(tmp_path, model, "--member", 0, exit_code=exit_code, ensemble=ensemble)
+    assert "has no effect" in message
+    assert ("ensemble.values" in message) == (exit_code == 2)

@@ -25,6 +25,7 @@
 #include "job/json_reader.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
+#include "worker/ocean_job_checks.h"
 
 namespace parareal::cli {
 namespace {
@@ -52,8 +53,22 @@ struct BatchCaches {
   }
 };
 
+// Returns the entries of the [model] table of one variant that another variant does not share.
+json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
+  json table = ensemble.variants[variant_index].value("model", json());
+  if (!table.is_object()) return json::object();
+  std::erase_if(table.get_ref<json::object_t&>(), [&](const auto& entry) {
+    const json::json_pointer pointer = json::json_pointer("/model") / entry.first;
+    return std::ranges::all_of(ensemble.variants, [&](const json& variant) {
+      return variant.contains(pointer) && variant[pointer] == entry.second;
+    });
+  });
+  return table;
+}
+
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
-                           BatchCaches& caches, size_t member_offset, LoadedJob& job) {
+                           BatchCaches& caches, size_t member_offset, LoadedJob& job,
+                           const json& varied_keys = json::object()) {
   document.emplace("name", json::parse(format_json(path.stem().string())));  // As valid UTF-8.
   document.emplace("owner", get_user_name());
   document.emplace("model", json::object());
@@ -92,6 +107,19 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
   RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
+  if (const auto causes = find_ineffective_keys(varied_keys, document["model"]); !causes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}; expected ensemble.values to vary only keys that change the result",
+                      causes.front());
+  }
+  std::vector<std::shared_ptr<const std::vector<double>>> arrays;
+  const auto load_input = [&](int index) -> Result<std::span<const double>> {
+    const auto array = job.load_input(job.get_problem().model().inputs(index));
+    RETURN_IF_ERROR(array);
+    return std::span(*arrays.emplace_back(*array));
+  };
+  RETURN_IF_ERROR(check_new_ocean_job(job.get_problem(), load_input,
+                                      given_document.at("model").contains("start_date")));
   std::ranges::move(find_ineffective_keys(given_document.at("model"), document["model"]),
                     std::back_inserter(warnings));
   for (const std::string& warning : warnings) {
@@ -124,8 +152,9 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     auto& [variant_index, job] = *entry;
     job.source = fmt::format("{} --member {}", path.string(), index);
     if (is_new) {
-      const Result<void> loaded = load_document(ensemble.variants[variant_index], path, connection,
-                                                caches, members.size(), job);
+      const Result<void> loaded =
+          load_document(ensemble.variants[variant_index], path, connection, caches, members.size(),
+                        job, select_varied_keys(ensemble, variant_index));
       if (!loaded) return job.attribute_error(loaded.error());
       caches.inputs.share_arrays(job);
     }
