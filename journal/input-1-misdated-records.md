@@ -9,13 +9,15 @@ one record's position and the median spacing.
 | Monthly means at +01:00 applied a month early. | Stamps were classified in UTC. | They are classified in the origin's zone if they follow it. |
 | End-stamped monthly fluxes applied a month late. | GRIB means skipped the check for end stamps, and a word in `history` made a flux one. | Every mean is checked. Free text can only cause a refusal. |
 | Snapshots moved to the centre of their bounds. | `time: point` was read only without bounds. | It precedes them. |
-| Records 30 days apart moved by 9.5 days. | Any spacing within 6% of a month was monthly. | The stamps must follow the calendar's months. |
+| Records 30 days apart moved by 9.5 days. | Any spacing within 6% of a month was monthly. | The stamps must follow the calendar's months. Otherwise `time_stamp` decides. |
 | Every second daily record stayed at midnight. | Float rounding was removed only from days. | It is removed in any unit, and the shift to noon is decided for the whole input. |
 | Undeclared end-stamped means applied a month late. | Only declared means were checked. | First-of-month series that start after January need `time_stamp`, as do seasonal and annual ones. |
 
 ## What failed
 
 - Trusting `time: point` alone: `cdo monmean` keeps it. With such a history an off-centre stamp needs the key.
+- Leaving 30-day records at their stamps: xarray's unmarked 30-day means would apply 15 days early. Its 5-day and weekly means
+  still stay at their stamps, like the instants that they resemble.
 - Always using the origin's zone would move daily means at 00:00 UTC whose origin is `01:00 +01:00`.
 - Requiring `time_stamp` for every unmarked series would refuse xarray's monthly means of whole years and most daily
   products. Nothing in such a file separates the two conventions. So end-stamped means are still read as start-stamped

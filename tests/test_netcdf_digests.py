@@ -77,6 +77,7 @@ FILES = {
     "ymonmean": make_series(MONTHS[6:18], history="cdo -s -ymonmean a.nc b.nc"),
     "quarterly first days": make_series(MONTHS[::3], **MEAN),
     "quarterly centres": make_series(MONTHS[::3] + 15 * 24, **MEAN),
+    "incomplete seasons": make_series([29.5, 105, 197, 288.5, 379.5, 471, 532], **MEAN),
     "annual first days": make_series(MONTHS[::12], **MEAN),
     "annual last days": make_series(MONTHS[12::12] - 24, **MEAN),
     "daily midnights": make_series(HOURS[::24]),

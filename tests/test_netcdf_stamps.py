@@ -22,8 +22,8 @@ def make_ramp(stamps, bounds=None, **attributes):
     return make_records(stamps, 10 + np.arange(len(stamps)), bounds, **attributes)
 
 
-def read_refusal(solver):
-    return solver.read_refusal({"surface_temperature": make_input()})
+def read_refusal(solver, **keys):
+    return solver.read_refusal({"surface_temperature": make_input(**keys)})
 
 
 def read_start_date(directory, dataset, **keys):
@@ -80,8 +80,10 @@ def test_means_cover_the_months_and_days_of_their_time_zone(solver, zone, stamps
 def test_equidistant_records_are_not_monthly(solver, spacing_days, first_day):
     stamps = DAYS[first_day::spacing_days]
     solver.write_input(make_ramp(stamps))
-    assert solver.read_forcing(f"{stamps[9]}:00") == 19
-    assert solver.read_forcing(f"{stamps[3]}:00", time_index=[3, 4]) == 13
+    assert "set time_stamp" in read_refusal(solver)
+    assert "set time_stamp" in read_refusal(solver, time_index=[3, 4])
+    assert solver.read_forcing(f"{stamps[9]}:00", time_stamp="centre") == 19
+    assert solver.read_forcing(f"{stamps[9] + 12 * spacing_days}:00", time_stamp="start") == 19
 
 
 @pytest.mark.parametrize(("unit", "unit_s"), [("seconds", 1), ("minutes", 60)])

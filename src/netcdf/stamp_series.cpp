@@ -128,8 +128,9 @@ bool StampSeries::follows_months(double month_count) const {
       (pattern_.is_on_same_day || pattern_.is_on_first_middle_or_last_day)) {
     return true;
   }
+  // The first and last of cdo's seasons may be incomplete.
   return is_equidistant_ ? std::abs(spacing_days_ / month_count - month_days) < 0.1
-                         : are_all_near(months_.front(), kMonthTolerance);
+                         : month_count > 1 || are_all_near(months_.front(), kMonthTolerance);
 }
 
 Result<double> StampSeries::shift_to_centre(const RecordTime& record, TimeStamp position) const {
@@ -250,7 +251,7 @@ std::optional<double> StampSeries::apply_convention(const RecordTime& record) co
                (is_near_start ? std::round(month) : std::floor(month)) + 0.5) -
            zone_days;
   }
-  if (is_roughly_monthly_ && !is_equidistant_) return std::nullopt;
+  if (is_roughly_monthly_) return std::nullopt;
   const Date date = calendar.get_date(record.stamp + zone_days);
   const double day_fraction = date.time_of_day_s / kSecondsPerDay;
   if (record.method == TimeMethod::kMeanBeforeStamp && std::fmod(date.time_of_day_s, 3600) == 0) {
