@@ -71,6 +71,10 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   // A node with another version of the scheme may still have the run's fine solver.
   std::vector<std::string> names =
       rank_copy_nodes(membership, run_->get_id(), slice_index, BlobRole::kOutput);
+  std::erase_if(names, [&](const std::string& name) {
+    return membership.find(name)->process().solve_slot_count() <
+           run_->get_problem().slots_per_solve();
+  });
   std::ranges::stable_partition(names, [&](const std::string& name) {
     return can_solve(membership, name, run_->get_problem());
   });

@@ -19,7 +19,8 @@ constexpr Intervals kPollPeriod{20};
 constexpr Intervals kHandoverTime{10};
 
 bool is_replay(const pb::Envelope& message) {
-  return message.slice_pull().is_replay() || message.blob_request().is_replay();
+  return message.slice_pull().is_replay() || message.blob_request().is_replay() ||
+         message.has_replay_demand();
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ std::string get_slice_log_key(const std::string& run_id, int slice_index) {
 
 bool is_demand(const pb::Envelope& message, const Run& run) {
   if (!message.slice_pull().is_waiting() && !message.has_blob_request())
-    return message.has_resume_slice_request();
+    return message.has_resume_slice_request() || message.has_replay_demand();
   // A successor that does not know yet that it is saved must not start a replay.
   return is_replay(message) || !run.is_slice_saved(message.slice_index() + 1);
 }
@@ -53,7 +54,8 @@ void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = context_.runtime.get_time();
   job_source_name_ = message.sender().name();
   if (message.has_slice_push() || is_demand(message, *run_)) is_dormant_ = false;
-  const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair();
+  const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair() ||
+                         message.replay_demand().is_repair();
   if (is_demand(message, *run_) && is_repair) {
     repair_demanded_at_ = now;
   } else if (is_demand(message, *run_)) {
@@ -74,6 +76,8 @@ void Slice::handle_message(const pb::Envelope& message) {
     case pb::Envelope::kResumeSliceRequest:
       prompted_at_ = now;
       break;
+    case pb::Envelope::kReplayDemand:
+      break;
     default:
       blob_request_times_[{message.blob_request().digest(), message.sender_address()}] = now;
   }
@@ -86,6 +90,7 @@ void Slice::handle_tick() {
   store_log();
   if (!computation_) return;
   detect_stall();
+  renew_former_owners();
   run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
 }
 
@@ -212,6 +217,20 @@ void Slice::detect_stall() {
     supervisor_.record_progress();
   } else {
     supervisor_.check_stall(phase, is_blocking);
+  }
+}
+
+// A saved slice exists only while it is demanded, and a stall moves all demands to the new owner.
+void Slice::renew_former_owners() {
+  const std::string& own_name = context_.runtime.get_name();
+  if (!is_saved() || !is_demanded() || run_->get_owner_name(slice_index_) != own_name) return;
+  pb::Envelope message = run_->make_envelope(slice_index_);
+  message.mutable_replay_demand()->set_is_repair(!is_awaited());
+  for (const pb::Member* member : context_.membership.get_roster()) {
+    const pb::DeclinedSlice* decline = find_declined_slice(*member, run_->get_id(), slice_index_);
+    if (decline && !decline->stall_cause().empty() && member->name() != own_name) {
+      context_.messenger.send(member->name(), message);
+    }
   }
 }
 

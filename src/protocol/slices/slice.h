@@ -47,6 +47,7 @@ class Slice {
   // After a restart of all nodes, nothing is known to be saved until most holders are back.
   bool is_progress_unknown() const;
   void detect_stall();
+  void renew_former_owners();
   void serve_blob_requests();
   void retain_blobs();
   void store_log();

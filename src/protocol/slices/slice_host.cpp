@@ -10,8 +10,9 @@ SliceHost::SliceHost(const SliceServices& services, RunDirectory& runs,
     slices_[key] = std::make_unique<Slice>(services_, runs.get_run(key.first), std::move(stored));
   }
   const auto handler = std::bind_front(&SliceHost::handle_slice_message, this);
-  for (const auto body_case : {pb::Envelope::kSlicePush, pb::Envelope::kSlicePull,
-                               pb::Envelope::kSliceBackup, pb::Envelope::kResumeSliceRequest}) {
+  for (const auto body_case :
+       {pb::Envelope::kSlicePush, pb::Envelope::kSlicePull, pb::Envelope::kSliceBackup,
+        pb::Envelope::kResumeSliceRequest, pb::Envelope::kReplayDemand}) {
     context_.messenger.set_run_handler(body_case, handler);
   }
   services_.exchange.set_regeneration_handler(handler);
