@@ -1,13 +1,17 @@
 # promise-3: idle full nodes admitted a run
 
-**Found by** an independent test of storage, run by a model.
+**Found by** independent tests of storage and of the operator's tools, each run by a model.
 
-**Symptom.** With two of three disks full, a run was acknowledged and saved nothing.
+**Symptom.** With two of three disks full, a run was acknowledged and saved nothing. With three full nodes and two added
+ones, a job with inputs got 503 "try again" without end.
 
-**Cause.** A node without a cached run reserved 0 bytes, and was full only with less free space than that.
+**Cause.** A node without a cached run reserved 0 bytes, and was full only with less free space than that. Inputs must be
+on a majority of the record's holders, and that failure had only one message.
 
-**Fix.** The reserve is at least 64 KiB.
+**Fix.** The reserve is at least 64 KiB. A job whose inputs fit no majority gets 429 with the names of the full nodes.
 
-**Cost.** None.
+**Rejected without a trial.** Admitting inputs on two holders: the loss of a minority would then lose an acknowledged run.
 
-**Test.** `FullDiskTest.IdleNodesWithoutSpaceAdmitNoRunUntilTheyHaveSpaceAgain`.
+**Cost.** Added nodes admit jobs with inputs only once they outnumber the full ones.
+
+**Tests.** `FullDiskTest`.

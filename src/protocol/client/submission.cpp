@@ -1,5 +1,7 @@
 #include "protocol/client/submission.h"
 
+#include <fmt/ranges.h>
+
 #include <memory>
 
 #include "common/run_id.h"
@@ -33,6 +35,21 @@ Result<void> check_failure_domains(const Membership& membership) {
       "the cluster has {} failure domains that are up and have disk space; expected at least {}, "
       "since each result is saved twice",
       eligible_domains.size(), kRequiredCopyCount);
+}
+
+Result<void> check_input_space(const Membership& membership, const pb::RunSummary& summary) {
+  std::vector<std::string> full_names;
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (membership.is_alive(holder) && membership.find(holder.name())->process().is_disk_full()) {
+      full_names.push_back(holder.name());
+    }
+  }
+  if (2 * std::ssize(full_names) < summary.holders_size()) return {};
+  std::ranges::sort(full_names);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the job's inputs need space on a majority of its {} record holders, but the "
+                    "nodes {} are full; delete runs or add nodes",
+                    summary.holders_size(), fmt::join(full_names, ", "));
 }
 
 Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
@@ -139,6 +156,9 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) return propose(/*round=*/1);
+    if (const auto space = check_input_space(context_.membership, value_.summary()); !space) {
+      return handler_(make_error_response(space.error()));
+    }
     handler_(make_unavailable_response(context_.membership, value_.summary()));
   }
 
