@@ -11,9 +11,13 @@ acknowledged with one intact input, because two nodes had a corrupt file of an e
 that overlap share one verification. After any loss, or when the directory is gone, the store also opens every other file, outside
 the scrub's budget. That covers inputs, which nobody asks for again.
 
+A drain had the same fault: it released a holder with the only intact input, because the others counted corrupt files. While a
+holder drains, every holder now reports an input as unknown until it has read it again. So does one whose input is unreadable.
+
 **Rejected without a trial.** Reading all pinned blobs after a loss: 100 GB would stop every save on that node for minutes.
 
-**Cost.** A save repeats the fsync and the checksum of a state that was already synced in the background. A corrupt input that
-nothing reads is still found only by the scrub.
+**Cost.** A save repeats the fsync and the checksum of a state that was already synced in the background. A drain has its fellow holders read
+each input once. A corrupt input that nothing reads is still found only by the scrub.
 
-**Tests.** `tests/test_damaged_blobs.py`, and `BlobMaintainerTest.OneLossRevealsEveryMissingFileWithoutTheScrub`.
+**Tests.** `tests/test_damaged_blobs.py`, `RepairTest.SubmissionCountsNoCorruptInputOfAnEarlierRun`,
+`RepairTest.DrainCountsNoCorruptInputOfTheRemainingHolders` and `BlobMaintainerTest.OneLossRevealsEveryMissingFileWithoutTheScrub`.

@@ -43,6 +43,36 @@ class RepairScenario : public Scenario {
         timeout);
   }
 
+  void wait_until_drained(int index) {
+    pb::ClientRequest request = make_get_request(get_run_id());
+    request.mutable_get_run()->set_referenced_node_name(get_node(index).get_name());
+    get_cluster().wait_until_clear(
+        [&] {
+          const int count = get_cluster().execute_request(request).run().node_reference_count();
+          return count == 0 ? "" : "the node is referenced";
+        },
+        2min);
+  }
+
+  void block_background_repairs() {
+    get_cluster().get_network().set_filter([](const NetworkMessage& message) {
+      return !parse_envelope(message).copy_request().may_replay();
+    });
+  }
+
+  void fetch_with_failover(const pb::Blob& blob, Duration timeout) {
+    const Instant start_time = get_loop().get_time();
+    const pb::ClientRequest request = make_fetch_request(get_run_id(), blob.digest());
+    auto& nodes = get_cluster().get_nodes();
+    for (size_t index = 0;
+         get_cluster().execute_request(nodes[index % nodes.size()], request).error_code() != 0;
+         ++index) {
+      ASSERT_LT(to_seconds(get_loop().get_time() - start_time), to_seconds(timeout));
+      ASSERT_EQ(get_violation(), "");
+      get_loop().run_for(15s);  // As if every other node were paused.
+    }
+  }
+
   void destroy_node(int index) {
     get_node(index).crash(CrashKind::kPowerLoss);
     get_node(index).get_disk().restore_image({});
@@ -89,17 +119,7 @@ TEST(RepairTest, DrainCopiesTheStartStatesOfNodesThatWereUnreachable) {
   }
   scenario.get_loop().run_for(20s);
   for (const int index : indexes) scenario.get_node(index).resume();
-  for (const int index : indexes) {
-    pb::ClientRequest request = make_get_request(scenario.get_run_id());
-    request.mutable_get_run()->set_referenced_node_name(scenario.get_node(index).get_name());
-    cluster.wait_until_clear(
-        [&] {
-          return cluster.execute_request(request).run().node_reference_count() == 0
-                     ? ""
-                     : "the node is referenced";
-        },
-        2min);
-  }
+  for (const int index : indexes) scenario.wait_until_drained(index);
   for (const int index : indexes) scenario.destroy_node(index);
   EXPECT_EQ(scenario.count_blobs_with(0) + scenario.count_blobs_with(1), 0);
   EXPECT_EQ(scenario.get_violation(), "");
@@ -177,6 +197,19 @@ TEST(RepairTest, SubmissionCountsNoCorruptInputOfAnEarlierRun) {
   EXPECT_GE(scenario.find_copies(input).size(), 2);
 }
 
+TEST(RepairTest, DrainCountsNoCorruptInputOfTheRemainingHolders) {
+  RepairScenario scenario({.has_input = true});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const pb::Blob& input = scenario.get_job().problem().model().inputs(0).blob();
+  for (const int index : {0, 1, 2, 3})
+    scenario.get_node(index).get_disk().corrupt_blob(input.digest());
+  cluster.execute_request(make_mode_request("n4", pb::NODE_MODE_DRAINING));
+  scenario.wait_until_drained(4);
+  scenario.destroy_node(4);
+  EXPECT_GE(scenario.find_copies(input).size(), 2);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RepairTest, StatusCountsALostStartState) {
   RepairScenario scenario({});
   for (SimulatedNode& node : scenario.get_cluster().get_nodes())
@@ -204,6 +237,24 @@ TEST(RepairTest, LostOutputIsRecomputedWhileOtherRunsUseAllSlots) {
   }
 }
 
+TEST(RepairTest, WideSolveIsRecomputedOnANodeWithEnoughSlots) {
+  Scenario scenario({.node_count = 8, .problem = {.slots_per_solve = 2}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.add_node({.solve_slot_count = 2});
+  cluster.wait_until_formed();
+  scenario.submit_job();
+  const pb::RunStatus status = scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const Digest& digest = status.slices().rbegin()->certificate().output().digest();
+    if (node.get_disk().find_blob(digest)) node.get_disk().corrupt_blob(digest);
+    node.scrub_blobs();
+  }
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(scenario.get_status().degraded_slice_count(), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // The parameter is the time of a fine solve, in heartbeat intervals.
 class LongRecomputationTest : public testing::TestWithParam<int> {};
 
@@ -219,19 +270,28 @@ TEST_P(LongRecomputationTest, ClientThatFailsOverWaitsForOneSolve) {
   cluster.set_task_observer(
       [&](const TaskStart&) { early_solve_count += get_elapsed_time() < 211s; });
   // The background repair must not be what keeps the solve going.
-  cluster.get_network().set_filter([](const NetworkMessage& message) {
-    return !parse_envelope(message).copy_request().may_replay();
-  });
+  scenario.block_background_repairs();
   scenario.corrupt_copies(certificate.output());
-  const pb::ClientRequest request =
-      make_fetch_request(scenario.get_run_id(), certificate.output().digest());
-  for (int index = 0;
-       cluster.execute_request(scenario.get_node(index % 8), request).error_code() != 0; ++index) {
-    ASSERT_LT(to_seconds(get_elapsed_time()), to_seconds(solve_duration + 20s));
-    ASSERT_EQ(scenario.get_violation(), "");
-    scenario.get_loop().run_for(15s);  // As if every other node were paused.
-  }
+  scenario.fetch_with_failover(certificate.output(), solve_duration + 20s);
   EXPECT_EQ(early_solve_count, 1);
+}
+
+TEST_P(LongRecomputationTest, ReplayTakesNoLongerThanTheRun) {
+  const Duration solve_duration = GetParam() * 1s;
+  RepairScenario scenario(
+      {.problem = {.slice_count = 2, .tolerance = 0}, .solve_duration = solve_duration});
+  for (const pb::SavedSlice& slice : scenario.status.slices()) {
+    scenario.corrupt_copies(slice.certificate().start_state());
+    scenario.corrupt_copies(slice.certificate().output());
+  }
+  // Without a timing, the hedges of a long solve compete with it for slots, in the run too.
+  const Duration run_duration =
+      (scenario.status.finished_at_ms() - scenario.status.submitted_at_ms()) * 1ms;
+  // The background repair would solve each output beside the replay.
+  scenario.block_background_repairs();
+  scenario.fetch_with_failover(scenario.get_last_certificate().output(), run_duration + 1min);
+  wait_for_cleanup(scenario.get_cluster());
+  EXPECT_EQ(scenario.get_violation(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Repair, LongRecomputationTest, testing::Values(211, 500, 3000));

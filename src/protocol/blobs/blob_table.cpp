@@ -71,6 +71,14 @@ void BlobTable::expire_verification(const Digest& digest) {
   }
 }
 
+bool BlobTable::is_verified_since_drain(const Digest& digest, const pb::Member& draining_member) {
+  if (drains_.emplace(draining_member.name(), draining_member.mode_version()).second) {
+    drain_seen_at_ = context_.runtime.get_time();
+  }
+  const auto blob = blobs_.find(digest);
+  return blob != blobs_.end() && blob->second.verified_at >= drain_seen_at_;
+}
+
 void BlobTable::pin(const std::string& run_id, const Digest& digest) {
   if (context_.catalog.is_deleted(run_id)) return;
   CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
@@ -116,6 +124,7 @@ void BlobTable::handle_synced(const Digest& digest, uint64_t sync_id) {
     return;
   }
   blob->second.durability = Durability::kDurable;
+  blob->second.verified_at = context_.runtime.get_time();
   resume_pins(digest);
   notify(digest);
 }

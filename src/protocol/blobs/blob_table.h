@@ -32,6 +32,8 @@ class BlobTable {
   bool make_durable(const Digest& digest);
   // Has the next `make_durable` read the file again.
   void expire_verification(const Digest& digest);
+  // Whether the file was read since this function first saw the latest drain of any node.
+  bool is_verified_since_drain(const Digest& digest, const pb::Member& draining_member);
   // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
   void pin(const std::string& run_id, const Digest& digest);
 
@@ -53,6 +55,7 @@ class BlobTable {
     Durability durability = Durability::kVolatile;
     // Of the sync in progress. An earlier one may have covered a file that has been replaced.
     uint64_t sync_id = 0;
+    Instant verified_at = kDistantPast;
     std::set<std::string> pinning_run_ids;
   };
   struct Watchers {
@@ -78,6 +81,9 @@ class BlobTable {
   std::set<Digest> recovered_digests_;
   Instant recovery_progress_time_ = context_.runtime.get_time();
   std::unordered_map<Digest, Watchers> watchers_;
+  // The name and mode version of each drain that has been seen.
+  std::set<std::pair<std::string, uint64_t>> drains_;
+  Instant drain_seen_at_ = kDistantPast;
   uint64_t last_sync_id_ = 0;
   bool has_lost_pin_ = false;
 };

@@ -6,7 +6,7 @@
 
 namespace parareal {
 
-RecordSync::RecordSync(NodeContext& context, const BlobTable& blobs, RecordState& state,
+RecordSync::RecordSync(NodeContext& context, BlobTable& blobs, RecordState& state,
                        bool is_caught_up, DeferredCall& advance_call)
     : context_(context),
       blobs_(blobs),
@@ -45,10 +45,33 @@ int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
 std::vector<int> RecordSync::list_missing_inputs() const {
   std::vector<int> indexes;
   for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
-    if (get_input_presence(context_.membership.get_self_reference(), index) ==
-        InputPresence::kMissing) {
-      indexes.push_back(index);
-    }
+    if (!blobs_.is_pinned(state_.get_run_id(), get_input_digest(index))) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+const Digest& RecordSync::get_input_digest(int input_index) const {
+  return state_.get_job().problem().model().inputs(input_index).blob().digest();
+}
+
+bool RecordSync::is_input_unverified(int input_index) const {
+  const Digest& digest = get_input_digest(input_index);
+  if (!blobs_.is_pinned(state_.get_run_id(), digest)) return blobs_.is_unreadable(digest);
+  // A draining holder may have the only intact copy.
+  return std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
+    const pb::Member* member = context_.membership.find(holder.name());
+    return member && member->mode() == pb::NODE_MODE_DRAINING &&
+           !blobs_.is_verified_since_drain(digest, *member);
+  });
+}
+
+std::vector<int> RecordSync::verify_inputs() {
+  std::vector<int> indexes;
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    if (!is_input_unverified(index)) continue;
+    blobs_.expire_verification(get_input_digest(index));
+    blobs_.make_durable(get_input_digest(index));
+    indexes.push_back(index);
   }
   return indexes;
 }
@@ -56,7 +79,8 @@ std::vector<int> RecordSync::list_missing_inputs() const {
 InputPresence RecordSync::get_input_presence(const pb::NodeReference& holder,
                                              int input_index) const {
   if (is_same_disk(holder, context_.membership.get_self_reference())) {
-    const Digest& digest = state_.get_job().problem().model().inputs(input_index).blob().digest();
+    if (is_input_unverified(input_index)) return InputPresence::kUnknown;
+    const Digest& digest = get_input_digest(input_index);
     return blobs_.is_pinned(state_.get_run_id(), digest) ? InputPresence::kStored
                                                          : InputPresence::kMissing;
   }
@@ -68,6 +92,8 @@ InputPresence RecordSync::get_input_presence(const pb::NodeReference& holder,
       peer.boot_id != context_.membership.get_boot_id(holder.name())) {
     return InputPresence::kUnknown;
   }
+  if (std::ranges::count(peer.unverified_input_indexes, input_index) > 0)
+    return InputPresence::kUnknown;
   return std::ranges::binary_search(peer.missing_input_indexes, input_index)
              ? InputPresence::kMissing
              : InputPresence::kStored;
@@ -98,6 +124,7 @@ void RecordSync::restart_catch_up() {
 }
 
 void RecordSync::confirm(ConfirmationHandler handler) {
+  verify_inputs();
   confirmations_.push_back({.handler = std::move(handler),
                             .requested_at = context_.runtime.get_time(),
                             .first_call_number = call_count_ + 1,
@@ -118,6 +145,7 @@ void RecordSync::handle_request(const pb::Envelope& message) {
   sync.set_is_caught_up(is_caught_up_);
   sync.set_starts_hash(context_.membership.hash_starts(state_.get_summary().holders()));
   for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
+  for (const int index : verify_inputs()) sync.add_unverified_input_indexes(index);
   sync.set_wall_time_ms(context_.runtime.get_environment().get_wall_time_ms());
   reply_when_durable(Caller(message), std::move(reply));
 }
@@ -236,6 +264,8 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
       !is_created(state_.get_summary()) ||
       sync.starts_hash() == context_.membership.hash_starts(state_.get_summary().holders());
   peer.wall_time_ms = sync.wall_time_ms();
+  peer.unverified_input_indexes.assign(sync.unverified_input_indexes().begin(),
+                                       sync.unverified_input_indexes().end());
   peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),
                                     sync.missing_input_indexes().end());
 

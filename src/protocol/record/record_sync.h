@@ -26,7 +26,7 @@ class RecordSync {
   using ConfirmationHandler = std::function<void(std::optional<int> saved_count)>;
 
   // `advance_call` is requested whenever `advance` should be called.
-  RecordSync(NodeContext& context, const BlobTable& blobs, RecordState& state, bool is_caught_up,
+  RecordSync(NodeContext& context, BlobTable& blobs, RecordState& state, bool is_caught_up,
              DeferredCall& advance_call);
 
   // A replica that is new or has restarted may lack something that a majority including this node
@@ -58,6 +58,11 @@ class RecordSync {
   void handle_request(const pb::Envelope& message);
   // Sends `reply` once the replica's changes so far are fsynced.
   void reply_when_durable(Caller caller, pb::Envelope reply);
+  const Digest& get_input_digest(int input_index) const;
+  // Whether this node can neither confirm nor deny its copy of the input.
+  bool is_input_unverified(int input_index) const;
+  // Starts the verification of all such inputs, and returns their indexes.
+  std::vector<int> verify_inputs();
   void check_catch_up();
   void advance(BackgroundSync background);
   bool is_calling() const;
@@ -79,6 +84,7 @@ class RecordSync {
     bool knows_same_starts = false;
     int64_t wall_time_ms = 0;
     std::vector<int> missing_input_indexes;
+    std::vector<int> unverified_input_indexes;
     Instant called_at = kDistantPast;
     bool is_calling = false;
     Instant failed_at = kDistantPast;
@@ -109,7 +115,7 @@ class RecordSync {
   bool has_quorum(bool includes_self, const std::function<bool(const Peer&)>& predicate) const;
 
   NodeContext& context_;
-  const BlobTable& blobs_;
+  BlobTable& blobs_;
   RecordState& state_;
   DeferredCall& advance_call_;
   bool is_caught_up_;
