@@ -21,3 +21,4 @@ limit of [the maintenance queue](hang-3-record-sync-after-restart.md).
 
 **Tests.** `RecordMaintenanceTest.HolderThatWasDownAtTheCreationFetchesTheRecords` and
 `HolderThatWasCutOffFetchesTheRecordsAndTheirOutcomes` inspect the disks, and send no read.
+The simulator's seeds now check recovery without a client too. With the fetch disabled, 2 of the first 790 fail.

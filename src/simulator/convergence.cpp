@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/record/record_state.h"
 #include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
 
@@ -46,6 +47,48 @@ std::string find_missing_copy(SimulatedCluster& cluster, const pb::RunStatus& st
       return fmt::format("blob {} of run {} has {} copies", ShortDigest{digest}, status.run_id(),
                          count);
     }
+  }
+  return "";
+}
+
+// An empty message if the disk has no such row.
+template <typename Message>
+Message read_row(SimulatedNode& node, const std::string& key) {
+  const auto messages = load_messages<Message>(node.get_disk().get_stored_state(), key);
+  return messages.empty() ? Message() : messages.front();
+}
+
+bool has_stored_outcome(SimulatedNode& node, const std::string& run_id) {
+  return read_row<pb::StoredRecord>(node, kRecordKeyPrefix + run_id).decided().summary().state() !=
+         pb::RUN_STATE_RUNNING;
+}
+
+std::string find_unattended_run(SimulatedCluster& cluster,
+                                const std::set<std::string>& excluded_names) {
+  for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
+    if (!run.knowledge.is_known || run.may_be_deleted) continue;
+    if (std::ranges::none_of(cluster.get_nodes(), [&](SimulatedNode& node) {
+          return has_stored_outcome(node, run_id);
+        })) {
+      return fmt::format("run {} does not end without a client", run_id);
+    }
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (!node.is_running() || excluded_names.contains(node.get_name())) continue;
+      const auto summary = read_row<pb::RunSummary>(node, "run/" + run_id);
+      if (std::ranges::count(summary.holders(), node.get_name(), &pb::NodeReference::name) > 0 &&
+          !has_stored_outcome(node, run_id)) {
+        return fmt::format("{} lacks the outcome of run {} without a client", node.get_name(),
+                           run_id);
+      }
+    }
+    pb::RunStatus status;
+    status.set_run_id(run_id);
+    *status.mutable_job()->mutable_problem() = run.reference->get_problem();
+    for (int index = 0; index < run.knowledge.accepted_count; ++index) {
+      *status.add_slices()->mutable_certificate() = run.reference->get_certificates()[index];
+    }
+    const std::string missing_copy = find_missing_copy(cluster, status, excluded_names);
+    if (!missing_copy.empty()) return missing_copy + " without a client";
   }
   return "";
 }
@@ -163,6 +206,13 @@ void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& e
     fetch_states(cluster, run_id, excluded_names);
   }
   cluster.wait_until_clear([&] { return find_unlisted_run(cluster); }, get_repair_timeout(cluster));
+}
+
+void wait_for_unattended_recovery(SimulatedCluster& cluster,
+                                  const std::set<std::string>& excluded_names) {
+  if (cluster.get_checker().is_record_loss_allowed()) return;
+  cluster.wait_until_clear([&] { return find_unattended_run(cluster, excluded_names); },
+                           kOutcomeTimeout * cluster.get_options().heartbeat_interval);
 }
 
 void wait_for_cleanup(SimulatedCluster& cluster) {

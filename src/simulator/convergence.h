@@ -20,4 +20,9 @@ void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& e
 // inputs. Then deletes every run, after which they hold no state.
 void wait_for_cleanup(SimulatedCluster& cluster);
 
+// Sends no request, since a read would do some of a record's background work. Waits until the disks
+// show that each acknowledged run has ended, and has two copies of its inputs and reported outputs.
+void wait_for_unattended_recovery(SimulatedCluster& cluster,
+                                  const std::set<std::string>& excluded_names);
+
 }  // namespace parareal::simulator

@@ -65,6 +65,10 @@ void run_fault_period(SimulatedCluster& cluster, Workload& workload, FaultInject
                                                  : "a submit, cancel or delete is never answered";
       },
       kRequestTimeout);
+  // In the other periods, clients poll during the recovery.
+  if (!has_lasting_faults && loop.get_random().draw_boolean(0.5)) {
+    wait_for_unattended_recovery(cluster, injector.get_excluded_names());
+  }
   wait_for_outcomes(cluster, timeout_scale);
   injector.reconnect_node();
   wait_for_recovery(cluster, injector.get_excluded_names(), timeout_scale);
