@@ -247,8 +247,10 @@ TEST(RepairTest, WideSolveIsRecomputedOnANodeWithEnoughSlots) {
   scenario.get_loop().run_for(1min);
   for (SimulatedNode& node : cluster.get_nodes()) {
     const Digest& digest = status.slices().rbegin()->certificate().output().digest();
-    if (node.get_disk().find_blob(digest)) node.get_disk().corrupt_blob(digest);
-    node.scrub_blobs();
+    if (!node.get_disk().find_blob(digest)) continue;
+    node.crash(CrashKind::kPowerLoss);
+    node.get_disk().restore_image({});
+    node.start();
   }
   scenario.get_loop().run_for(30s);
   EXPECT_EQ(scenario.get_status().degraded_slice_count(), 0);
