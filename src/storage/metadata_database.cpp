@@ -45,8 +45,8 @@ Result<MetadataValues> salvage_file(const std::filesystem::path& path) {
   RETURN_IF_ERROR(connection);
   Result<MetadataValues> values = salvage_rows(*connection);
   if (!values || !values->empty()) return values;
-  const Result<std::string> version = connection->query_text("PRAGMA user_version");
-  if (version && std::stoi(*version) > kDiskFormatVersion && check_structure(*connection)) {
+  const Result<int> version = read_format_version(*connection);
+  if (version && *version > kDiskFormatVersion && check_structure(*connection)) {
     return make_error(ErrorCode::kConflict, "{} has format_version={}; expected at most {}",
                       path.string(), *version, kDiskFormatVersion);
   }
@@ -131,9 +131,16 @@ Result<MetadataValues> MetadataDatabase::load_values() {
   const auto table_name = (*connection)->query_text("SELECT name FROM sqlite_schema");
   RETURN_IF_ERROR(table_name);
   const bool is_new = table_name->empty();
-  if (!is_new && !has_version_1_schema(**connection)) return read_verified_rows(**connection);
-  RETURN_IF_ERROR(check_structure(**connection));
-  Result<MetadataValues> values = is_new ? MetadataValues() : read_version_1_rows(**connection);
+  Result<MetadataValues> values = MetadataValues();
+  if (is_new || has_version_1_schema(**connection)) {
+    RETURN_IF_ERROR(check_structure(**connection));
+    if (!is_new) values = read_version_1_rows(**connection);
+  } else {
+    const Result<int> version = read_format_version(**connection);
+    RETURN_IF_ERROR(version);
+    values = read_verified_rows(**connection, *version);
+    if (*version == kDiskFormatVersion) return values;
+  }
   RETURN_IF_ERROR(values);
   RETURN_IF_ERROR(create_metadata_table(**connection, *values));
   return values;

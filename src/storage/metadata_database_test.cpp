@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 
+#include "protocol/core/hashing.h"
 #include "protocol/core/metadata_writer.h"
 #include "storage/test_support.h"
 #include "storage/testing/disk_faults.h"
@@ -49,6 +53,35 @@ class MetadataDatabaseTest : public testing::Test {
         "INSERT INTO metadata SELECT key, value FROM source; DROP TABLE source");
   }
 
+  void convert_to_version_2() const {
+    std::string sql = "BEGIN; PRAGMA user_version = 2;";
+    uint64_t total_checksum = 0;
+    for (const auto& [key, value] : values_) {
+      const uint64_t checksum = compute_hash(value, compute_hash(key, 2));
+      total_checksum += checksum;
+      sql += fmt::format("UPDATE metadata SET checksum = {} WHERE key = CAST('{}' AS BLOB);",
+                         static_cast<int64_t>(checksum), key);
+    }
+    execute_sql(fmt::format("{} UPDATE total SET checksum = {}; COMMIT", sql,
+                            static_cast<int64_t>(total_checksum)));
+  }
+
+  // Opens the file in a process that is killed before its write or fsync with `call_index`. Returns
+  // false if it makes fewer calls.
+  bool open_until_killed(int call_index) const {
+    const pid_t pid = fork();
+    if (pid == 0) {
+      const auto count_call = [&](int) { return call_index-- == 0 && raise(SIGKILL) != 0; };
+      const ScopedDiskFaults faults({count_call, count_call});
+      const bool has_opened = static_cast<bool>(MetadataDatabase::open(path_));
+      _exit(has_opened ? 0 : 1);
+    }
+    int status = 0;
+    EXPECT_EQ(waitpid(pid, &status, 0), pid);
+    EXPECT_TRUE(status == 0 || (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL)) << status;
+    return WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  }
+
   const TemporaryDirectory directory_;
   const std::filesystem::path path_ = directory_.get_path() / "metadata.sqlite";
   MetadataValues values_{{kJoinKey, ""}};
@@ -66,7 +99,7 @@ TEST_F(MetadataDatabaseTest, AlteredOrMissingRowIsDetectedAndTheOthersAreKept) {
 }
 
 TEST_F(MetadataDatabaseTest, DamagedFormatVersionLosesNoRow) {
-  for (const int version : {0, 1, 3, -2}) {
+  for (const int version : {0, 1, 2, kDiskFormatVersion + 1, -2}) {
     execute_sql(fmt::format("PRAGMA user_version = {}", version));
     expect_repair_without("");
   }
@@ -144,6 +177,27 @@ TEST_F(MetadataDatabaseTest, Version1IsMigratedWholeAfterAFailedAttempt) {
   EXPECT_TRUE(open_database()->take_initial_values() == values_);
   EXPECT_TRUE(open_database()->take_initial_values() == values_);
   execute_sql("DELETE FROM metadata WHERE key = CAST('key007' AS BLOB)");
+  expect_repair_without("key007");
+}
+
+TEST_F(MetadataDatabaseTest, Version2IsMigratedWholeAfterAKillAtAnyWrite) {
+  convert_to_version_2();
+  const std::string version_2_bytes = read_bytes();
+  int call_index = 0;
+  for (bool was_killed = true; was_killed; ++call_index) {
+    write_bytes(version_2_bytes);
+    was_killed = open_until_killed(call_index);
+    for (int open_index = 0; open_index < 2; ++open_index) {
+      ASSERT_TRUE(open_database()->take_initial_values() == values_) << call_index;
+    }
+    ASSERT_EQ(*SqliteConnection::open(path_)->query_text("PRAGMA user_version"), "3");
+  }
+  EXPECT_GT(call_index, 20);
+}
+
+TEST_F(MetadataDatabaseTest, DamagedVersion2KeepsItsIntactRows) {
+  convert_to_version_2();
+  execute_sql("UPDATE metadata SET value = x'00' WHERE key = CAST('key007' AS BLOB)");
   expect_repair_without("key007");
 }
 

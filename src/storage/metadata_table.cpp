@@ -27,8 +27,9 @@ struct Row {
   std::optional<uint64_t> checksum;
 };
 
-uint64_t compute_row_checksum(const std::string& key, const std::string& value) {
-  return compute_hash(value, compute_hash(key, kDiskFormatVersion));
+uint64_t compute_row_checksum(const std::string& key, const std::string& value,
+                              int format_version = kDiskFormatVersion) {
+  return compute_hash(value, compute_hash(key, format_version));
 }
 
 std::string get_column(sqlite3_stmt* statement, int column_index) {
@@ -95,8 +96,8 @@ Result<void> check_structure(SqliteConnection& connection) {
 }
 
 Result<void> create_metadata_table(SqliteConnection& connection, const MetadataValues& values) {
-  RETURN_IF_ERROR(
-      connection.execute_sql(fmt::format("BEGIN; DROP TABLE IF EXISTS metadata; {}", kSchema)));
+  RETURN_IF_ERROR(connection.execute_sql(fmt::format(
+      "BEGIN; DROP TABLE IF EXISTS metadata; DROP TABLE IF EXISTS total; {}", kSchema)));
   RETURN_IF_ERROR(write_format_version(connection));
   RETURN_IF_ERROR(update_metadata_table(connection, {values.begin(), values.end()}));
   return connection.execute_sql("COMMIT");
@@ -128,20 +129,28 @@ Result<void> update_metadata_table(SqliteConnection& connection, const MetadataC
                                             static_cast<int64_t>(*total_checksum)));
 }
 
+Result<int> read_format_version(SqliteConnection& connection) {
+  const Result<std::string> text = connection.query_text("PRAGMA user_version");
+  RETURN_IF_ERROR(text);
+  return std::stoi(*text);
+}
+
 Result<void> write_format_version(SqliteConnection& connection) {
   return connection.execute_sql(fmt::format("PRAGMA user_version = {}", kDiskFormatVersion));
 }
 
-Result<MetadataValues> read_verified_rows(SqliteConnection& connection) {
-  RETURN_IF_ERROR(
-      check_query_result(connection, "PRAGMA user_version", std::to_string(kDiskFormatVersion)));
+Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version) {
+  if (format_version < kMinChecksummedFormatVersion || format_version > kDiskFormatVersion) {
+    return make_error(ErrorCode::kDataLoss, "format_version={}; expected {} to {}", format_version,
+                      kMinChecksummedFormatVersion, kDiskFormatVersion);
+  }
   RETURN_IF_ERROR(check_query_result(connection, kSchemaQuery, kSchema));
   RETURN_IF_ERROR(check_structure(connection));
   MetadataValues values;
   uint64_t checksum_sum = 0;
   int altered_row_count = 0;
   RETURN_IF_ERROR(scan_rows(connection, kRowQuery, [&](Row row) {
-    const uint64_t checksum = compute_row_checksum(row.key, row.value);
+    const uint64_t checksum = compute_row_checksum(row.key, row.value, format_version);
     altered_row_count += row.checksum != checksum;
     checksum_sum += checksum;
     values.emplace_hint(values.end(), std::move(row.key), std::move(row.value));
@@ -157,8 +166,11 @@ Result<MetadataValues> read_verified_rows(SqliteConnection& connection) {
 Result<MetadataValues> salvage_rows(SqliteConnection& connection) {
   MetadataValues values;
   const auto keep_intact_row = [&](Row row) {
-    if (row.checksum != compute_row_checksum(row.key, row.value)) return;
-    values.emplace(std::move(row.key), std::move(row.value));
+    for (int version = kDiskFormatVersion; version >= kMinChecksummedFormatVersion; --version) {
+      if (row.checksum != compute_row_checksum(row.key, row.value, version)) continue;
+      values.emplace(std::move(row.key), std::move(row.value));
+      return;
+    }
   };
   // A scan ends at the first damaged page.
   for (const char* direction : {"ASC", "DESC"}) {

@@ -11,7 +11,10 @@
 namespace parareal {
 
 // The version of the whole data directory.
-inline constexpr int kDiskFormatVersion = 2;
+inline constexpr int kDiskFormatVersion = 3;
+// The first version with checksums. They are seeded with the version, so that no release salvages
+// the rows of a later one.
+inline constexpr int kMinChecksummedFormatVersion = 2;
 
 using MetadataValues = std::map<std::string, std::string>;
 // An absent value erases its key.
@@ -21,12 +24,13 @@ using MetadataChanges = std::map<std::string, std::optional<std::string>>;
 Result<void> create_metadata_table(SqliteConnection& connection, const MetadataValues& values);
 // The caller begins and ends the transaction.
 Result<void> update_metadata_table(SqliteConnection& connection, const MetadataChanges& changes);
+Result<int> read_format_version(SqliteConnection& connection);
 Result<void> write_format_version(SqliteConnection& connection);
 
 // Fails with kDataLoss if SQLite's integrity check fails.
 Result<void> check_structure(SqliteConnection& connection);
 // Also fails with kDataLoss if the schema is damaged, or a row is altered, missing or stale.
-Result<MetadataValues> read_verified_rows(SqliteConnection& connection);
+Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version);
 // Returns the rows of a damaged file that are reachable and match their checksums.
 Result<MetadataValues> salvage_rows(SqliteConnection& connection);
 
