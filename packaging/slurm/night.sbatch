@@ -13,6 +13,7 @@
 set -euo pipefail
 output_directory=${1:?expected the arguments OUTPUT_DIRECTORY JOB...}
 shift
+readonly straggler_timeout_s=60
 readonly startup_timeout_s=300
 readonly fetch_retry_delay_s=10
 
@@ -37,9 +38,15 @@ parareal cluster init --directory "$cluster_directory" --data-directory data --p
   --api-port $((port + 1)) --solve-slots "$SLURM_CPUS_PER_TASK" "${init_options[@]}" "${hosts[@]}" \
   > /dev/null
 export PARAREAL_CONFIG=$cluster_directory/client.toml
+# A cluster is founded only once all its seeds answer, so this script's host is the only seed.
+seed_host=${hosts[0]}
 for index in "${!hosts[@]}"; do
-  cp "$cluster_directory/hosts/${hosts[index]}/parareald.toml" \
-    "$config_directory/${slurm_names[index]}.toml"
+  [[ ${slurm_names[index]} != "${SLURMD_NODENAME:-}" ]] || seed_host=${hosts[index]}
+done
+for index in "${!hosts[@]}"; do
+  sed -zE "s/seed_addresses = \[[^]]*\]/seed_addresses = ['$seed_host:$port']/" \
+    "$cluster_directory/hosts/${hosts[index]}/parareald.toml" \
+    > "$config_directory/${slurm_names[index]}.toml"
 done
 
 # Runs on each host. The node's data stays on the host's own disk, under TMPDIR.
@@ -65,9 +72,14 @@ NODE_CERTIFICATE=$(< "$cluster_directory/cluster.crt") NODE_KEY=$(< "$cluster_di
   --output "$output_directory/logs/node-%t.log" bash -c 'run_node "$@"' run_node "$config_directory" &
 trap 'rm -rf "$cluster_directory" "$config_directory"; scancel --signal=TERM "$SLURM_JOB_ID.0"; wait' EXIT
 
-until (($(parareal cluster status 2> /dev/null | grep -cw alive) == ${#hosts[@]})); do
+# Nodes that join later still take solves.
+while true; do
+  alive_count=$(parareal cluster status 2> /dev/null | grep -cw alive) || true
+  ((alive_count < ${#hosts[@]})) || break
+  ((SECONDS <= straggler_timeout_s || 2 * alive_count <= ${#hosts[@]})) || break
   if ((SECONDS > startup_timeout_s)); then
-    echo "not all ${#hosts[@]} nodes joined in $startup_timeout_s s; see $output_directory/logs" >&2
+    echo "only $alive_count of ${#hosts[@]} nodes joined in $startup_timeout_s s; expected a" \
+      "majority; see $output_directory/logs" >&2
     exit 3
   fi
   sleep 1

@@ -1,4 +1,8 @@
+#include <arpa/inet.h>
+#include <netdb.h>
+
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <sstream>
@@ -35,6 +39,22 @@ Result<void> validate_hosts(const std::vector<std::string>& hosts) {
     }
   }
   return {};
+}
+
+Result<std::string> resolve_ipv4_address(const std::string& host) {
+  addrinfo hints{};
+  hints.ai_family = AF_INET;
+  addrinfo* addresses = nullptr;
+  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &addresses); status != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen-on-host needs the IPv4 address of host \"{}\": {}", host,
+                      gai_strerror(status));
+  }
+  std::array<char, INET_ADDRSTRLEN> text{};
+  inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in*>(addresses->ai_addr)->sin_addr,
+            text.data(), text.size());
+  freeaddrinfo(addresses);
+  return std::string(text.data());
 }
 
 // An existing file is never replaced, because it may have an operator's edits, such as
@@ -133,12 +153,15 @@ struct ClusterInitCommand {
       fs::copy_file(root / name, host_directory / name, fs::copy_options::overwrite_existing);
     }
     const std::string listen_host = listens_on_host ? host : "0.0.0.0";
+    // parareald accepts only a numeric api_listen_address.
+    const Result<std::string> api_listen_host = resolve_ipv4_address(listen_host);
+    RETURN_IF_ERROR(api_listen_host);
     nlohmann::json config{{"name", host},
                           {"failure_domain", host},
                           {"data_directory", data_directory},
                           {"listen_address", fmt::format("{}:{}", listen_host, port)},
                           {"advertised_address", fmt::format("{}:{}", host, port)},
-                          {"api_listen_address", fmt::format("{}:{}", listen_host, api_port)},
+                          {"api_listen_address", fmt::format("{}:{}", *api_listen_host, api_port)},
                           {"api_url", get_api_url(host)},
                           {"certificate_file", kCertificateFileName},
                           {"key_file", kKeyFileName},
