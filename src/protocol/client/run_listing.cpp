@@ -12,6 +12,19 @@ namespace {
 constexpr size_t kMaxConcurrentQueryCount = 64;
 constexpr Intervals kNeighbourTimeout{1};
 
+bool is_full_mesh(const NodeContext& context) {
+  return context.membership.get_roster().size() <= kMaxFullMeshSize;
+}
+
+// With failure domains of unequal sizes, half of the nodes or fewer can be one.
+bool are_live_nodes_a_quorum(const NodeContext& context) {
+  std::vector<Quorum::Voter> voters = context.settled_roster.get_voters();
+  for (Quorum::Voter& voter : voters) {
+    voter.has_answered = voter.is_caught_up = context.membership.is_alive(voter.node);
+  }
+  return context.settled_roster.make_quorum(std::move(voters)).is_met();
+}
+
 // Merges the neighbours' catalogs, then collects every run's status, a bounded number at a time.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
@@ -44,6 +57,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     if (reply && reply->has_run_list()) {
       const pb::RunList& list = reply->run_list();
       ++answered_count_;
+      quorum_.add_answer(reply->sender(), list.is_sender_caught_up());
       have_equal_rosters_ &= list.roster_hash() == context_.membership.get_table().get_hash();
       for (const pb::RunSummary& summary : list.runs()) {
         context_.catalog.merge(summary, /*is_rumor=*/false);
@@ -55,10 +69,13 @@ class Listing : public std::enable_shared_from_this<Listing> {
 
   void start_queries() {
     // A node that was just cut off or paused still believes that the others are alive.
-    if (2 * (answered_count_ + 1) <= asked_count_ + 1) {
+    quorum_.add_answer(context_.membership.get_self_reference(), context_.is_caught_up);
+    if (is_full_mesh(context_) ? !quorum_.is_met()
+                               : 2 * (answered_count_ + 1) <= asked_count_ + 1) {
       handler_(make_error_response(make_error(
-          ErrorCode::kUnavailable, "node {} reaches only {} of {} neighbours; expected half",
-          context_.runtime.get_name(), answered_count_, asked_count_)));
+          ErrorCode::kUnavailable,
+          "node {} reaches only {} other nodes; expected a majority of every run's holders",
+          context_.runtime.get_name(), answered_count_)));
       return;
     }
     response_.set_is_list_exhaustive(!omits_ended_runs_ && have_equal_rosters_ &&
@@ -108,6 +125,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   bool omits_ended_runs_;
   pb::ClientRequest request_;
   std::set<std::string> run_ids_;
+  Quorum quorum_ = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
   size_t asked_count_ = 0;
   size_t answered_count_ = 0;
   bool have_equal_rosters_ = true;
@@ -129,21 +147,32 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   const size_t live_count = std::ranges::count_if(roster, [&](const pb::Member* member) {
     return context_.membership.is_alive(member->name());
   });
-  if (2 * live_count <= roster.size()) {
+  if (2 * live_count <= roster.size() && !are_live_nodes_a_quorum(context_)) {
     handler(make_error_response(make_error(
         ErrorCode::kUnavailable, "node {} reaches only {} of {} nodes; expected a majority",
         context_.runtime.get_name(), live_count, roster.size())));
     return;
   }
+  std::vector<std::string> names;
+  if (is_full_mesh(context_)) {
+    // A node that has just joined becomes a neighbour only at the next tick.
+    for (const pb::Member* member : roster) {
+      if (member == &context_.membership.get_self()) continue;
+      if (context_.membership.is_alive(*member)) names.push_back(member->name());
+    }
+  } else {
+    names = neighbours_.get_live_names();
+  }
   std::make_shared<Listing>(context_, request, records_.get_unpublished_run_ids(),
                             std::move(handler))
-      ->ask_neighbours(neighbours_.get_live_names());
+      ->ask_neighbours(names);
 }
 
 void RunLister::handle_query(const pb::Envelope& message) {
   pb::Envelope reply;
   if (context_.is_ready) {
     pb::RunList& list = *reply.mutable_run_list();
+    list.set_is_sender_caught_up(context_.is_caught_up);
     list.set_roster_hash(context_.membership.get_table().get_hash());
     reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
         message.run_list_query().run_bucket_hashes(), *list.mutable_runs()));
