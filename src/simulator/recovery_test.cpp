@@ -164,7 +164,7 @@ TEST(RecoveryTest, FirstSeedWithAnEmptyDiskDoesNotDenyRunsWhileItIsAlone) {
   for (const int index : {0, 1, 2}) scenario.get_node(index).pause();
   SimulatedNode& founder = scenario.get_cluster().add_node({.seed_address = "n3"});
   scenario.get_loop().run_for(10s);
-  ASSERT_TRUE(founder.is_ready());
+  ASSERT_FALSE(founder.is_ready());
   const pb::ClientRequest submission = make_submit_request("alone", scenario.get_job());
   EXPECT_TRUE(has_error(scenario.get_cluster().execute_request(founder, submission),
                         ErrorCode::kUnavailable));

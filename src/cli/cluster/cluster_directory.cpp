@@ -88,6 +88,14 @@ Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSetti
   for (size_t index = 0; index < std::min(is_founding ? 1 : kSeedCount, nodes_.size()); ++index) {
     seed_addresses.push_back(nodes_[index].get_address());
   }
+  // The first nodes may have been removed and deleted. They must learn that from a later one, and
+  // not found a second cluster.
+  for (size_t index = nodes_.size();
+       index-- > kSeedCount && seed_addresses.size() < 2 * kSeedCount;) {
+    if (fs::exists(nodes_[index].get_data_directory())) {
+      seed_addresses.push_back(nodes_[index].get_address());
+    }
+  }
   nlohmann::json config = {
       {"name", node.name},
       {"failure_domain", node.name},

@@ -65,6 +65,11 @@ std::optional<pid_t> NodeProcess::find_pid() const {
   if (const pid_t reaped_pid = waitpid(pid, nullptr, WNOHANG); reaped_pid >= 0) {
     return reaped_pid == 0 ? std::optional(pid) : std::nullopt;
   }
+  // Unlike the arguments, this link follows a rename of the cluster's directory.
+  std::error_code ignored_error;
+  if (fs::read_symlink(fmt::format("/proc/{}/fd/2", pid), ignored_error) == get_log_path()) {
+    return pid;
+  }
   std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument == config_path_.native()) return pid;

@@ -11,6 +11,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/stopwatch.h"
 #include "cli/support/toml_file.h"
+#include "transport/credentials.h"
 
 namespace parareal::cli {
 namespace {
@@ -45,6 +46,28 @@ std::map<int, std::string> find_occupied_ports(const std::vector<LocalNode>& nod
   return node_names;
 }
 
+// A copy has the original's identity, and its roster has the original's ports, so the two would
+// merge. The standard error of a local node is DIRECTORY/NAME/node.log.
+Result<void> refuse_running_copy(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  constexpr size_t kMaxCertificateSizeBytes = size_t{1} << 20;
+  const auto certificate = read_file(path / kCertificateFileName, kMaxCertificateSizeBytes);
+  RETURN_IF_ERROR(certificate);
+  for (const fs::directory_entry& process : fs::directory_iterator("/proc")) {
+    std::error_code ignored_error;
+    const fs::path log_path = fs::read_symlink(process.path() / "fd/2", ignored_error);
+    const fs::path other_path = log_path.parent_path().parent_path();
+    if (log_path.filename() != "node.log" || other_path == path) continue;
+    const auto other = read_file(other_path / kCertificateFileName, kMaxCertificateSizeBytes);
+    if (!other || *other != *certificate) continue;
+    return make_error(ErrorCode::kConflict,
+                      "{0} and {1} are copies of one cluster, which would merge; first run "
+                      "`parareal cluster down --directory {1}`",
+                      path.string(), other_path.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<int> replace_occupied_ports(ClusterDirectory& directory) {
@@ -53,6 +76,9 @@ Result<int> replace_occupied_ports(ClusterDirectory& directory) {
        !node_names.empty() && stopwatch.get_elapsed_s() < kReleaseTimeoutS;) {
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
     node_names = find_occupied_ports(directory.get_nodes());
+  }
+  if (!node_names.empty()) {
+    RETURN_IF_ERROR(refuse_running_copy(directory.get_client_config_path().parent_path()));
   }
   for (const auto& [port, node_name] : node_names) {
     const Result<int> new_port = directory.replace_port(port);

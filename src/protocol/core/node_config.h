@@ -16,8 +16,8 @@ struct NodeConfig {
   std::string api_url;
   std::string failure_domain;
   // A node with an empty disk waits for one of these. With none but its own address, or with its
-  // own address first, it founds the cluster if no other answers within the failure timeout,
-  // and every one of StoredState::member_addresses answers that it is in no cluster.
+  // own address first, it founds the cluster once all others, and all of
+  // StoredState::member_addresses, have answered that they are in no cluster.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.

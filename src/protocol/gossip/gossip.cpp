@@ -20,6 +20,8 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
     : context_(context),
       neighbours_(neighbours),
       loads_(loads),
+      identity_(context, stored_state),
+      has_stored_join_(stored_state.metadata.contains(kJoinKey)),
       started_at_(context.runtime.get_time()),
       seed_count_(std::max<size_t>(context.runtime.get_config().seed_addresses.size(), 1)),
       stored_member_addresses_(stored_state.member_addresses),
@@ -27,8 +29,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
       last_seed_check_time_(started_at_),
       rumor_call_(context.runtime, [this] { send_rumors(); }) {
   // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
-  has_stored_roster_ =
-      stored_state.metadata.contains(kJoinKey) && context.membership.get_roster().size() > 1;
+  has_stored_roster_ = has_stored_join_ && context.membership.get_roster().size() > 1;
   for (const auto& join : load_messages<pb::StoredJoin>(stored_state, kJoinKey)) {
     if (join.seed_count() > 0) seed_count_ = std::min<size_t>(seed_count_, join.seed_count());
   }
@@ -70,9 +71,17 @@ bool Gossip::has_completed_join() const {
 }
 
 Result<void> Gossip::check_joined() const {
+  RETURN_IF_ERROR(identity_.check_conflict());
   if (context_.is_ready) return {};
   return make_error(ErrorCode::kUnavailable, "node {} has not joined the cluster yet",
                     context_.runtime.get_name());
+}
+
+Result<void> Gossip::check_roster_access() const {
+  if (has_stored_roster_ && context_.runtime.has_elapsed(started_at_, kFailureTimeout)) {
+    return identity_.check_conflict();
+  }
+  return check_joined();
 }
 
 Result<void> Gossip::check_seed_majority() const {
@@ -98,8 +107,13 @@ bool Gossip::is_first_seed() const {
 void Gossip::contact_seeds() {
   Runtime& runtime = context_.runtime;
   const NodeConfig& config = runtime.get_config();
+  if (!is_sole_survivor_ && (has_stored_join_ || context_.is_ready) &&
+      neighbours_.get_entries().empty()) {
+    is_sole_survivor_ =
+        context_.membership.count_members() > 1 && context_.membership.get_roster().size() == 1;
+  }
   if (context_.is_ready) {
-    // A seed outside the roster may have founded a cluster of its own during a partition.
+    // A seed outside the roster may be in another cluster.
     if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
     for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
       if (unanswered_seed_addresses_.empty()) break;
@@ -109,15 +123,35 @@ void Gossip::contact_seeds() {
     return;
   }
 
-  if (is_first_seed() && !has_stored_roster_ &&
-      (unanswered_seed_addresses_.empty() || runtime.has_elapsed(started_at_, kSuspicionTimeout))) {
-    if (unanswered_member_addresses_.empty()) return become_ready();
-    contact_former_members();
-  }
+  try_start_alone();
+  if (context_.is_ready) return;
   for (const std::string& address : config.seed_addresses) pull_tables(address);
   const std::vector<Neighbour>& entries = neighbours_.get_entries();
   if (!entries.empty())
     pull_tables(entries[runtime.pick_index(entries.size())].member->process().address());
+}
+
+// Silence is no evidence that there is no cluster, so every node that may be in it must answer.
+void Gossip::try_start_alone() {
+  if (has_found_cluster_ || !(is_sole_survivor_ || (is_first_seed() && !has_stored_roster_)))
+    return;
+  Runtime& runtime = context_.runtime;
+  const auto is_removed = [&](const std::string& address) {
+    const pb::Member* member = context_.membership.find_by_address(address);
+    return member && member->mode() == pb::NODE_MODE_REMOVED;
+  };
+  std::erase_if(unanswered_seed_addresses_, is_removed);
+  std::erase_if(unanswered_member_addresses_, is_removed);
+  // Members that this node has forgotten get the time to send it a heartbeat.
+  const bool has_peers = is_sole_survivor_ || runtime.get_config().seed_addresses.size() > 1;
+  if (has_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
+  if (!unanswered_member_addresses_.empty()) return contact_former_members();
+  if (is_sole_survivor_ || unanswered_seed_addresses_.empty()) return become_ready();
+  if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
+  runtime.write_log(LogLevel::kWarning,
+                    "waiting for {} seeds, such as address={}; a cluster is founded only once all "
+                    "seed_addresses answer",
+                    unanswered_seed_addresses_.size(), *unanswered_seed_addresses_.begin());
 }
 
 void Gossip::contact_former_members() {
@@ -135,7 +169,10 @@ void Gossip::contact_former_members() {
 
 void Gossip::store_member_addresses() {
   const Membership& membership = context_.membership;
-  if (!context_.is_ready || !is_first_seed() ||
+  // An old disk of a sole survivor could otherwise start alone after the cluster has grown again.
+  const bool may_start_alone =
+      is_first_seed() || is_sole_survivor_ || !stored_member_addresses_.empty();
+  if (!context_.is_ready || !may_start_alone ||
       std::exchange(stored_view_version_, membership.get_view_version()) ==
           membership.get_view_version()) {
     return;
@@ -195,6 +232,7 @@ void Gossip::pull_tables(const std::string& address) {
   if (!pulling_addresses_.insert(address).second) return;
   pb::Envelope message;
   pb::TableRequest& request = *message.mutable_table_request();
+  *message.mutable_cluster_identity() = identity_.get_value();
   *request.mutable_sender() = context_.membership.get_self();
   *request.mutable_member_bucket_hashes() = context_.membership.get_table().get_bucket_hashes();
   *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
@@ -209,10 +247,16 @@ void Gossip::pull_tables(const std::string& address) {
     context_.settled_roster.adopt(reply->rumors().settled_roster());
     become_ready();
   };
+  const auto check_sender = [this, address, handler = await_catalog_pages(context_, handle_reply)](
+                                const pb::Envelope* reply) {
+    if (!reply || !identity_.accept_reply(address, *reply)) return handler(nullptr);
+    has_found_cluster_ |= reply->rumors().has_joined() && !has_stored_roster_;
+    handler(reply);
+  };
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
   const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
   message.set_call_id(context_.messenger.register_call(
-      await_catalog_pages(context_, handle_reply), has_just_started ? kTickPeriod : kCallTimeout));
+      check_sender, has_just_started ? kTickPeriod : kCallTimeout));
   context_.messenger.send_to_address(address, std::move(message));
 }
 
@@ -220,6 +264,14 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::Heartbeat& heartbeat = message.heartbeat();
   const std::string& name = message.sender().name();
+  if (!context_.messenger.has_own_cluster_hash(message)) {
+    // The pull compares the identities. A node in no cluster has none, and pulls by itself.
+    if (message.cluster_hash() != 0 &&
+        context_.runtime.restart_if_elapsed(last_identity_pull_time_, kTickPeriod)) {
+      pull_tables(message.sender_address());
+    }
+    return;
+  }
   loads_.merge_samples(heartbeat);
   if (!neighbours_.contains(name)) {
     if (!heartbeat.is_answer()) send_heartbeat(message.sender_address(), /*is_answer=*/true);
@@ -243,9 +295,13 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
 void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
-  context_.membership.merge(request.sender(), /*is_rumor=*/true);
-  store_member_addresses();
+  if (identity_.accept_request(message)) {
+    context_.membership.merge(request.sender(), /*is_rumor=*/true);
+    store_member_addresses();
+  }
+  // A caller of another cluster discards the tables, unless it joins this one.
   pb::Envelope reply;
+  *reply.mutable_cluster_identity() = identity_.get_value();
   pb::Rumors& rumors = *reply.mutable_rumors();
   rumors.set_has_joined(context_.is_ready || has_stored_roster_);
   // Membership::merge limits the size of the roster.
@@ -273,6 +329,7 @@ void Gossip::merge_rumors(const pb::Rumors& rumors, bool should_spread) {
 void Gossip::become_ready() {
   if (std::exchange(context_.is_ready, true)) return;
   ready_at_ = context_.runtime.get_time();
+  identity_.found_cluster();
   context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
                              context_.membership.get_roster().size());
   pb::StoredJoin join;

@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "protocol/context/node_context.h"
+#include "protocol/gossip/cluster_identity.h"
 #include "protocol/gossip/link_monitor.h"
 #include "protocol/gossip/load_table.h"
 #include "protocol/gossip/neighbours.h"
@@ -32,8 +33,12 @@ class Gossip {
   // Whether the node has joined, and has waited briefly for a settled roster that contains it.
   // Before that, the cluster tolerates no more failures than it did without this node.
   bool has_completed_join() const;
-  // Fails with kUnavailable until the node has joined a cluster.
+  // Fails with kUnavailable until the node has joined a cluster, and as
+  // ClusterIdentity::check_conflict does.
   Result<void> check_joined() const;
+  // As check_joined, but a member that has restarted and found no other passes too, so that an
+  // operator can remove the others.
+  Result<void> check_roster_access() const;
   // As check_joined, and also until the node knows more than half as many nodes as it has seeds.
   // Until then it may be in a cluster that was founded while the other seeds were unreachable.
   // Seeds that were added after it joined do not count.
@@ -43,6 +48,7 @@ class Gossip {
   uint64_t get_table_hash() const;
   bool is_first_seed() const;
   void contact_seeds();
+  void try_start_alone();
   void contact_former_members();
   void store_member_addresses();
   void send_heartbeat(const std::string& address, bool is_answer);
@@ -58,10 +64,16 @@ class Gossip {
   NodeContext& context_;
   Neighbours& neighbours_;
   LoadTable& loads_;
+  ClusterIdentity identity_;
   LinkMonitor link_monitor_{context_, neighbours_};
   std::vector<HeartbeatPayload> payloads_;
   // The node had joined before it was restarted, and knows other members.
   bool has_stored_roster_ = false;
+  const bool has_stored_join_;
+  // At some time since its start, the node was a member and all others were removed.
+  bool is_sole_survivor_ = false;
+  // A member has answered, although its catalog may not have arrived whole.
+  bool has_found_cluster_ = false;
   const Instant started_at_;
   size_t seed_count_;
   std::string last_visited_name_ = context_.runtime.get_name();
@@ -75,6 +87,7 @@ class Gossip {
   Instant last_heartbeat_time_ = kDistantPast;
   Instant last_pull_time_ = kDistantPast;
   Instant last_dead_node_pull_time_ = kDistantPast;
+  Instant last_identity_pull_time_ = kDistantPast;
   Instant last_seed_check_time_;
   DeferredCall rumor_call_;
 };

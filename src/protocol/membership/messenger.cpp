@@ -124,7 +124,11 @@ void Messenger::handle_message(std::string_view bytes) {
                        bytes.size(), message.protocol_version());
     return;
   }
-  message_routes_.record_receipt(message.sender_address());
+  if (has_own_cluster_hash(message)) {
+    message_routes_.record_receipt(message.sender_address());
+  } else if (!message.has_heartbeat() && !message.has_cluster_identity()) {
+    return;
+  }
   dispatch(message);
 }
 
@@ -144,6 +148,7 @@ void Messenger::handle_tick() {
 
 void Messenger::set_sender(pb::Envelope& message) const {
   message.set_protocol_version(kProtocolVersion);
+  message.set_cluster_hash(cluster_hash_);
   *message.mutable_sender() = membership_.get_self_reference();
   message.set_sender_address(runtime_.get_config().address);
 }

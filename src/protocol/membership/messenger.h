@@ -44,6 +44,12 @@ class Messenger {
   // As set_handler, for messages that are dropped unless they have a well-formed run_id.
   void set_run_handler(pb::Envelope::BodyCase body_case, Handler handler);
 
+  // A message with another hash is dropped, unless it is a heartbeat or has a cluster_identity.
+  void set_cluster_hash(uint64_t cluster_hash) { cluster_hash_ = cluster_hash; }
+  bool has_own_cluster_hash(const pb::Envelope& message) const {
+    return message.cluster_hash() == cluster_hash_;
+  }
+
   // Does nothing for an unknown name.
   void send(const std::string& name, pb::Envelope message);
   void send_to_address(const std::string& address, pb::Envelope message);
@@ -89,6 +95,7 @@ class Messenger {
 
   Runtime& runtime_;
   const Membership& membership_;
+  uint64_t cluster_hash_ = 0;
   RouteTable message_routes_;
   RouteTable blob_routes_;
   std::map<pb::Envelope::BodyCase, Handler> handlers_;

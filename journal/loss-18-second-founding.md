@@ -1,0 +1,28 @@
+# loss-18: a reinstalled first seed founds a second cluster
+
+**Found by** an independent test of client histories, run by a model, which reproduced this documented limit.
+
+**Symptom.** Two of three seeds were reinstalled during a partition. They founded a cluster, which called a complete run unknown.
+
+**Cause.** The first seed took 3.5 s of silence from the other seeds as evidence that there was no cluster.
+
+**Fix.** It founds a cluster only once every seed and every former member has answered that it is in none. With several
+seeds it also waits 3.5 s, in which any reachable member sends it a heartbeat, and it never founds after a member has answered.
+
+**Cost.** A first start needs all seeds, and takes 3.5 s. The Slurm script therefore has one seed.
+
+**What has no fix.** All seeds lose their disks, the first also its `.members` file, and no other member is reachable.
+Their files and the messages that they receive then equal those of a new installation, which must found a cluster. Attempts to
+refute this:
+
+| Idea | Why it fails |
+|---|---|
+| A cluster ID in the configuration | A reinstallation deploys the same files as the first installation. |
+| An explicit founding command | It works, but no documented first start would work any more, and an installation script repeats it. |
+| All hosts as seeds | It narrows the case, and an operator may configure it. Hosts that are added later are not in the deployed lists. |
+| A longer wait | A partition can outlast it. |
+
+When the partition heals, the two clusters exchange nothing ([loss-12](loss-12-clusters-merge.md)), so the old one keeps its runs.
+
+**Tests.** `test_reinstalled_first_seed_waits_for_the_other_seeds` and `test_reinstalled_only_seed_rejoins_its_cluster` in
+`tests/test_cluster_identity.py`. `tests/known_issues/test_cluster_identity.py` shows the remainder.

@@ -1,0 +1,121 @@
+"""Data directories and seeds that belong to another cluster, or to another copy of one."""
+
+import shutil
+
+import faults
+import pytest
+from harness import Cluster, is_process_running, wait_until
+from known_issues.support import (
+    HEARTBEAT_OPTIONS,
+    complete_on_node,
+    kill_nodes,
+    send_until_acknowledged,
+)
+
+CONFLICT_TEXT = "data directories of different clusters"
+
+
+def test_data_directory_of_another_cluster_deletes_no_run(start_cluster):
+    trial, production = (start_cluster(count, *HEARTBEAT_OPTIONS) for count in (4, 4))
+    run_id = complete_on_node(trial, 3)
+    send_until_acknowledged(trial, 3, "DELETE", f"/v1/runs/{run_id}")
+    other_id = complete_on_node(trial, 3, request_id="later")  # Its commit includes the deletion.
+    trial.stop_nodes()
+    assert complete_on_node(production, 0) == run_id
+    production.kill_node(3)
+    faults.restore_disk(production, 3, trial.get_data_directory(3))
+    production.start_node(3)
+    wait_until(lambda: CONFLICT_TEXT in str(production.send_request(3, "GET", "/v1/cluster")))
+    for index in range(3):
+        production.wait_for_state(run_id, "complete", node_index=index)
+    assert production.send_request(3, "GET", f"/v1/runs/{run_id}").status == 503
+    assert other_id not in production.run("list").stdout
+
+
+def test_intact_disk_is_not_retired_after_start_with_empty_directories(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    for index in range(3):
+        cluster.configure_node(index, data_directory="empty")
+    cluster.start_nodes()
+    for index in range(3):
+        cluster.kill_node(index)
+        faults.wipe_disk(cluster, index)
+        cluster.configure_node(index, data_directory="data")
+        cluster.start_node(index)
+        if index < 2:
+            wait_until(lambda index=index: CONFLICT_TEXT in cluster.read_log(index))
+            wait_until(lambda: CONFLICT_TEXT in str(cluster.get_status(run_id, 2)))
+    cluster.wait_until_connected()
+    assert cluster.read_json("verify", run_id)["verified"]
+
+
+def test_backup_starts_only_while_its_original_is_stopped(start_cluster, tmp_path):
+    original = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(original, 0)
+    original.stop_nodes()
+    backup = Cluster(shutil.copytree(original.directory, tmp_path / "backup"))
+    original.exit_stack.callback(shutil.rmtree, backup.directory)
+    original.exit_stack.callback(backup.stop_nodes)
+    original.start_nodes()
+    original.run("delete", run_id)
+    process = backup.run("cluster", "up", "--directory", backup.directory, exit_code=2)
+    assert "copies of one cluster" in process.stderr
+    original.stop_nodes()
+    backup.start_nodes()
+    assert backup.read_json("verify", run_id)["verified"]
+
+
+def test_reinstalled_first_seed_waits_for_the_other_seeds(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    (cluster.get_node_directory(0) / "node.toml.members").unlink()
+    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
+    for index in (0, 1):
+        cluster.configure_node(index, seed_addresses=seed_addresses)
+        faults.wipe_disk(cluster, index)
+        cluster.start_node(index)
+    wait_until(lambda: cluster.read_log(0).count("waiting for 1 seeds") >= 2)
+    assert cluster.send_request(0, "GET", f"/v1/runs/{run_id}").status == 503
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete")
+
+
+def test_reinstalled_only_seed_rejoins_its_cluster(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    (cluster.get_node_directory(0) / "node.toml.members").unlink()
+    cluster.configure_node(0, seed_addresses=cluster.read_node_config(0)["seed_addresses"][:1])
+    faults.wipe_disk(cluster, 0)
+    cluster.start_node(0)
+    cluster.wait_until_connected([0])
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete")
+
+
+@pytest.mark.parametrize("should_stop", [False, True], ids=["running", "stopped"])
+def test_removed_and_deleted_seeds_found_no_second_cluster(start_cluster, should_stop):
+    cluster = start_cluster(7, *HEARTBEAT_OPTIONS)
+    cluster.make_client(6).run("cluster", "remove", *(f"node-{index}" for index in range(5)))
+    for index in range(5):
+        wait_until(lambda index=index: not is_process_running(cluster.nodes[index]["pid"]))
+        shutil.rmtree(cluster.get_node_directory(index))
+    run_id = complete_on_node(cluster, 5)
+    if should_stop:
+        kill_nodes(cluster, 5, 6)
+    cluster.start_nodes()
+    wait_until(lambda: "was removed from the cluster" in cluster.read_log(0))
+    assert cluster.read_json("status", run_id)["state"] == "complete"
+
+
+def test_down_stops_the_nodes_of_a_renamed_directory(start_cluster):
+    cluster = start_cluster(2)
+    renamed_directory = cluster.directory.rename(cluster.directory.with_suffix(".renamed"))
+    try:
+        cluster.run("cluster", "down", "--directory", renamed_directory)
+        assert not any(is_process_running(node["pid"]) for node in cluster.nodes)
+    finally:
+        renamed_directory.rename(cluster.directory)

@@ -1,0 +1,52 @@
+"""The format version and the cluster identity of upgraded data directories."""
+
+import contextlib
+import shutil
+import sqlite3
+
+import pytest
+from harness import wait_until
+from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+
+
+def read_version_and_checksum(directory):
+    path = directory / "cluster/node-0/data/metadata.sqlite"
+    queries = [
+        "PRAGMA user_version",
+        "SELECT checksum FROM metadata WHERE key = CAST('identity' AS BLOB)",
+    ]
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        return [database.execute(query).fetchone()[0] for query in queries]
+
+
+@pytest.mark.parametrize("release", ["156272f", "8fb0f03"])
+def test_upgraded_directory_has_a_later_version_and_other_checksums(release, tmp_path):
+    """These releases refuse a later version only if no row matches their checksum."""
+    extract_archive(RELEASE_DIRECTORY / f"{release}.tar.xz", tmp_path)
+    old_version, old_checksum = read_version_and_checksum(tmp_path)
+    with start_stored_cluster(tmp_path):
+        pass
+    version, checksum = read_version_and_checksum(tmp_path)
+    assert version > old_version
+    assert checksum != old_checksum
+
+
+def test_directories_of_two_earlier_clusters_do_not_merge(tmp_path):
+    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
+    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", tmp_path / "other")
+    data_directory = tmp_path / "cluster/node-2/data"
+    own_directory = shutil.copytree(data_directory, tmp_path / "own")
+    with start_stored_cluster(tmp_path) as cluster, cluster.exit_stack:
+
+        def restart_with_directory(source_directory):
+            cluster.kill_node(2)
+            shutil.rmtree(data_directory)
+            source_directory.rename(data_directory)
+            cluster.start_node(2)
+
+        restart_with_directory(tmp_path / "other/cluster/node-2/data")
+        wait_until(
+            lambda: "different clusters" in str(cluster.send_request(2, "GET", "/v1/cluster"))
+        )
+        restart_with_directory(own_directory)
+        cluster.wait_until_connected()
