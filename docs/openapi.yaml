@@ -58,6 +58,9 @@ paths:
     put:
       operationId: setNodeMode
       summary: Drains, reactivates or permanently removes a node.
+      description: >-
+        Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
+        the change may still take effect.
       requestBody:
         required: true
         content:
@@ -68,6 +71,12 @@ paths:
               additionalProperties: false
               properties:
                 mode: { $ref: "#/components/schemas/NodeMode" }
+                additional_node_names:
+                  type: array
+                  items: { type: string }
+                  description: >-
+                    Nodes that get the mode in the same change. Remove nodes together only if they
+                    are permanently lost.
       responses:
         "200":
           description: The mode is set.

@@ -117,6 +117,12 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
   RETURN_IF_ERROR(body);
   JsonReader reader(*body, "the request body");
   const int mode = reader.get_choice("mode", kNodeModeNames);
+  const json* additional_names = reader.get_value("additional_node_names");
+  if (additional_names && !(additional_names->is_array() &&
+                            std::all_of(additional_names->begin(), additional_names->end(),
+                                        [](const json& name) { return name.is_string(); }))) {
+    reader.refuse_value("additional_node_names", "a list of strings");
+  }
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
 
@@ -124,6 +130,9 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
   pb::ClientRequest node_request;
   node_request.mutable_set_node_mode()->set_node_name(node_name);
   node_request.mutable_set_node_mode()->set_mode(static_cast<pb::NodeMode>(mode));
+  for (const json& name : additional_names ? *additional_names : json::array()) {
+    node_request.mutable_set_node_mode()->add_additional_node_names(name.get<std::string>());
+  }
   const auto handle_answer = [node_name, mode, respond](const pb::ClientResponse&) {
     respond(make_json_response({{"name", node_name}, {"mode", kNodeModeNames[mode]}}));
   };

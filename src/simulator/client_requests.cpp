@@ -58,6 +58,13 @@ pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode m
   return request;
 }
 
+pb::ClientRequest make_removal_request(const std::vector<std::string>& node_names) {
+  pb::ClientRequest request = make_mode_request(node_names.at(0), pb::NODE_MODE_REMOVED);
+  request.mutable_set_node_mode()->mutable_additional_node_names()->Add(node_names.begin() + 1,
+                                                                        node_names.end());
+  return request;
+}
+
 pb::ClientResponse make_unavailable_response(const std::string& message) {
   pb::ClientResponse response;
   response.set_error_code(static_cast<int>(ErrorCode::kUnavailable));

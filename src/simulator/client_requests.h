@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "protocol/client.pb.h"
@@ -17,6 +18,7 @@ pb::ClientRequest make_delete_request(const std::string& run_id);
 pb::ClientRequest make_fetch_request(const std::string& run_id, const std::string& digest);
 pb::ClientRequest make_cluster_request();
 pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode mode);
+pb::ClientRequest make_removal_request(const std::vector<std::string>& node_names);
 pb::ClientResponse make_unavailable_response(const std::string& message);
 
 // Returns an empty string for a request that names no run.

@@ -225,10 +225,11 @@ TEST(CreationTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
   constexpr int kLostNodeCount = 10;
   restart_cluster(scenario, kLostNodeCount);
   EXPECT_LT(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
+  std::vector<std::string> lost_names(kLostNodeCount);
   for (int index = 0; index < kLostNodeCount; ++index) {
-    cluster.execute_request(
-        make_mode_request(scenario.get_node(index).get_name(), pb::NODE_MODE_REMOVED));
+    lost_names[index] = scenario.get_node(index).get_name();
   }
+  cluster.execute_request(make_removal_request(lost_names));
   scenario.get_loop().run_for(10s);
   EXPECT_EQ(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
   EXPECT_EQ(scenario.get_violation(), "");
@@ -312,9 +313,7 @@ TEST(CreationTest, InterruptedCreationFailsExplicitlyOnceAllItsHoldersAreRemoved
   const pb::ClientRequest request = make_submit_request("interrupted", scenario.get_job());
   const std::set<std::string> holder_names = interrupt_creation(scenario, request);
   for (const std::string& name : holder_names) cluster.get_node(name).crash(CrashKind::kPowerLoss);
-  for (const std::string& name : holder_names) {
-    cluster.execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
-  }
+  cluster.execute_request(make_removal_request({holder_names.begin(), holder_names.end()}));
   EXPECT_EQ(cluster.execute_request(request).run().failure().code(), "record_lost");
   EXPECT_EQ(scenario.get_violation(), "");
 }
@@ -324,9 +323,7 @@ TEST(CreationTest, RunThatWasCreatedTwiceStillEnds) {
   scenario.get_cluster().get_checker().allow_record_loss();
   hide_runs_from_new_nodes(scenario);
   // The operator wrongly declares a majority of the holders lost, while they are only cut off.
-  for (const char* name : {"n0", "n1"}) {
-    scenario.get_cluster().execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
-  }
+  scenario.get_cluster().execute_request(make_removal_request({"n0", "n1"}));
   scenario.get_loop().run_for(5s);
   ASSERT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount);
   for (const int index : {0, 1}) scenario.get_node(index).start();
@@ -365,10 +362,15 @@ TEST(CreationTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
     SimulatedCluster& cluster = scenario.get_cluster();
     SimulatedNode& remover = scenario.get_node(first_side_count);
     separate_nodes(cluster, first_side_count);
+    std::vector<std::string> names;
     for (int index = 2; index < first_side_count; ++index) {
-      cluster.execute_request(
-          remover, make_mode_request(scenario.get_node(index).get_name(), pb::NODE_MODE_REMOVED));
+      names.push_back(scenario.get_node(index).get_name());
     }
+    cluster.wait_until_clear(
+        [&] {
+          return cluster.execute_request(remover, make_removal_request(names)).error_message();
+        },
+        1min);
     scenario.get_loop().run_for(5min);
     for (int index = 0; index < 10; ++index) {
       const pb::ClientRequest request =

@@ -236,9 +236,25 @@ bool FaultInjector::is_removed(const std::string& name) const {
   return mode != intended_modes_.end() && mode->second == pb::NODE_MODE_REMOVED;
 }
 
-// Modes spread by gossip, and a skewed clock can make an earlier change win over a later one.
+// Modes spread by gossip, and a change without a majority fails.
 std::string FaultInjector::repeat_mode_changes() {
   if (intended_modes_.empty()) return "";
+  // As the error advises, the operator also removes destroyed nodes that leave no majority.
+  const auto choose_removals = [this](const pb::ClusterStatus& cluster) {
+    int margin = 0;
+    for (const pb::MemberStatus& member : cluster.members()) {
+      if (!is_removed(member.name())) margin += destroyed_names_.contains(member.name()) ? -1 : 1;
+    }
+    std::vector<std::string> names;
+    for (const pb::MemberStatus& member : cluster.members()) {
+      const std::string& name = member.name();
+      if (margin <= 0 && destroyed_names_.contains(name)) {
+        intended_modes_[name] = pb::NODE_MODE_REMOVED;
+      }
+      if (is_removed(name) && member.mode() != pb::NODE_MODE_REMOVED) names.push_back(name);
+    }
+    return names;
+  };
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (!node.is_running() || is_removed(node.get_name()) || &node == disconnected_node_) continue;
     const pb::ClientResponse response = cluster_.execute_request(node, make_cluster_request());
@@ -250,9 +266,13 @@ std::string FaultInjector::repeat_mode_changes() {
                                         !cluster_.get_node(name).is_running()
                                   : member->mode() == mode)
         continue;
-      const pb::ClientRequest request = make_mode_request(name, mode);
+      const std::vector<std::string> removal_names = choose_removals(response.cluster());
+      const pb::ClientRequest request = removal_names.empty() ? make_mode_request(name, mode)
+                                                              : make_removal_request(removal_names);
       // The command fails over to other nodes.
-      if (is_retryable(cluster_.execute_request(node, request))) cluster_.execute_request(request);
+      if (is_retryable(cluster_.execute_request(node, request))) {
+        cluster_.execute_request(draw_node(), request);
+      }
       return fmt::format("{} does not see {} as {}", node.get_name(), name,
                          pb::NodeMode_Name(mode));
     }

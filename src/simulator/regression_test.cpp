@@ -51,9 +51,13 @@ TEST(RegressionTest, LaterModeChangeWinsOnANodeThatMissedTheEarlierOne) {
   Scenario scenario;
   SimulatedCluster& cluster = scenario.get_cluster();
   isolate_node(cluster, 1);
-  cluster.execute_request(scenario.get_node(0), make_mode_request("n2", pb::NODE_MODE_DRAINING));
-  cluster.execute_request(scenario.get_node(1), make_mode_request("n2", pb::NODE_MODE_ACTIVE));
+  const auto set_mode = [&](int node_index, pb::NodeMode mode) {
+    return cluster.execute_request(scenario.get_node(node_index), make_mode_request("n2", mode));
+  };
+  ASSERT_EQ(set_mode(0, pb::NODE_MODE_DRAINING).error_message(), "");
+  EXPECT_TRUE(has_error(set_mode(1, pb::NODE_MODE_ACTIVE), ErrorCode::kUnavailable));
   cluster.get_network().unblock_all();
+  ASSERT_EQ(set_mode(1, pb::NODE_MODE_ACTIVE).error_message(), "");
   scenario.get_loop().run_for(10s);
   EXPECT_EQ(cluster.execute_request(make_cluster_request()).cluster().members().at(2).mode(),
             pb::NODE_MODE_ACTIVE);

@@ -1,7 +1,10 @@
+#include <algorithm>
+
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
 
 namespace parareal::cli {
@@ -41,6 +44,31 @@ Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& n
   }
 }
 
+// Returns those of `names` that do not answer this client. Another node's view cannot tell a lost
+// node from one behind a partition.
+Result<std::vector<std::string>> find_unreachable_nodes(ClusterClient& client,
+                                                        std::vector<std::string> names) {
+  constexpr int kProbeThreadCount = 64;
+  const Result<nlohmann::json> cluster = client.call("GET", "/v1/cluster");
+  RETURN_IF_ERROR(cluster);
+  const auto clear_if_reachable = [&](int index) -> Result<void> {
+    for (const nlohmann::json& node : cluster->at("nodes")) {
+      if (node.at("name") != names[index]) continue;
+      const auto view = client.call_node(node.at("api_url"), "GET", "/v1/cluster");
+      if (view && view->contains("answering_node") && view->at("answering_node") == names[index]) {
+        names[index].clear();
+      }
+      break;
+    }
+    return {};
+  };
+  const int name_count = static_cast<int>(names.size());
+  RETURN_IF_ERROR(
+      run_in_parallel(name_count, std::min(name_count, kProbeThreadCount), clear_if_reachable));
+  std::erase(names, "");
+  return names;
+}
+
 struct NodeModeCommand {
   Connection connection;
   std::string node_name;
@@ -50,11 +78,12 @@ struct NodeModeCommand {
     connection.add_cluster_options(command);
   }
 
-  Result<nlohmann::json> set_mode(const std::string& mode) {
+  Result<nlohmann::json> set_mode(const std::string& mode, nlohmann::json body = {}) {
+    body["mode"] = mode;
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
     return (*client)->call("PUT", fmt::format("/v1/nodes/{}/mode", escape_url_component(node_name)),
-                           {{"mode", mode}});
+                           body);
   }
 
   Result<ExitCode> set_and_print_mode(const std::string& mode) {
@@ -99,7 +128,21 @@ struct RemoveCommand : NodeModeCommand {
     connection.add_cluster_options(command);
   }
 
+  // The nodes of one change need not confirm it. Lost nodes are therefore removed together, and
+  // running ones one at a time, which the minority of a partition cannot do.
   Result<ExitCode> execute() {
+    const Result<ClusterClient*> client = connection.get_client();
+    RETURN_IF_ERROR(client);
+    const auto lost_names = find_unreachable_nodes(**client, node_names);
+    RETURN_IF_ERROR(lost_names);
+    if (!lost_names->empty()) {
+      node_name = lost_names->front();
+      RETURN_IF_ERROR(set_mode("removed", {{"additional_node_names", *lost_names}}));
+    }
+    for (const std::string& name : *lost_names) {
+      print_result({{"name", name}, {"mode", "removed"}}, name + " is removed");
+      std::erase(node_names, name);
+    }
     for (const std::string& name : node_names) {
       node_name = name;
       RETURN_IF_ERROR(set_and_print_mode("removed"));

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/client/input_distribution.h"
+#include "protocol/client/mode_change.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
@@ -56,6 +57,7 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       copies_(copies),
       loads_(loads),
       lister_(lister) {
+  serve_mode_exchanges(context);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
@@ -63,8 +65,9 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
 
 void ClientService::handle_request(const pb::ClientRequest& request, ResponseHandler handler) {
   // The roster shows an operator why a node that has joined serves nothing else.
-  const Result<void> readiness =
-      request.has_get_cluster() ? gossip_.check_joined() : gossip_.check_seed_majority();
+  const Result<void> readiness = request.has_get_cluster() || request.has_set_node_mode()
+                                     ? gossip_.check_roster_access()
+                                     : gossip_.check_seed_majority();
   if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
     case pb::ClientRequest::kSubmit:
@@ -88,10 +91,8 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return fetch_blob(request.fetch_blob(), std::move(handler));
     case pb::ClientRequest::kGetCluster:
       return handler(describe_cluster());
-    case pb::ClientRequest::kSetNodeMode: {
-      const pb::ClientResponse response = set_node_mode(request.set_node_mode());
-      return context_.metadata.run_when_durable([handler, response] { handler(response); });
-    }
+    case pb::ClientRequest::kSetNodeMode:
+      return change_node_modes(context_, request.set_node_mode(), std::move(handler));
     default:
       return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
   }
@@ -260,23 +261,6 @@ pb::ClientResponse ClientService::describe_cluster() const {
     *status.mutable_unreachable_names() = sample.unreachable_names();
   }
   return response;
-}
-
-pb::ClientResponse ClientService::set_node_mode(const pb::ClientRequest::SetNodeMode& request) {
-  const std::string& name = request.node_name();
-  const pb::Member* member = context_.membership.find(name);
-  if (!member) {
-    return make_error_response(make_error(ErrorCode::kNotFound, "node {:?} is unknown", name));
-  }
-  if (member->mode() == pb::NODE_MODE_REMOVED && request.mode() != pb::NODE_MODE_REMOVED) {
-    return make_error_response(make_error(ErrorCode::kConflict, "node {} was removed", name));
-  }
-  if (name == context_.runtime.get_name() && request.mode() == pb::NODE_MODE_REMOVED) {
-    return make_error_response(make_error(ErrorCode::kUnavailable,
-                                          "node {} cannot remove itself; ask another node", name));
-  }
-  context_.membership.set_mode(name, request.mode());
-  return describe_cluster();
 }
 
 }  // namespace parareal

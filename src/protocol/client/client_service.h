@@ -28,7 +28,6 @@ class ClientService {
   void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
   void copy_blob(const pb::RunStatus& run, const Digest& digest, const ResponseHandler& handler);
   pb::ClientResponse describe_cluster() const;
-  pb::ClientResponse set_node_mode(const pb::ClientRequest::SetNodeMode& request);
 
   NodeContext& context_;
   const Gossip& gossip_;

@@ -294,9 +294,7 @@ void Membership::suspect(const std::string& name) {
 void Membership::set_mode(const std::string& name, pb::NodeMode mode) {
   pb::Member member = *find(name);
   member.set_mode(mode);
-  // The wall time lets this change supersede an earlier one that has not reached this node yet.
-  const int64_t now_ms = std::max<int64_t>(runtime_.get_environment().get_wall_time_ms(), 0);
-  member.set_mode_version(std::max<uint64_t>(member.mode_version() + 1, now_ms));
+  member.set_mode_version(member.mode_version() + 1);
   merge(member, /*is_rumor=*/true);
 }
 
@@ -363,7 +361,9 @@ void Membership::handle_own_entry(pb::Member self) {
   if (contains_id(self.retired_disk_ids(), self_reference_.disk_id())) {
     runtime_.stop(fmt::format(
         "node {} has joined with another data directory since this one was last used; check that "
-        "node names are unique, then empty this data directory",
+        "node names are unique, then start with an empty one. Keep this directory until all runs "
+        "are repaired; the directories of all nodes can be restored together, while all are "
+        "stopped",
         self.name()));
     return;
   }

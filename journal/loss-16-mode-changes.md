@@ -1,0 +1,32 @@
+# loss-16: one node acknowledges a drain or removal alone
+
+**Found by** an independent test of client histories, run by a model.
+
+**Symptom.** An acknowledged removal was lost with one disk. A `resume` through an isolated node with a fast clock undid a later
+drain. An isolated node removed the two others, and then cancelled a run that they had completed.
+
+**Cause.** The node that got the request stored the mode, ordered it by its wall clock, and answered.
+
+**Fix.** A change first merges the entries with those of a majority, and changes nothing if that fails. It then writes the highest
+version plus one, and is acknowledged once a majority of the remaining nodes has fsynced it. No clock is involved. At equal
+versions `draining` wins, so a failed `resume` cannot undo an acknowledged drain. A node with a later roster does not count.
+
+Dead nodes that are being removed cannot vote, or the survivor of three could never recover. `cluster remove` therefore asks each
+named node itself. It removes those that do not answer in one change, and the others one at a time, which a minority cannot do.
+
+**Cost.** Two rounds per change, and none without a majority. A program that removes most nodes over HTTP must name them in one
+request. The removal of a node that has just failed may wait until it counts as dead.
+
+**What has no fix.** The operator removes a majority that is cut off from the client too. The survivors and the client then see
+exactly what they see if those machines are destroyed, and there the removal must succeed. The first form of this argument
+ignored the client, whose own probe refutes it for a partition between nodes only. Other attempts:
+
+| Idea | Why it fails |
+|---|---|
+| A `--force` flag | The operator who believes that the machines are lost passes it. |
+| Leases | The majority would have to stop whenever it loses the minority, so one failure would stop the cluster. |
+| Requiring a refused connection | A destroyed host refuses nothing. |
+| A witness or a power switch | It is a coordinator outside the product. |
+
+**Tests.** `tests/test_node_modes.py` and `RegressionTest.LaterModeChangeWinsOnANodeThatMissedTheEarlierOne`.
+`tests/known_issues/test_node_modes.py` shows the remainder.

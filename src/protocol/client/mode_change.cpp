@@ -1,0 +1,180 @@
+#include "protocol/client/mode_change.h"
+
+#include <fmt/ranges.h>
+
+#include <memory>
+#include <set>
+
+#include "protocol/core/failure.h"
+
+namespace parareal {
+namespace {
+
+// Bounds the connections that one change opens at once.
+constexpr size_t kMaxPendingCallCount = 64;
+
+using OutcomeHandler = std::function<void(const Result<void>& outcome)>;
+
+pb::Envelope make_mode_exchange(const Membership& membership, const std::set<std::string>& names) {
+  pb::Envelope message;
+  pb::ModeExchange& exchange = *message.mutable_mode_exchange();
+  exchange.set_roster_change_count(membership.count_roster_changes());
+  for (const std::string& name : names) {
+    if (const pb::Member* member = membership.find(name)) *exchange.add_members() = *member;
+  }
+  return message;
+}
+
+// Merges the entries of some nodes with those of a majority of the voters, in both directions.
+class ModeRound : public std::enable_shared_from_this<ModeRound> {
+ public:
+  ModeRound(NodeContext& context, const std::set<std::string>& names, OutcomeHandler handler)
+      : context_(context),
+        message_(make_mode_exchange(context.membership, names)),
+        handler_(std::move(handler)) {}
+
+  void start_calls(const std::function<bool(const std::string& name)>& is_voter) {
+    for (const pb::Member* member : context_.membership.get_roster()) {
+      const bool is_alive = context_.membership.is_alive(*member);
+      if (!is_alive) dead_names_.push_back(member->name());
+      if (!is_voter(member->name())) continue;
+      ++voter_count_;
+      if (is_alive) unasked_names_.push_back(member->name());
+    }
+    advance_calls();
+  }
+
+ private:
+  void advance_calls() {
+    if (2 * answer_count_ > voter_count_) return std::exchange(handler_, nullptr)({});
+    for (; !unasked_names_.empty() && pending_count_ < kMaxPendingCallCount; ++pending_count_) {
+      const std::string name = std::move(unasked_names_.back());
+      unasked_names_.pop_back();
+      context_.messenger.call(name, message_,
+                              std::bind_front(&ModeRound::handle_reply, shared_from_this(), name));
+    }
+    if (pending_count_ == 0) std::exchange(handler_, nullptr)(describe_failure());
+  }
+
+  void handle_reply(const std::string& name, const pb::Envelope* reply) {
+    if (!handler_) return;
+    --pending_count_;
+    if (reply && reply->has_mode_exchange() && reply->sender().name() == name) {
+      const pb::ModeExchange& exchange = reply->mode_exchange();
+      for (const pb::Member& member : exchange.members()) {
+        context_.membership.merge(member, /*is_rumor=*/true);
+      }
+      // A majority of an outdated roster need not be one of the present roster.
+      answer_count_ +=
+          exchange.roster_change_count() <= message_.mode_exchange().roster_change_count();
+    }
+    advance_calls();
+  }
+
+  Error describe_failure() const {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "only {} of {} nodes confirmed the mode change to node {}; expected a majority{}",
+        answer_count_, voter_count_, context_.runtime.get_name(),
+        dead_names_.empty()
+            ? ""
+            : fmt::format(". Restart or reconnect the others or, only if they are permanently "
+                          "lost, run `parareal cluster remove {}`",
+                          fmt::join(dead_names_, " ")));
+  }
+
+  NodeContext& context_;
+  const pb::Envelope message_;
+  OutcomeHandler handler_;
+  std::vector<std::string> unasked_names_;
+  std::vector<std::string> dead_names_;
+  size_t voter_count_ = 0;
+  size_t pending_count_ = 0;
+  size_t answer_count_ = 0;
+};
+
+class ModeChange : public std::enable_shared_from_this<ModeChange> {
+ public:
+  ModeChange(NodeContext& context, const pb::ClientRequest::SetNodeMode& request,
+             ResponseHandler handler)
+      : context_(context),
+        names_(request.additional_node_names().begin(), request.additional_node_names().end()),
+        mode_(request.mode()),
+        handler_(std::move(handler)) {
+    names_.insert(request.node_name());
+  }
+
+  // A node that is to be removed votes while it is alive, so that it is not mistaken for a lost
+  // one.
+  void read_modes() {
+    if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
+    std::make_shared<ModeRound>(context_, names_,
+                                std::bind_front(&ModeChange::write_modes, shared_from_this()))
+        ->start_calls([&](const std::string& name) {
+          return !is_leaving(name) || context_.membership.is_alive(name);
+        });
+  }
+
+ private:
+  bool is_leaving(const std::string& name) const {
+    return mode_ == pb::NODE_MODE_REMOVED && names_.contains(name);
+  }
+
+  Result<void> validate_request() const {
+    for (const std::string& name : names_) {
+      const pb::Member* member = context_.membership.find(name);
+      if (!member) return make_error(ErrorCode::kNotFound, "node {:?} is unknown", name);
+      if (member->mode() == pb::NODE_MODE_REMOVED && mode_ != pb::NODE_MODE_REMOVED) {
+        return make_error(ErrorCode::kConflict, "node {} was removed", name);
+      }
+    }
+    if (!is_leaving(context_.runtime.get_name())) return {};
+    return make_error(ErrorCode::kUnavailable, "node {} cannot remove itself; ask another node",
+                      context_.runtime.get_name());
+  }
+
+  void write_modes(const Result<void>& read_outcome) {
+    if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
+    if (!read_outcome) return send_response(read_outcome);
+    for (const std::string& name : names_) context_.membership.set_mode(name, mode_);
+    std::make_shared<ModeRound>(context_, names_,
+                                std::bind_front(&ModeChange::send_response, shared_from_this()))
+        ->start_calls([&](const std::string& name) { return !is_leaving(name); });
+  }
+
+  void send_response(const Result<void>& outcome) {
+    handler_(outcome ? pb::ClientResponse() : make_error_response(outcome.error()));
+  }
+
+  NodeContext& context_;
+  std::set<std::string> names_;
+  const pb::NodeMode mode_;
+  const ResponseHandler handler_;
+};
+
+}  // namespace
+
+void serve_mode_exchanges(NodeContext& context) {
+  context.messenger.set_handler(pb::Envelope::kModeExchange, [&context](const pb::Envelope& call) {
+    // Until it has merged a peer's roster, a node may lack a change that it confirmed earlier.
+    if (!context.is_ready && call.sender().name() != context.runtime.get_name()) {
+      return context.messenger.reply(Caller(call), {});
+    }
+    std::set<std::string> names;
+    for (const pb::Member& member : call.mode_exchange().members()) {
+      names.insert(member.name());
+      context.membership.merge(member, /*is_rumor=*/true);
+    }
+    context.metadata.run_when_durable(
+        [&context, caller = Caller(call), reply = make_mode_exchange(context.membership, names)] {
+          context.messenger.reply(caller, reply);
+        });
+  });
+}
+
+void change_node_modes(NodeContext& context, const pb::ClientRequest::SetNodeMode& request,
+                       ResponseHandler handler) {
+  std::make_shared<ModeChange>(context, request, std::move(handler))->read_modes();
+}
+
+}  // namespace parareal

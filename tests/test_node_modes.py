@@ -1,0 +1,111 @@
+"""Drains and removals during partitions, and after the loss of most nodes."""
+
+import resource
+
+import faults
+from harness import poll_until, wait_until
+from known_issues.support import (
+    HEARTBEAT_INTERVAL_S,
+    HEARTBEAT_OPTIONS,
+    complete_on_node,
+    get_member,
+    kill_nodes,
+)
+
+
+def set_mode(cluster, node_index, member_index, mode, **keys):
+    path = f"/v1/nodes/node-{member_index}/mode"
+    return cluster.send_request(node_index, "PUT", path, {"mode": mode} | keys)
+
+
+def test_removal_is_acknowledged_only_once_a_majority_has_stored_it(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    kill_nodes(cluster, 0, 1, 2, 3)
+    assert set_mode(cluster, 4, 3, "removed").status == 503
+    assert get_member(cluster, 3, observer_index=4)["mode"] == "active"
+    for index in range(3):
+        cluster.start_node(index)
+    cluster.make_client(4).run("cluster", "remove", "node-3")
+    kill_nodes(cluster, 4, 0, 1, 2)
+    faults.wipe_disk(cluster, 4)
+    cluster.start_nodes()
+    wait_until(lambda: get_member(cluster, 3)["mode"] == "removed")
+
+
+def test_invalid_additional_name_changes_no_mode(start_cluster):
+    cluster = start_cluster(2)
+    for names, status in [("node-0", 400), ([0], 400), (["node-9"], 404)]:
+        assert set_mode(cluster, 0, 1, "removed", additional_node_names=names).status == status
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_earlier_resume_with_fast_clock_does_not_undo_drain(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    cluster.kill_node(4)
+    cluster.start_node(4, faults.make_clock_environment(cluster, offset_s=3600))
+    cluster.wait_until_connected()
+    faults.isolate_nodes(cluster, 4)
+    assert set_mode(cluster, 4, 2, "active").status == 503
+    cluster.make_client(0).run("cluster", "drain", "node-2")
+    faults.restore_links(cluster)
+    cluster.wait_until_connected()
+    wait_until(lambda: get_member(cluster, 2, observer_index=4)["mode"] == "draining")
+    assert get_member(cluster, 2)["mode"] == "draining"
+
+
+def test_minority_cannot_remove_nodes_that_the_client_reaches(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0)
+    cluster.wait_until_connected([0])
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "expected a majority" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
+    faults.restore_links(cluster)
+    cluster.wait_until_connected()
+
+
+def test_survivor_of_removal_serves_runs_after_restart(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 2)
+    kill_nodes(cluster, 0, 1)
+    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+    cluster.stop_nodes()
+    cluster.start_node(2)
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+
+
+def test_restarted_survivor_accepts_removal(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.stop_nodes()
+    cluster.start_node(2)
+    assert get_member(cluster, 0, observer_index=2)["mode"] == "active"
+    assert cluster.send_request(2, "GET", "/v1/health").status == 503
+    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
+    cluster.wait_until_connected([2])
+
+
+def test_old_disk_of_sole_survivor_waits_for_later_members(start_cluster):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    cluster.make_client(1).run("cluster", "remove", "node-0")
+    cluster.stop_nodes()
+    snapshot_directory = faults.snapshot_disk(cluster, 1)
+    cluster.start_nodes("--nodes", 4, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 1)
+    cluster.stop_nodes()
+    faults.restore_disk(cluster, 1, snapshot_directory)
+    cluster.start_node(1)
+    wait_until(lambda: "waiting for 2 former members" in cluster.read_log(1))
+    assert not poll_until(
+        lambda: cluster.send_request(1, "GET", f"/v1/runs/{run_id}").status != 503,
+        4 * HEARTBEAT_INTERVAL_S,
+    )
+
+
+def test_node_with_failed_disk_answers_mode_change(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))
+    response = set_mode(cluster, 1, 1, "draining")
+    cluster.kill_node(1)
+    assert response.status in (200, 503), response
