@@ -16,6 +16,9 @@ and one faulty node the run would still never end, and a passing fault would fai
 Once all nodes with enough slots had a model fault, submissions got 503. `can_solve` now ignores a fault if no other
 node can solve the job.
 
+A test of this fix found that a node with lasting local failures counted as untried forever. It no longer does once it has
+declined the slice twice and has a model fault.
+
 **Cost.** A node with a model fault can get a slice that has failed elsewhere.
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.

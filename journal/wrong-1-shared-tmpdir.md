@@ -12,6 +12,8 @@ checked a regenerated state unless the files differed.
 one reports a local failure. Independently, `fetch` solves each regenerated slice to its end and compares the digest,
 which catches any other cause too.
 
+A test of this fix found the directories of `verify`'s solvers inside that of its serial instance. All now have one parent.
+
 **Cost.** `fetch --step` solves a whole slice. A host without a writable `TMPDIR` runs no plug-in.
 
 **Test.** `test_each_instance_of_the_client_has_a_private_tmpdir`,

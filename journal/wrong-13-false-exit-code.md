@@ -11,6 +11,9 @@ result line was checked.
 **Fix.** Closed streams become `/dev/null` at the start. A model's process that exits without a reply fails the
 command. A failed write of a result gives exit code 2.
 
+A test of this fix found that the client waited forever for a crashed model whose forked process kept the socket open. It now
+also watches the process.
+
 **Cost.** None.
 
 **Test.** `test_closed_standard_streams_do_not_reach_the_result`, `test_exit_of_a_model_fails_the_command` and

@@ -13,6 +13,8 @@ field had a name that NetCDF refuses.
 allocation. File names are distinct over all series. Models run in their own process, and outputs are opened first.
 The writer escapes names; refusing them would have broken models that work with `--raw`, and stored runs.
 
+A test of this fix found that a variable with a dimension's name failed too. It is now renamed, unless it is the coordinate.
+
 **Cost.** A kept cluster must be deleted by hand. An allocation whose output stays unwritable lasts until its time
 limit.
 

@@ -9,9 +9,11 @@ from harness import Client, read_state, write_job
 from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 
 LOCAL_SOLVES = [["serial"], ["run", "--in-process"]]
-# Aborts if another instance has used its TMPDIR.
+# Aborts if another instance has used its TMPDIR, or the parent of that.
 CLAIM_TMPDIR = """
   char path[4096];
+  snprintf(path, sizeof(path), "%s/../restart", getenv("TMPDIR"));
+  if (access(path, F_OK) == 0) abort();
   snprintf(path, sizeof(path), "%s/restart", getenv("TMPDIR"));
   if (fopen(path, "wx") == NULL) abort();"""
 CACHED_RATE_HEADER = """
@@ -161,3 +163,14 @@ def test_state_perturbed_with_another_model_version_is_refused(
     assert "expected_model_id=slab@1" in client.run("submit", job_path, exit_code=2).stderr
     assert not cluster.read_json("list")["runs"]
     cluster.run("run", job_path)
+
+
+def test_crash_ends_the_command_although_a_forked_process_lives(
+    client, model_directory, job_path, tmp_path
+):
+    # The forked process ends when the client removes TMPDIR.
+    fine_body = """if (fork() != 0) abort();
+                   while (access(getenv("TMPDIR"), F_OK) == 0) usleep(10000);
+                   _exit(0);"""
+    compile_slab_plugin(model_directory, fine_body)
+    assert "died of signal 6" in client.run("serial", job_path, "--step", 1, exit_code=1).stderr

@@ -40,8 +40,9 @@ def test_temporary_cluster_keeps_a_result_that_was_not_written(make_job, tmp_pat
     ("names", "dimension", "expected_names"),
     [
         (("C/N", "C_N"), '"x"', ("C_N", "C_N_")),
-        (("step", "time"), '"time"', ("step_", "time_")),
-        (("", "-a "), "NULL", ("_", "_-a_")),
+        (("step", "time"), '"time"', ("step_", "time__")),
+        (("", "-a "), "NULL", ("__", "_-a_")),
+        (("x", "y"), '"x"', ("x_", "y")),
         (("a b", "1+é"), '"x"', ("a b", "1+é")),
     ],
 )

@@ -129,3 +129,15 @@ def test_run_error_has_the_output_of_the_model(
     for step_count in range(1, 9):  # Each problem gets new workers.
         run_id = cluster.submit_by_http(SLAB_JOB | {"steps": step_count, "slices": 1})
         assert "forcing.dat" in cluster.wait_for_state(run_id, "failed")["error"]["message"]
+
+
+def test_crashing_run_fails_although_one_node_cannot_start_it(
+    start_cluster, model_directory, model_environment, tmp_path
+):
+    compile_slab_plugin(model_directory, "if (first_step_index > 0) abort();")
+    cluster = start_cluster(3, environment=model_environment)
+    cluster.kill_node(2)
+    cluster.start_node(2, {"TMPDIR": tmp_path / "absent"})
+    cluster.wait_until_connected()
+    cluster.submit_by_http(SLAB_JOB)
+    assert [run["error"]["code"] for run in wait_for_ended_runs(cluster)] == ["worker_failure"]

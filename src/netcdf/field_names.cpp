@@ -34,7 +34,8 @@ std::string claim_unused_name(const std::string& model_name, Names& used_names) 
   return name;
 }
 
-void escape_dimension_names(ResultDescription& description) {
+// Returns the names of all dimensions.
+Names escape_dimension_names(ResultDescription& description) {
   Names used_names{"time"};
   std::map<std::pair<std::string, int64_t>, std::string> names;  // By the model's name and extent.
   if (description.series == Series::kMeans)
@@ -47,6 +48,7 @@ void escape_dimension_names(ResultDescription& description) {
       field.dimension_names[axis] = name;
     }
   }
+  return used_names;
 }
 
 // The variables that ResultWriter adds.
@@ -66,7 +68,7 @@ Names list_reserved_names(const ResultDescription& description) {
 }  // namespace
 
 std::map<std::string, std::string> escape_field_names(ResultDescription& description) {
-  escape_dimension_names(description);
+  const Names dimension_names = escape_dimension_names(description);
   Names used_names = list_reserved_names(description);
   const std::vector<std::string> selected_names = std::exchange(description.variable_names, {});
   std::map<std::string, std::string> model_names;
@@ -75,6 +77,12 @@ std::map<std::string, std::string> escape_field_names(ResultDescription& descrip
     if (field.role == PARAREAL_FIELD_START_TIME) continue;
     const std::string model_name =
         std::exchange(field.name, claim_unused_name(field.name, used_names));
+    // Only its coordinate may have the name of a dimension.
+    const bool has_time_dimension =
+        field.role == PARAREAL_FIELD_STATE || field.role == PARAREAL_FIELD_INTEGRAL;
+    while (dimension_names.contains(field.name) &&
+           (has_time_dimension || field.dimension_names != std::vector{field.name}))
+      field.name = claim_unused_name(field.name, used_names);
     if (std::ranges::count(selected_names, model_name) > 0)
       description.variable_names.push_back(field.name);
     if (!field.variable_name.empty()) field.variable_name = escaped_names[field.variable_name];

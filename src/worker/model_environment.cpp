@@ -32,14 +32,18 @@ void set_model_environment() {
   setenv("OMP_NUM_THREADS", "1", /*replace=*/1);
   for (const char* name :
        {"OMP_DYNAMIC", "OMP_THREAD_LIMIT", "OMP_NESTED", "OMP_MAX_ACTIVE_LEVELS", "OMP_SCHEDULE",
-        "OPENBLAS_NUM_THREADS", "GOTO_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS"}) {
+        "OPENBLAS_NUM_THREADS", "OPENBLAS_DEFAULT_NUM_THREADS", "GOTO_NUM_THREADS",
+        "MKL_DOMAIN_NUM_THREADS", "MKL_NUM_THREADS", "BLIS_NUM_THREADS"}) {
     unsetenv(name);
   }
 }
 
 std::filesystem::path get_temporary_root() {
   const char* directory = std::getenv("TMPDIR");
-  return std::filesystem::absolute(directory != nullptr && *directory != '\0' ? directory : "/tmp");
+  // A forked process keeps the first value, so no model's directory lies within another's.
+  static const std::filesystem::path root =
+      std::filesystem::absolute(directory != nullptr && *directory != '\0' ? directory : "/tmp");
+  return root;
 }
 
 bool needs_temporary_directories(std::string_view model_name) {

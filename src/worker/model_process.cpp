@@ -53,6 +53,11 @@ void ModelProcess::send_signal(int signal_number) const {
   if (process_id_ > 0) kill(process_id_, signal_number);
 }
 
+bool ModelProcess::has_exited() {
+  if (process_id_ > 0 && waitpid(process_id_, &wait_status_, WNOHANG) != 0) process_id_ = -1;
+  return process_id_ < 0;
+}
+
 int ModelProcess::wait_for_exit() {
   if (process_id_ > 0) TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status_, 0));
   process_id_ = -1;

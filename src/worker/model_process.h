@@ -24,6 +24,8 @@ class ModelProcess {
 
   int get_socket() const { return socket_.get(); }
   void send_signal(int signal_number) const;
+  // The socket does not show it if a process that the model has forked has a copy.
+  bool has_exited();
   // Returns the status of waitpid(2).
   int wait_for_exit();
 

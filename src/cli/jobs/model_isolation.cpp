@@ -1,6 +1,7 @@
 #include "cli/jobs/model_isolation.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -53,6 +54,7 @@ Result<json> read_reply(const LoadedJob& job, ModelProcess& process) {
   pollfd request{.fd = process.get_socket(), .events = POLLIN, .revents = 0};
   while (poll(&request, 1, kPollIntervalMs) <= 0) {
     if (!check_interrupt()) process.send_signal(SIGTERM);
+    if (process.has_exited()) shutdown(request.fd, SHUT_RD);
   }
   size_t size_bytes = 0;
   const bool has_size = read_exactly(request.fd, std::as_writable_bytes(std::span(&size_bytes, 1)));

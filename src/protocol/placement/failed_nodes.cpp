@@ -9,6 +9,14 @@ namespace {
 // A run fails once its workers have died on this many nodes, or on all that are left.
 constexpr size_t kMaxFailedNodeCount = 4;
 
+// Whether the node keeps failing to start the slice's solve. A merely long solve gives no fault.
+bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* decline,
+                           const pb::Problem& problem) {
+  return decline && decline->decline_count() > 1 &&
+         std::ranges::count(member.process().model_faults(), get_model_id(problem),
+                            &pb::ModelFault::model_id) > 0;
+}
+
 }  // namespace
 
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
@@ -29,6 +37,7 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
       failed_names.push_back(member->name());
     } else if (is_equipped(*member, problem)) {
       has_untried_node = true;
+      if (keeps_failing_locally(*member, other, problem)) continue;
       // Within a minority, and just after it, the nodes beyond the partition only seem dead.
       has_live_untried_node |= membership.is_eligible(member->name()) || !has_live_majority ||
                                membership.is_expected_to_return(member->name());
