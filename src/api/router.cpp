@@ -9,6 +9,8 @@
 #include <boost/url/src.hpp>  // Boost.URL's implementation, in this translation unit only.
 #include <optional>
 
+#include "common/utf8.h"
+
 namespace parareal::api {
 namespace {
 
@@ -94,6 +96,10 @@ Result<RoutedRequest> Router::route_request(const RequestHeader& header) const {
   if (route == nullptr) {
     return make_error(ErrorCode::kNotFound, "{:.16} {:.200} is not an operation of this API",
                       header.method, header.target);
+  }
+  if (!is_valid_utf8(boost::urls::pct_string_view(header.target).decode())) {
+    return make_error(ErrorCode::kInvalidArgument, "the target {:.200} does not encode UTF-8 text",
+                      header.target);
   }
   if (route->requires_ready_node && !backend_.is_ready()) {
     return make_error(ErrorCode::kUnavailable,

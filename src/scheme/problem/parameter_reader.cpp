@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
+
+#include "common/utf8.h"
 
 namespace parareal {
 namespace {
@@ -78,7 +81,7 @@ double ParameterReader::get_number(const std::string& key, double default_value,
   };
   const pb::ModelParameter* parameter = find_parameter(
       key, keep_if(is_valid(default_value), make_number_parameter(key, default_value + 0.0)));
-  if (parameter == nullptr) return default_value;
+  if (parameter == nullptr) return is_valid(default_value) ? default_value + 0.0 : default_value;
   if (parameter->has_number() && is_valid(parameter->number())) return parameter->number();
   reject_value(*parameter, fmt::format("a finite number in [{}, {}]", minimum, maximum));
   return default_value;
@@ -101,6 +104,7 @@ int64_t ParameterReader::get_integer(const std::string& key, int64_t default_val
 bool ParameterReader::get_boolean(const std::string& key, bool default_value) {
   const pb::ModelParameter* parameter =
       find_parameter(key, make_boolean_parameter(key, default_value));
+  if (parameter == nullptr) return default_value;
   if (parameter->has_boolean()) return parameter->boolean();
   reject_value(*parameter, "true or false");
   return default_value;
@@ -128,8 +132,12 @@ void ParameterReader::get_integers(const std::string& key, std::span<int64_t> va
 
 const char* ParameterReader::get_text(const std::string& key, const char* default_value) {
   std::optional<pb::ModelParameter> default_parameter;
-  if (default_value != nullptr) default_parameter = make_text_parameter(key, default_value);
-  const pb::ModelParameter* parameter = find_parameter(key, std::move(default_parameter));
+  if (default_value != nullptr) {
+    default_value = default_texts_.emplace(default_value).first->c_str();
+    default_parameter =
+        keep_if(is_valid_utf8(default_value), make_text_parameter(key, default_value));
+  }
+  const pb::ModelParameter* parameter = find_parameter(key, default_parameter);
   if (parameter == nullptr) return default_value;
   if (parameter->has_text() && parameter->text().find('\0') == std::string::npos) {
     return parameter->text().c_str();
@@ -162,23 +170,32 @@ Result<void> ParameterReader::get_first_error() const {
 Result<void> ParameterReader::finish() const {
   RETURN_IF_ERROR(get_first_error());
   for (const auto& [key, parameter] : parameters_) {
-    if (read_keys_.contains(key)) continue;
+    if (defaults_.contains(key)) continue;
     return make_error(ErrorCode::kInvalidArgument, "unknown key {}.{}={}; expected one of: {}",
-                      table_name_, key, format_value(parameter), fmt::join(read_keys_, ", "));
+                      table_name_, key, format_value(parameter),
+                      fmt::join(std::views::keys(defaults_), ", "));
   }
   return {};
 }
 
 ParameterList ParameterReader::get_values_in_effect() const {
+  std::map<std::string, pb::ModelParameter> parameters = parameters_;
+  for (const auto& [key, parameter] : defaults_) {
+    if (parameter && is_valid_utf8(key)) parameters.try_emplace(key, *parameter);
+  }
   ParameterList values;
-  for (const auto& [key, parameter] : parameters_) *values.Add() = parameter;
+  for (const auto& [key, parameter] : parameters) *values.Add() = parameter;
   return values;
 }
 
-pb::ModelParameter* ParameterReader::find_parameter(
-    const std::string& key, std::optional<pb::ModelParameter> default_value) {
-  read_keys_.insert(key);
-  if (default_value) parameters_.try_emplace(key, *std::move(default_value));
+const pb::ModelParameter* ParameterReader::find_parameter(
+    const std::string& key, const std::optional<pb::ModelParameter>& default_value) {
+  std::optional<pb::ModelParameter>& common_default =
+      defaults_.try_emplace(key, default_value).first->second;
+  if (common_default && (!default_value || default_value->SerializeAsString() !=
+                                               common_default->SerializeAsString())) {
+    common_default.reset();
+  }
   const auto entry = parameters_.find(key);
   return entry == parameters_.end() ? nullptr : &entry->second;
 }

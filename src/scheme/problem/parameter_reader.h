@@ -29,7 +29,7 @@ class ParameterReader {
   // `values` holds the defaults on entry.
   void get_integers(const std::string& key, std::span<int64_t> values, int64_t minimum,
                     int64_t maximum);
-  // The result is `default_value`, which may be null, or lives as long as the reader.
+  // `default_value` may be null. Any other result lives as long as the reader.
   const char* get_text(const std::string& key, const char* default_value);
   // Returns the index in `choices` of the key's text.
   int get_choice(const std::string& key, int default_index, std::span<const std::string> choices);
@@ -40,18 +40,19 @@ class ParameterReader {
   Result<void> finish() const;
 
   // The given values and the defaults, sorted by key. A reader of this list returns the same
-  // values, so a default outside its allowed range, which marks absence, is left out.
+  // values, so an absent key is left out unless all of its getters had one valid default.
   ParameterList get_values_in_effect() const;
 
  private:
-  // Marks `key` as read. An absent key takes `default_value`, if there is one.
-  pb::ModelParameter* find_parameter(const std::string& key,
-                                     std::optional<pb::ModelParameter> default_value);
+  // Marks `key` as read with `default_value`, if that is valid. Returns null for an absent key.
+  const pb::ModelParameter* find_parameter(const std::string& key,
+                                           const std::optional<pb::ModelParameter>& default_value);
   void reject_value(const pb::ModelParameter& parameter, const std::string& expectation);
 
   std::string table_name_;
   std::map<std::string, pb::ModelParameter> parameters_;
-  std::set<std::string> read_keys_;
+  std::map<std::string, std::optional<pb::ModelParameter>> defaults_;  // Of each key that was read.
+  std::set<std::string> default_texts_;
   std::optional<std::string> first_error_;
 };
 
