@@ -111,7 +111,8 @@ def test_killed_node_leaves_no_suspended_descendant(start_cluster, make_job, tmp
     cluster = start_cluster(2, environment=TEST_MODELS)
     pid_path = tmp_path / "pid"
     cluster.submit(make_faulty_job(make_job, "fork", model={"pid_file": str(pid_path)}))
-    wait_until(pid_path.exists)
+    # Validation's probe, which has ended, wrote the file too.
+    wait_until(lambda: pid_path.exists() and is_process_running(int(pid_path.read_text())))
     grandchild_pid = int(pid_path.read_text())
     worker_pid = os.getpgid(grandchild_pid)
     os.killpg(worker_pid, signal.SIGSTOP)

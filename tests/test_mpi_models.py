@@ -90,8 +90,13 @@ def start_ranks(cluster, directory, **keys):
     """Returns the run's ID and the process IDs of its ranks."""
     directory.mkdir()
     run_id = cluster.submit(write_rank_job(directory, **keys))
-    wait_until(lambda: len(list(directory.iterdir())) >= 2)
-    return run_id, [int(path.name) for path in directory.iterdir()]
+
+    def find_ranks():
+        # The ranks of validation's probe have been killed.
+        pids = list(filter(is_process_running, (int(path.name) for path in directory.iterdir())))
+        return len(pids) == 2 and pids
+
+    return run_id, wait_until(find_ranks)
 
 
 def is_stopped(pid):

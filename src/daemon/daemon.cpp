@@ -16,11 +16,13 @@
 #include "daemon/continuation_starter.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
+#include "daemon/model_monitor.h"
 #include "daemon/process_settings.h"
 #include "protocol/core/metadata_writer.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
+#include "worker/model_environment.h"
 #include "worker/nice_values.h"
 
 namespace parareal {
@@ -49,12 +51,6 @@ uint64_t generate_random_seed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
-// Unlike std::filesystem::temp_directory_path, does not fail if the directory is missing.
-std::filesystem::path get_temporary_root() {
-  const char* directory = std::getenv("TMPDIR");
-  return directory != nullptr && *directory != '\0' ? directory : "/tmp";
-}
-
 // The lock on the data directory makes its path unique on a host. Containers differ in their names.
 std::string get_node_key(const DaemonConfig& config) {
   return config.node.name + ":" + std::filesystem::absolute(config.data_directory).string();
@@ -81,7 +77,8 @@ class Daemon {
     RETURN_IF_ERROR(load_member_addresses(stored_state));
     NodeConfig node_config = config_.node;
     node_config.memory_bytes = get_memory_limit_bytes();
-    node_config.models = start_workers();
+    start_workers();
+    node_config.models = model_monitor_->list_model_ids();
     node_config.random_seed = generate_random_seed();
     RETURN_IF_ERROR(start_transport());
     RETURN_IF_ERROR(start_node_and_api(node_config, stored_state, token));
@@ -150,8 +147,7 @@ class Daemon {
     return {};
   }
 
-  // Returns the IDs of the models that load.
-  std::vector<std::string> start_workers() {
+  void start_workers() {
     worker_directories_.emplace(get_temporary_root(), get_node_key(config_),
                                 transfer_loop_.get_executor());
     WorkerPoolOptions options{.command = {.model_directory = config_.model_directory,
@@ -167,17 +163,12 @@ class Daemon {
         TaskRunner::Handlers{
             [this](const auto&... arguments) { host_->handle_task_finished(arguments...); },
             [this](const auto&... arguments) { host_->handle_task_failed(arguments...); }});
+    model_monitor_.emplace(event_loop_.get_executor(), options.command, logger_,
+                           [this] { publish_models(); });
+  }
 
-    std::vector<std::string> model_ids;
-    for (const auto& [name, model_id] : identify_models(options.command)) {
-      if (model_id) {
-        model_ids.push_back(*model_id);
-      } else {
-        logger_.write_log(LogLevel::kError,
-                          fmt::format("model {} is unusable: {}", name, model_id.error().message));
-      }
-    }
-    return model_ids;
+  void publish_models() {
+    host_->set_models(model_monitor_->list_model_ids(), model_monitor_->list_incomplete_names());
   }
 
   Result<void> load_member_addresses(StoredState& stored_state) {
@@ -247,6 +238,7 @@ class Daemon {
                                 std::bind_front(&Daemon::retire_node, this),
                                 std::bind_front(&Daemon::store_member_addresses, this)};
     host_.emplace(services, node_config, stored_state);
+    if (!model_monitor_->list_incomplete_names().empty()) publish_models();
     backend_.emplace(BackendServices{
         event_loop_, transfer_loop_, *store_, *host_, *problem_completer_,
         [this, services] { return collect_metrics(services, link_context_->statistics, *host_); },
@@ -305,6 +297,7 @@ class Daemon {
   std::optional<WorkerPool> worker_pool_;
   std::optional<ProblemCompleter> problem_completer_;
   std::optional<TaskRunner> task_runner_;
+  std::optional<ModelMonitor> model_monitor_;
   std::unique_ptr<Transport> transport_;
   std::optional<NodeHost> host_;
   std::optional<ApiBackend> backend_;

@@ -116,6 +116,11 @@ void NodeHost::handle_blob_lost(const Digest& digest, const Error& cause) {
   if (!is_stopped_ && !services_.store.find(digest)) node_->handle_blob_lost(digest);
 }
 
+void NodeHost::set_models(const std::vector<std::string>& model_ids,
+                          const std::vector<std::string>& incomplete_names) {
+  if (!is_stopped_) node_->set_models(model_ids, incomplete_names);
+}
+
 void NodeHost::handle_task_finished(TaskId task_id, const pb::TaskResult& result) {
   trace_.record_end(task_id, "finished", result);
   if (!is_stopped_) node_->handle_task_finished(task_id, result);
@@ -184,7 +189,7 @@ void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;
-  services_.worker_pool.prepare_worker(job->problem());
+  services_.worker_pool.prepare_worker(job->problem(), job->state_description());
   services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }
 

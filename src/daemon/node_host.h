@@ -50,6 +50,8 @@ class NodeHost final : private Environment {
   Result<void> handle_blob_uploaded(const BlobHandle& blob);
   void handle_blob_synced(const SyncRequest& request);
   void handle_blob_lost(const Digest& digest, const Error& cause);
+  void set_models(const std::vector<std::string>& model_ids,
+                  const std::vector<std::string>& incomplete_names);
   void handle_task_finished(TaskId task_id, const pb::TaskResult& result);
   void handle_task_failed(TaskId task_id, TaskFailure failure, const std::string& message);
   void handle_gang_connection(GangMemberId member_id, FileDescriptor socket);

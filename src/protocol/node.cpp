@@ -205,6 +205,17 @@ void Node::handle_input_needed(const Digest& digest) {
   components_->context.runtime.process_event([&] { components_->runs.request_part(digest); });
 }
 
+void Node::set_models(const std::vector<std::string>& model_ids,
+                      const std::vector<std::string>& incomplete_names) {
+  components_->context.runtime.process_event([&] {
+    components_->context.membership.update_own_process([&](pb::Member::Process& process) {
+      process.mutable_models()->Assign(model_ids.begin(), model_ids.end());
+      process.mutable_incomplete_model_names()->Assign(incomplete_names.begin(),
+                                                       incomplete_names.end());
+    });
+  });
+}
+
 void Node::handle_task_finished(TaskId task_id, const pb::TaskResult& result) {
   components_->context.runtime.process_event(
       [&] { components_->scheduler.handle_finished(task_id, result); });

@@ -1,7 +1,17 @@
 set(loader_sources model_environment.cpp model_files.cpp model_loader.cpp model_process.cpp
-                   python_model.cpp python_process.cpp ocean_job_checks.cpp)
+                   python_model.cpp python_process.cpp program_search.cpp ocean_job_checks.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
                        EXCLUDE ${loader_sources})
+
+# The programs embed this library, which an uninstrumented interpreter loads.
+add_library(open_tracer MODULE open_tracer.c)
+target_compile_options(open_tracer PRIVATE -fno-sanitize=all)
+target_link_options(open_tracer PRIVATE -fno-sanitize=all)
+target_link_libraries(open_tracer PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(open_tracer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+set(open_tracer_path ${CMAKE_CURRENT_BINARY_DIR}/libopen_tracer.so)
+set_source_files_properties(${PROJECT_BINARY_DIR}/generated/python_adapter.cpp
+                            PROPERTIES OBJECT_DEPENDS ${open_tracer_path})
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_adapter.py)
 file(READ python_adapter.py python_adapter_source)
@@ -10,6 +20,7 @@ configure_file(python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adap
 # The client loads models too, and needs nothing else of this directory.
 add_library(parareal_model_loader STATIC ${loader_sources}
             ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp)
+add_dependencies(parareal_model_loader open_tracer)
 target_link_libraries(parareal_model_loader PUBLIC parareal_scheme parareal_ocean_heat ${CMAKE_DL_LIBS}
                       PRIVATE nlohmann_json::nlohmann_json)
 

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cfenv>
 #include <cstdlib>
 #include <cstring>
 #include <map>
 #include <mutex>
 #include <set>
 
+#include "common/utf8.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/selection/model_id.h"
@@ -29,7 +31,11 @@ constexpr size_t kDigestDigitCount = 16;
 struct LoadedModel {
   PararealModel table;
   ModelFiles files;
-  std::string coarse_version{};
+  const OpenedFiles* opened_files = nullptr;  // Of a Python model.
+  std::string version{};
+  std::vector<std::string> coarse_versions{};  // One for each of ModelIdentity::model_ids.
+  // The rounding, flushing and traps that the model has set, which apply only during its calls.
+  std::fenv_t floating_point_environment{};
 };
 
 // Guards get_loaded_models().
@@ -38,6 +44,22 @@ std::mutex loaded_models_mutex;
 std::map<std::filesystem::path, LoadedModel>& get_loaded_models() {
   static std::map<std::filesystem::path, LoadedModel> models;
   return models;
+}
+
+// Null for the built-in model.
+LoadedModel* find_loaded_model(const PararealModel& model) {
+  const std::lock_guard lock(loaded_models_mutex);
+  for (auto& [path, loaded_model] : get_loaded_models()) {
+    if (&loaded_model.table == &model) return &loaded_model;
+  }
+  return nullptr;
+}
+
+std::fenv_t exchange_floating_point_environment(const std::fenv_t* environment) {
+  std::fenv_t previous_environment;
+  std::fegetenv(&previous_environment);
+  std::fesetenv(environment);
+  return previous_environment;
 }
 
 // The name becomes a file name, so it has no slash or dot.
@@ -72,7 +94,7 @@ Result<LoadedModel> load_compiled_model(const std::string& name,
   const Result<const PararealModel*> model = load_model_library(path);
   RETURN_IF_ERROR(model);
   RETURN_IF_ERROR(files->check_unwritten());
-  files->follow_library_inode();
+  files->follow_library_inode(path);
   if (name != (*model)->name) {
     return make_error(ErrorCode::kInvalidArgument, "{} declares name={:?}; expected {:?}",
                       path.string(), (*model)->name, name);
@@ -89,30 +111,50 @@ Result<LoadedModel> load_source_model(const std::string& name, const std::filesy
   const Result<PythonModel> model = load_python_model(name, path);
   RETURN_IF_ERROR(model);
   Result<ModelFiles> files = ModelFiles::collect_for_sources(
-      name, path.parent_path(), model->source_paths, model->source_digest);
+      name, path.lexically_normal().parent_path(), model->source_paths, model->source_digest);
   if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
-  return LoadedModel{model->table, *std::move(files)};
+  return LoadedModel{model->table, *std::move(files), model->opened_files};
 }
 
 // An error value would claim that the solve fails on every node, so the process exits instead.
-void exit_unless_files_pass(const PararealModel& model, auto check_files) {
-  const std::lock_guard lock(loaded_models_mutex);
-  for (auto& [path, loaded_model] : get_loaded_models()) {
-    if (&loaded_model.table != &model) continue;
-    if (const Result<void> outcome = std::invoke(check_files, loaded_model.files); !outcome) {
-      fmt::print(stderr, "error: {}\n", outcome.error().message);
-      std::_Exit(kRefusalExitCode);
-    }
-  }
+void exit_on_failure(const Result<void>& outcome) {
+  if (outcome) return;
+  fmt::print(stderr, "error: {}\n", outcome.error().message);
+  std::_Exit(kRefusalExitCode);
 }
 
-// An adapter starts its executable anew in each solve.
-int32_t call_with_unchanged_files(const PararealModel& model,
-                                  const std::function<int32_t()>& call_solver) {
-  exit_unless_files_pass(model, &ModelFiles::check_contents);
-  const int32_t status = call_solver();
-  exit_unless_files_pass(model, &ModelFiles::check_unwritten);
+// An adapter starts its executable anew in each solve, so the files are checked around each.
+int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
+                    const std::function<int32_t()>& call_function) {
+  LoadedModel* model = find_loaded_model(table);
+  if (model == nullptr) return call_function();
+  std::unique_lock lock(loaded_models_mutex);
+  if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_contents());
+  const std::fenv_t service_environment =
+      exchange_floating_point_environment(&model->floating_point_environment);
+  lock.unlock();
+  const int32_t status = call_function();
+  lock.lock();
+  model->floating_point_environment = exchange_floating_point_environment(&service_environment);
+  if (kind == ModelCallKind::kCreation && model->opened_files != nullptr)
+    exit_on_failure(model->files.add_opened_files(*model->opened_files));
+  if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_unwritten());
   return status;
+}
+
+// In the coarse version, the digest is part of the model ID, and stored runs outlive a rebuild.
+void set_versions(LoadedModel& model) {
+  model.version = escape_invalid_utf8(model.table.version);
+  for (const bool includes_bytecode : {false, true}) {
+    const Digest digest = model.files.compute_combined_digest(includes_bytecode);
+    model.coarse_versions.push_back(escape_invalid_utf8(get_coarse_version(model.table)) +
+                                    kFileDigestPrefix +
+                                    format_hex(digest).substr(0, kDigestDigitCount));
+  }
+  if (model.coarse_versions.front() == model.coarse_versions.back())
+    model.coarse_versions.pop_back();
+  model.table.version = model.version.c_str();
+  model.table.coarse_version = model.coarse_versions.front().c_str();
 }
 
 Result<std::filesystem::path> find_model_path(const std::string& name,
@@ -160,14 +202,13 @@ Result<const PararealModel*> load_model(const std::string& name,
   Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
                                       ? load_compiled_model(name, *path)
                                       : load_source_model(name, *path);
+  // A library's initializers may have changed it.
+  const std::fenv_t environment = exchange_floating_point_environment(FE_DFL_ENV);
   RETURN_IF_ERROR(new_model);
   LoadedModel& model = models.emplace(*path, *std::move(new_model)).first->second;
-  // In the coarse version, the digest is part of the model ID, and stored runs outlive a rebuild.
-  model.coarse_version =
-      get_coarse_version(model.table) + kFileDigestPrefix +
-      format_hex(model.files.compute_combined_digest()).substr(0, kDigestDigitCount);
-  model.table.coarse_version = model.coarse_version.c_str();
-  set_solver_call_wrapper(call_with_unchanged_files);
+  model.floating_point_environment = environment;
+  set_versions(model);
+  set_solver_call_wrapper(call_plugin);
   return &model.table;
 }
 
@@ -175,9 +216,13 @@ Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& s
                                                  const std::filesystem::path& model_directory) {
   auto model = load_model(specification.name(), model_directory);
   const std::string& expected_version = specification.coarse_version();
-  if (!model || expected_version.find(kFileDigestPrefix) == std::string::npos ||
-      expected_version == get_coarse_version(**model)) {
-    return model;
+  if (!model || expected_version.find(kFileDigestPrefix) == std::string::npos) return model;
+  if (LoadedModel* plugin = find_loaded_model(**model)) {
+    const auto version = std::ranges::find(plugin->coarse_versions, expected_version);
+    if (version != plugin->coarse_versions.end()) {
+      plugin->table.coarse_version = version->c_str();
+      return model;
+    }
   }
   const Result<std::filesystem::path> path = find_model_path(specification.name(), model_directory);
   RETURN_IF_ERROR(path);
@@ -185,6 +230,28 @@ Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& s
                     "{} or a file that it uses was edited: the run needs {}, but the files are "
                     "{}; restore them, or restart the nodes and submit the job again",
                     path->string(), expected_version, get_coarse_version(**model));
+}
+
+ModelIdentity get_model_identity(const PararealModel& model) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  if (plugin == nullptr) return {{get_model_id(model)}};
+  ModelIdentity identity{{}, plugin->files.has_missing_files()};
+  for (PararealModel table = model; const std::string& coarse_version : plugin->coarse_versions) {
+    table.coarse_version = coarse_version.c_str();
+    identity.model_ids.push_back(get_model_id(table));
+  }
+  return identity;
+}
+
+pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  return plugin == nullptr ? pb::ModelFingerprint() : plugin->files.compute_fingerprint();
+}
+
+Result<void> check_file_fingerprint(const PararealModel& model,
+                                    const pb::ModelFingerprint& expected) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  return plugin == nullptr ? Result<void>() : plugin->files.check_fingerprint(expected);
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

@@ -22,6 +22,19 @@ Result<const PararealModel*> load_model(const std::string& name,
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
                                                  const std::filesystem::path& model_directory);
 
+struct ModelIdentity {
+  // New runs get the first. Stored runs may have the second for the same files.
+  std::vector<std::string> model_ids;
+  bool has_missing_files = false;  // As in ModelFiles.
+};
+
+// In these functions, `model` is a result of load_model.
+ModelIdentity get_model_identity(const PararealModel& model);
+// Both cover the files that are known after `create`. The built-in model has none.
+pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model);
+Result<void> check_file_fingerprint(const PararealModel& model,
+                                    const pb::ModelFingerprint& expected);
+
 // Loads the shared library at `path` and checks its ABI version and required members.
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path);
 

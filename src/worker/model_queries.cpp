@@ -1,13 +1,12 @@
 #include "worker/model_queries.h"
 
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
-#include "worker/model_loader.h"
+#include "scheme/selection/model_id.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -18,12 +17,41 @@ namespace asio = boost::asio;
 constexpr std::chrono::seconds kIdentificationTimeout{30};
 constexpr std::chrono::seconds kCompletionTimeout{120};
 constexpr std::chrono::seconds kSampleTimeout{30};
+// A slower model delays each of its submissions by this much, and gets no probe_digest.
+constexpr std::chrono::seconds kProbeTimeout{5};
 // Each worker holds a whole model. The second keeps a model that hangs from blocking other jobs.
 constexpr int kMaxConcurrentCompletionCount = 2;
 constexpr int kMaxWorkerDeathCount = 3;
 
 enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
 using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
+
+std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executor& executor,
+                                                      WorkerProcess& worker,
+                                                      std::chrono::seconds timeout) {
+  auto timer = std::make_shared<asio::steady_timer>(executor, timeout);
+  timer->async_wait([worker = worker.shared_from_this(), timeout](boost::system::error_code error) {
+    if (!error) worker->terminate(fmt::format("did not answer within {} s", timeout.count()));
+  });
+  return timer;
+}
+
+// Adds the probe_digest to `response` if `worker` computes it in time, and ends the worker. A
+// solver that fails here is left to fail the run, which reports the slice and retries elsewhere.
+void add_probe_digest(const asio::any_io_executor& executor, WorkerProcess& worker,
+                      const pb::WorkerResponse& response, const QueryHandler& handle_response) {
+  const auto timer = start_query_timer(executor, worker, kProbeTimeout);
+  pb::WorkerRequest request;
+  request.mutable_probe_solver();
+  worker.send_request(request, [&worker, timer, response,
+                                handle_response](const Result<pb::WorkerResponse>& probe) {
+    timer->cancel();
+    worker.terminate();
+    pb::WorkerResponse merged_response = response;
+    if (probe) merged_response.MergeFrom(*probe);
+    handle_response(std::move(merged_response), QueryEnd::kAnswer);
+  });
+}
 
 // Sends `requests` to a new worker, and passes its last response to `handle_response` later.
 void query_worker(const asio::any_io_executor& executor, const WorkerCommand& command,
@@ -35,18 +63,17 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
         executor, std::bind_front(handle_response, started_worker.error(), QueryEnd::kWorkerDeath));
   }
   const std::shared_ptr<WorkerProcess>& worker = *started_worker;
-  const auto timer = std::make_shared<asio::steady_timer>(executor, timeout);
-  timer->async_wait([worker, timeout](boost::system::error_code error) {
-    if (!error) worker->terminate(fmt::format("did not answer within {} s", timeout.count()));
-  });
+  const auto timer = start_query_timer(executor, *worker, timeout);
   for (size_t index = 0; index + 1 < requests.size(); ++index) {
     worker->send_request(requests[index], [](auto&&) {});
   }
   // The worker calls its handlers, so it outlives them.
-  worker->send_request(requests.back(), [worker = worker.get(), timer,
+  worker->send_request(requests.back(), [executor, worker = worker.get(), timer,
                                          handle_response](Result<pb::WorkerResponse> response) {
     const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
     const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
+    if (response && response->has_problem() && !has_proved_model(response->problem()))
+      return add_probe_digest(executor, *worker, *response, handle_response);
     worker->terminate();
     handle_response(std::move(response), end);
   });
@@ -82,20 +109,17 @@ Result<std::vector<BlobHandle>> find_inputs(const BlobStore& store, const pb::Pr
 
 }  // namespace
 
-std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& command) {
-  std::map<std::string, Result<std::string>> model_ids;
-  asio::io_context io_context;
-  for (const std::string& name : list_model_names(command.model_directory)) {
-    pb::WorkerRequest request;
-    request.set_identified_model_name(name);
-    query_worker(io_context.get_executor(), command, {request}, kIdentificationTimeout,
-                 [&model_ids, name](const Result<pb::WorkerResponse>& response, QueryEnd) {
-                   model_ids.emplace(name, response ? Result<std::string>(response->model_id())
-                                                    : response.error());
-                 });
-  }
-  io_context.run();
-  return model_ids;
+void query_model_identity(const asio::any_io_executor& executor, const WorkerCommand& command,
+                          const std::string& name,
+                          const std::function<void(const Result<ModelIdentity>&)>& callback) {
+  pb::WorkerRequest request;
+  request.set_identified_model_name(name);
+  query_worker(executor, command, {request}, kIdentificationTimeout,
+               [callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
+                 if (!response) return callback(response.error());
+                 const auto& ids = response->model_ids();
+                 callback(ModelIdentity{{ids.begin(), ids.end()}, response->has_missing_files()});
+               });
 }
 
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store,

@@ -3,7 +3,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -11,13 +10,15 @@
 #include "protocol/job.pb.h"
 #include "scheme/problem/completed_problem.h"
 #include "storage/blob_store.h"
+#include "worker/model_loader.h"
 #include "worker/worker_process.h"
 
 namespace parareal {
 
-// Maps each name of list_model_names to its get_model_id, or to the reason why it does not
-// load. Blocks.
-std::map<std::string, Result<std::string>> identify_models(const WorkerCommand& command);
+// Passes the model's identity, or the reason why it does not load, to `callback` later.
+void query_model_identity(const boost::asio::any_io_executor& executor,
+                          const WorkerCommand& command, const std::string& name,
+                          const std::function<void(const Result<ModelIdentity>&)>& callback);
 
 // Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
 // with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.

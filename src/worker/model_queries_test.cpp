@@ -23,7 +23,17 @@ TEST(IdentifyModelsTest, UnusableLibraryDoesNotHideTheOthers) {
   std::ofstream(directory.get_path() / "text.so") << "not a library";
   std::ofstream(directory.get_path() / "notes.txt") << "not a model";
 
-  const auto model_ids = identify_models({directory.get_path(), WORKER_EXECUTABLE});
+  std::map<std::string, Result<std::string>> model_ids;
+  boost::asio::io_context loop;
+  for (const std::string& name : list_model_names(directory.get_path())) {
+    query_model_identity(
+        loop.get_executor(), {directory.get_path(), WORKER_EXECUTABLE}, name,
+        [&model_ids, name](const Result<ModelIdentity>& identity) {
+          model_ids.emplace(
+              name, identity ? Result<std::string>(identity->model_ids.at(0)) : identity.error());
+        });
+  }
+  loop.run();
   EXPECT_EQ(model_ids.size(), 4);
   EXPECT_THAT(*model_ids.at("faulty"),
               testing::MatchesRegex(fmt::format("faulty@3/coarse=[+]files-[0-9a-f]{{16}}/scheme={}",

@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import fcntl
 import hashlib
 import importlib.util
 import itertools
@@ -17,10 +18,11 @@ import sys
 import threading
 import traceback
 from collections.abc import Iterator, Mapping
+from concurrent.futures import BrokenExecutor
 from importlib import machinery
 from pathlib import Path
 from types import CodeType
-from typing import Any
+from typing import Any, NoReturn
 
 # A solve has one slot, and a threaded reduction's bits depend on the thread count.
 os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1", MKL_NUM_THREADS="1")
@@ -36,6 +38,16 @@ MAX_RANK = 4
 MESSAGE_SIZES = struct.Struct("QQ")
 DATA_DIGEST_KEY = "data_files_digest"
 REFUSAL_EXIT_CODE = 2
+# The library of open_tracer.c, with which python_process.cpp begins LD_PRELOAD.
+TRACER_PATH = "/proc/self/fd/19"
+
+
+def exit_process(exit_code: int) -> NoReturn:
+    """Also ends the model's process pools, which would wait for work forever."""
+    with contextlib.suppress(Exception):
+        for child in sys.modules["multiprocessing"].active_children():
+            child.kill()
+    os._exit(exit_code)
 
 
 class Channel:
@@ -45,18 +57,22 @@ class Channel:
         self._socket = socket.socket(fileno=os.dup(0))
         self._stream = self._socket.makefile("rwb")
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        self._watch_parent()
+        os.register_at_fork(after_in_child=self._watch_parent)
+
+    def _watch_parent(self) -> None:
         threading.Thread(target=self._exit_with_parent, daemon=True).start()
 
     def _exit_with_parent(self) -> None:
         poller = select.poll()
         poller.register(self._socket, select.POLLHUP)
         poller.poll()
-        os._exit(0)
+        exit_process(0)
 
     def _read_bytes(self, size_bytes: int) -> bytearray:
         buffer = bytearray(size_bytes)
         if self._stream.readinto(buffer) != size_bytes:
-            os._exit(0)
+            exit_process(0)
         return buffer
 
     def send_message(self, header: object, values: ArrayLike = ()) -> None:
@@ -167,7 +183,7 @@ class Instance:
         # An exception would claim that this solve fails on every node.
         if self._data_conflict:
             print(f"error: {self._data_conflict}", file=sys.stderr)
-            os._exit(REFUSAL_EXIT_CODE)
+            exit_process(REFUSAL_EXIT_CODE)
         return getattr(self._model, name)
 
     def _split_state(self, values: Values) -> State:
@@ -227,6 +243,71 @@ def compute_digest(contents: Mapping[Path, bytes]) -> str:
     return hashlib.sha256(b"".join(digests)).hexdigest()
 
 
+def is_local_path(path: Path, directory: Path) -> bool:
+    # The directory may also hold a Python installation or a virtual environment.
+    return path.is_relative_to(directory) and not any(
+        part.startswith("python3") for part in path.relative_to(directory).parent.parts
+    )
+
+
+class OpenTracer:
+    """Collects the files in `directory` that Python or a C library opens."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        # By relative path: the write stamp at the first open, and whether any open could write.
+        self.read_files: dict[Path, tuple[str, bool]] = {}
+        self.written_paths: set[Path] = set()
+        if libraries := os.environ.pop("LD_PRELOAD", "").replace(TRACER_PATH, "").strip():
+            os.environ["LD_PRELOAD"] = libraries
+        self._set_log_descriptor: Any = lambda _descriptor: None
+        # An interpreter may lack ctypes, and a script that wraps it may clear LD_PRELOAD.
+        with contextlib.suppress(ImportError, AttributeError, OSError):
+            process_symbols = importlib.import_module("ctypes").CDLL(None)
+            self._set_log_descriptor = process_symbols.parareal_trace_opens
+
+    @contextlib.contextmanager
+    def trace_opens(self) -> Iterator[None]:
+        with open(os.memfd_create("opened_files"), "rb") as log:
+            fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND)
+            self._set_log_descriptor(log.fileno())
+            try:
+                yield
+            finally:
+                self._set_log_descriptor(-1)
+            log.seek(0)
+            fields = os.fsdecode(log.read()).split("\0")
+        for index in range(0, len(fields) - 4, 4):
+            flags, write_stamp, base_directory, path = fields[index : index + 4]
+            if relative_path := self._find_relative_path(Path(base_directory, path)):
+                self._record_open(relative_path, int(flags), write_stamp)
+
+    def _find_relative_path(self, path: Path) -> Path | None:
+        real_path, real_directory = Path(os.path.realpath(path)), self._directory.resolve()
+        scratch_directory = Path(os.environ.get("TMPDIR", "/")).resolve()
+        if real_directory in scratch_directory.parents and scratch_directory in real_path.parents:
+            return None
+        for candidate, directory in itertools.product(
+            (path, real_path), (self._directory, real_directory)
+        ):
+            if ".." not in candidate.parts and is_local_path(candidate, directory):
+                return candidate.relative_to(directory)
+        return None
+
+    def _record_open(self, path: Path, flags: int, write_stamp: str) -> None:
+        if path.parent.name == "__pycache__":
+            # The cache stands for its source, which Python then does not open.
+            with contextlib.suppress(ValueError):
+                source_path = Path(importlib.util.source_from_cache(str(path)))
+                if (self._directory / source_path).is_file():
+                    self.read_files.setdefault(source_path, ("", False))
+        elif flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND | (0 if write_stamp else os.O_CREAT)):
+            self.written_paths.add(path)
+        elif write_stamp:
+            first_stamp, is_writable = self.read_files.get(path, (write_stamp, False))
+            self.read_files[path] = first_stamp, is_writable or bool(flags & os.O_RDWR)
+
+
 class SnapshotLoader(machinery.SourceFileLoader):
     """Executes the bytes that were hashed, whatever the file or its cached bytecode holds now."""
 
@@ -272,7 +353,11 @@ class ModelImporter:
     def find_spec(self, name: str, search_path: Any, _target: object = None) -> Any:
         """The hook of sys.meta_path."""
         spec = machinery.PathFinder.find_spec(name, search_path)
-        if not spec or not spec.origin or not self._is_local(path := Path(spec.origin)):
+        if (
+            not spec
+            or not spec.origin
+            or not is_local_path(path := Path(spec.origin), self._directory)
+        ):
             return spec
         self._record_file(path)
         if path not in self.contents:
@@ -284,19 +369,13 @@ class ModelImporter:
             spec.loader = SnapshotLoader(name, path, self.contents[path])
         return spec
 
-    def _is_local(self, path: Path) -> bool:
-        # The directory may also hold a Python installation or a virtual environment.
-        return path.is_relative_to(self._directory) and not any(
-            part.startswith("python3") for part in path.relative_to(self._directory).parent.parts
-        )
-
     def _record_opened_file(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_recording = self._is_importing or self._opened_paths is not None
         if event != "open" or not is_recording or isinstance(arguments[0], int):
             return
         path = Path(os.path.abspath(os.fsdecode(arguments[0])))
         is_read_only = arguments[2] & os.O_ACCMODE == os.O_RDONLY
-        if is_read_only and self._is_local(path) and path.is_file():
+        if is_read_only and is_local_path(path, self._directory) and path.is_file():
             self._record_file(path)
             if self._opened_paths is not None and path not in self.contents:
                 self._opened_paths.add(path)
@@ -340,8 +419,11 @@ class ModelServer:
 
     def __init__(self, channel: Channel, name: str, path: Path) -> None:
         self._channel = channel
+        self._directory = path.parent
+        self._tracer = OpenTracer(path.parent)
         self._importer = ModelImporter(path.parent)
-        self._model_class = self._importer.import_model_class(name, path)
+        with self._tracer.trace_opens():
+            self._model_class = self._importer.import_model_class(name, path)
         self._instances: dict[int, Instance] = {}
         self._handles = itertools.count()
 
@@ -357,6 +439,19 @@ class ModelServer:
             "source_digest": compute_digest(self._importer.contents),
         }
 
+    def _describe_opened_files(self) -> dict[str, object]:
+        """The members of OpenedFiles in model_files.h. A path is a list of bytes."""
+        snapshot_paths = {path for path in self._importer.contents if path.suffix == ".py"}
+        return {
+            "read_files": [
+                (list(bytes(path)), *details)
+                for path, details in self._tracer.read_files.items()
+                if path not in self._tracer.written_paths
+                and self._directory / path not in snapshot_paths
+            ],
+            "has_written_files": bool(self._tracer.written_paths),
+        }
+
     def serve_request(self) -> None:
         request, values = self._channel.receive_message()
         try:
@@ -364,8 +459,8 @@ class ModelServer:
         except BaseException as error:
             if request["method"] != "create":
                 print_solver_error(error)
-                if isinstance(error, MemoryError | OSError):
-                    os._exit(1)  # The service retries the solve.
+                if isinstance(error, MemoryError | OSError | BrokenExecutor):
+                    exit_process(1)  # The service retries the solve.
             reply = {"error": format_error(error)}, ()
         self._channel.send_message(*reply)
 
@@ -375,7 +470,8 @@ class ModelServer:
             handle = next(self._handles)
             config = Config(self._channel, float(values[0]), request["slots_per_solve"])
             instance = self._instances[handle] = self._create_instance(config)
-            return {"handle": handle, "value_count": instance.value_count}, instance.info_values
+            header = {"handle": handle, "value_count": instance.value_count}
+            return header | self._describe_opened_files(), instance.info_values
         if method_name == "destroy":
             del self._instances[request["handle"]]
             return {}, ()
@@ -386,7 +482,7 @@ class ModelServer:
 
     def _create_instance(self, config: Config) -> Instance:
         try:
-            with self._importer.collect_opened_paths() as data_paths:
+            with self._tracer.trace_opens(), self._importer.collect_opened_paths() as data_paths:
                 model = self._model_class(config)
             return Instance(model, config, find_data_conflict(config, data_paths))
         finally:
@@ -421,7 +517,7 @@ def main() -> None:
         channel.send_message(server.describe_model())
     except BaseException as error:
         channel.send_message({"error": format_error(error)})
-        os._exit(1)
+        exit_process(1)
     while True:
         server.serve_request()
 

@@ -20,6 +20,7 @@ struct ModelClass {
   std::string version;
   std::filesystem::path path;
   PythonProcess process;
+  OpenedFiles opened_files{};
   std::mutex mutex{};  // Held from a request until its reply.
 };
 
@@ -99,6 +100,12 @@ int32_t create_instance(ModelClass& model_class, const PararealConfig* config,
   if (reply.header.contains("error")) {
     config->report_error(config, reply.header.at("error").get<std::string>().c_str());
     return 1;
+  }
+  model_class.opened_files = {{}, reply.header.at("has_written_files")};
+  for (const json& file : reply.header.at("read_files")) {
+    const std::vector<uint8_t> path = file[0];
+    model_class.opened_files.read_files.push_back(
+        {std::string(path.begin(), path.end()), file[1], file[2]});
   }
   info->value_count = reply.header.at("value_count");
   info->minimum_value = reply.values[0];
@@ -206,7 +213,8 @@ Result<PythonModel> load_python_model(const std::string& name, const std::filesy
   table.describe_fields = describe_fields;
   if (description.at("has_advance_coarse")) table.advance_coarse = advance_coarse;
   if (description.at("has_get_error_bounds")) table.get_error_bounds = get_error_bounds;
-  return PythonModel{table, description.at("source_paths"), description.at("source_digest")};
+  return PythonModel{table, description.at("source_paths"), description.at("source_digest"),
+                     &model_classes[index]->opened_files};
 }
 
 }  // namespace parareal

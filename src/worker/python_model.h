@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "worker/model_files.h"
 
 namespace parareal {
 
@@ -15,6 +16,7 @@ struct PythonModel {
   PararealModel table;  // Stays valid until the process exits, also after a fork.
   std::vector<std::string> source_paths;
   std::string source_digest;
+  const OpenedFiles* opened_files;  // Until the latest `create` returned. Lives as `table` does.
 };
 
 // Imports the file `path` in a new PythonProcess, and wraps its class Model. Not thread-safe.

@@ -1,10 +1,14 @@
 #include "worker/python_process.h"
 
+#include <poll.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -26,10 +30,28 @@ int wait_for_status(pid_t process_id) {
   return status;
 }
 
+// As in python_adapter.py. Shell scripts that wrap an interpreter use lower descriptors.
+constexpr int kTracerDescriptor = 19;
+
+// The environment of this process, in which LD_PRELOAD begins with the tracer.
+std::vector<std::string> make_environment() {
+  const char* libraries = std::getenv("LD_PRELOAD");
+  std::vector entries = {fmt::format("LD_PRELOAD=/proc/self/fd/{} {}", kTracerDescriptor,
+                                     libraries == nullptr ? "" : libraries)};
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!std::string_view(*entry).starts_with("LD_PRELOAD=")) entries.emplace_back(*entry);
+  }
+  return entries;
+}
+
 }  // namespace
 
 Result<PythonProcess> PythonProcess::start(const std::string& name,
                                            const std::filesystem::path& path) {
+  const FileDescriptor tracer(memfd_create("open_tracer", MFD_CLOEXEC));
+  if (tracer.get() < 0 || !write_exactly(tracer.get(), get_open_tracer_library())) {
+    return make_errno_error("create", "a memory file");
+  }
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_error("create", "a socket pair");
@@ -49,15 +71,23 @@ Result<PythonProcess> PythonProcess::start(const std::string& name,
   posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
   // A command's standard output may be JSON.
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawn_file_actions_adddup2(&actions, tracer.get(), kTracerDescriptor);
+  for (int descriptor = STDERR_FILENO + 1; descriptor < kTracerDescriptor; ++descriptor)
+    posix_spawn_file_actions_addclose(&actions, descriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kTracerDescriptor + 1);
+  std::vector<std::string> environment = make_environment();
+  std::vector<char*> entries(environment.size() + 1);
+  std::ranges::transform(environment, entries.begin(), [](auto& entry) { return entry.data(); });
   const int error_number = posix_spawnp(&process.process_id_, program, &actions, nullptr,
-                                        const_cast<char**>(arguments.data()), environ);
+                                        const_cast<char**>(arguments.data()), entries.data());
   posix_spawn_file_actions_destroy(&actions);
   close(sockets[1]);
   if (error_number != 0) {
     return make_error(ErrorCode::kInvalidArgument, "cannot run PARAREAL_PYTHON={}: {}", program,
                       std::strerror(error_number));
   }
+  process.process_descriptor_ =
+      FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process.process_id_, 0)));
 
   const std::string source_line = nlohmann::json(kPythonAdapterSource).dump() + "\n";
   if (!process.send_bytes(std::as_bytes(std::span(source_line))) || !process.receive_message()) {
@@ -92,20 +122,45 @@ PythonMessage PythonProcess::exchange_messages(const nlohmann::json& header,
   std::_Exit(std::max(WEXITSTATUS(status), EXIT_FAILURE));
 }
 
+bool PythonProcess::wait_for_socket(int16_t events) const {
+  std::array descriptors = {pollfd{socket_.get(), events, 0},
+                            pollfd{process_descriptor_.get(), POLLIN, 0}};
+  TEMP_FAILURE_RETRY(poll(descriptors.data(), descriptors.size(), /*timeout=*/-1));
+  return descriptors[0].revents != 0 || descriptors[1].revents == 0;
+}
+
 // Unlike write_exactly, raises no SIGPIPE if the child has ended.
 bool PythonProcess::send_bytes(std::span<const std::byte> bytes) const {
   while (!bytes.empty()) {
     const ssize_t sent_size =
-        TEMP_FAILURE_RETRY(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
-    if (sent_size < 0) return false;
-    bytes = bytes.subspan(sent_size);
+        send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (sent_size >= 0) {
+      bytes = bytes.subspan(sent_size);
+    } else if (errno != EAGAIN || !wait_for_socket(POLLOUT)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool PythonProcess::receive_bytes(std::span<std::byte> bytes) const {
+  // The child may have written its last message just before it ended.
+  for (bool is_child_alive = true; !bytes.empty();) {
+    const ssize_t received_size = recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+    if (received_size > 0) {
+      bytes = bytes.subspan(received_size);
+    } else if (received_size < 0 && errno == EAGAIN && is_child_alive) {
+      is_child_alive = wait_for_socket(POLLIN);
+    } else {
+      return false;
+    }
   }
   return true;
 }
 
 std::optional<PythonMessage> PythonProcess::receive_message() const {
   const auto receive_into = [this](auto& buffer) {
-    return read_exactly(socket_.get(), std::as_writable_bytes(std::span(buffer)));
+    return receive_bytes(std::as_writable_bytes(std::span(buffer)));
   };
   MessageSizes sizes{};
   if (!receive_into(sizes)) return std::nullopt;

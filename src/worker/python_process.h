@@ -31,16 +31,22 @@ class PythonProcess {
                                   std::span<const double> values = {}) const;
 
  private:
+  // Returns false if the child has ended. Its own children may keep the socket open.
+  bool wait_for_socket(int16_t events) const;
+  bool receive_bytes(std::span<std::byte> bytes) const;
   bool send_bytes(std::span<const std::byte> bytes) const;
   std::optional<PythonMessage> receive_message() const;
 
   pid_t process_id_ = -1;
   pid_t parent_process_id_ = -1;
   FileDescriptor socket_;
+  FileDescriptor process_descriptor_;
   nlohmann::json description_;
 };
 
 // The text of python_adapter.py.
 extern const char* const kPythonAdapterSource;
+// The shared library of open_tracer.c.
+std::span<const std::byte> get_open_tracer_library();
 
 }  // namespace parareal

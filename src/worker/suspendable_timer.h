@@ -20,6 +20,7 @@ class SuspendableTimer {
   void cancel() { callback_ = nullptr; }
   void suspend();
   void resume();
+  bool is_suspended() const { return is_suspended_; }
 
   // The unsuspended time since `start`.
   Seconds get_elapsed_time() const;

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
+#include "scheme/selection/model_id.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -61,6 +62,7 @@ std::vector<Result<BlobHandle>> commit_output_files(BlobStore& store,
 struct TaskRunner::ActiveTask {
   TaskId task_id;
   std::shared_ptr<const pb::Job> job;
+  pb::Task description;
   SuspendableTimer timer;  // First the timeout, then the artificial cost.
   std::shared_ptr<WorkerProcess> worker{};
   std::vector<BlobHandle> inputs{};  // Those of the task, then those of the job.
@@ -70,6 +72,7 @@ struct TaskRunner::ActiveTask {
   std::vector<Result<BlobHandle>> outputs{};
   // After the worker's response, the commit of the outputs overlaps the artificial cost.
   int pending_stage_count = 0;
+  bool is_repeated = false;
   bool has_ended = false;
 };
 
@@ -89,7 +92,7 @@ TaskRunner::~TaskRunner() {
 void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
                             const pb::Task& task) {
   const auto active_task =
-      std::make_shared<ActiveTask>(task_id, std::move(job), SuspendableTimer(event_loop_));
+      std::make_shared<ActiveTask>(task_id, std::move(job), task, SuspendableTimer(event_loop_));
   CHECK(tasks_.emplace(task_id, active_task).second, "task_id={} was started twice", task_id);
   if (const auto outcome = dispatch_task(active_task, task); !outcome) {
     asio::post(event_loop_, [this, active_task, message = outcome.error().message] {
@@ -113,10 +116,10 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto problem_inputs = find_problem_inputs(store_, problem);
   RETURN_IF_ERROR(problem_inputs);
   task->inputs.insert(task->inputs.end(), problem_inputs->begin(), problem_inputs->end());
-  const auto worker = pool_.acquire_worker(problem);
+  const auto worker = pool_.acquire_worker(problem, task->job->state_description());
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
-  choose_output_path(*task, description);
+  if (!task->is_repeated) choose_output_path(*task, description);  // A failure writes no output.
   request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
@@ -151,9 +154,25 @@ void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerRespo
     response = make_error(ErrorCode::kModelFailure, "the model corrupted its worker's response");
   }
   if (!response) return diagnose_failure(task, response.error());
+  if (!response->result().failure().empty() && !has_proved_model(task->job->problem()) &&
+      !task->has_ended && !std::exchange(task->is_repeated, true)) {
+    return repeat_task(task);
+  }
   task->result = response->result();
   commit_outputs(task, *response);
   charge_cost(task, *response);
+}
+
+// A plug-in may return a status for a fault of the host, such as a killed child process.
+void TaskRunner::repeat_task(const TaskPointer& task) {
+  // The fault may last in this worker. Coarse solvers fail too often for a new worker each time.
+  if (task->description.kind() == pb::TASK_KIND_FINE) task->worker->terminate();
+  release_worker(*task);
+  const std::vector<BlobHandle> pinned_inputs = std::exchange(task->inputs, {});
+  if (const auto outcome = dispatch_task(task, task->description); !outcome) {
+    return fail_task(task, TaskFailure::kLocal, outcome.error().message);
+  }
+  if (task->timer.is_suspended()) task->worker->suspend();
 }
 
 void TaskRunner::commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response) {

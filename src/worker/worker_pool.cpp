@@ -24,18 +24,21 @@ WorkerPool::WorkerPool(const boost::asio::any_io_executor& executor, const BlobS
                        WorkerPoolOptions options)
     : store_(store), options_(std::move(options)), idle_timer_(executor) {}
 
-void WorkerPool::prepare_worker(const pb::Problem& problem) {
+void WorkerPool::prepare_worker(const pb::Problem& problem,
+                                const pb::StateDescription& description) {
   // The first task repeats a failure and reports it.
-  if (const auto worker = acquire_worker(problem)) release_worker(*worker);
+  if (const auto worker = acquire_worker(problem, description)) release_worker(*worker);
 }
 
 Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
-    const pb::Problem& problem, const pb::WorkerRequest* first_request) {
+    const pb::Problem& problem, const pb::StateDescription& description,
+    const pb::WorkerRequest* first_request) {
   const auto send_first_request = [first_request](WorkerProcess& worker) {
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
   const bool is_member = first_request != nullptr && first_request->has_start_member();
-  const Digest digest = compute_problem_digest(problem);
+  const Digest digest = compute_digest(compute_problem_digest(problem) +
+                                       description.fingerprint().SerializeAsString());
   for (Entry& entry : entries_) {
     if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
         entry.worker->is_running()) {
@@ -52,8 +55,10 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   entries_.push_back({digest, *worker, is_member});
   (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
-  (*worker)->send_request(make_creation_request(store_, problem, *inputs),
-                          [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
+  pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
+  if (description.has_fingerprint())
+    *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
+  (*worker)->send_request(request, [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
   evict_workers();
   return worker;
 }

@@ -41,12 +41,13 @@ class WorkerPool {
 
   // Starts a worker for `problem` unless an idle one exists, which then counts as just used. A busy
   // one does not suffice: the next task may preempt it.
-  void prepare_worker(const pb::Problem& problem);
+  void prepare_worker(const pb::Problem& problem, const pb::StateDescription& description = {});
   // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
   // It gets `first_request`, if there is one, before a new model is created; the response is
-  // ignored.
+  // ignored. The worker solves only if its model has the fingerprint of `description`, if any.
   Result<std::shared_ptr<WorkerProcess>> acquire_worker(
-      const pb::Problem& problem, const pb::WorkerRequest* first_request = nullptr);
+      const pb::Problem& problem, const pb::StateDescription& description = {},
+      const pb::WorkerRequest* first_request = nullptr);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
 

@@ -15,6 +15,7 @@
 
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
+#include "common/utf8.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
@@ -27,6 +28,7 @@
 #include "worker/nice_values.h"
 #include "worker/ocean_job_checks.h"
 #include "worker/process_tree.h"
+#include "worker/solver_probe.h"
 #include "worker/solver_sampling.h"
 #include "worker/worker_channel.h"
 
@@ -36,6 +38,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr int kOutOfMemoryScoreAdjustment = 500;
+// A node's model faults, with their messages, are gossiped.
+constexpr size_t kMaxErrorSizeBytes = 8192;
 
 // A mapping follows its file: a page that is overwritten, or evicted and read again, can change
 // while it is in use. Whatever is computed from `arrays` therefore counts only if verify_inputs
@@ -139,7 +143,10 @@ class WorkerServer {
         RETURN_IF_ERROR(model_);
         return {};
       case pb::WorkerRequest::kRunTask:
+        verify_fingerprint();
         return run_task(request.run_task(), response);
+      case pb::WorkerRequest::kProbeSolver:
+        return probe_solver(response);
       case pb::WorkerRequest::kCompleteProblem:
         return complete_and_describe_problem(response);
       case pb::WorkerRequest::kSampleSolvers:
@@ -154,6 +161,7 @@ class WorkerServer {
         gang_roles_.start_member(request.start_member());
         return {};
       case pb::WorkerRequest::kServeMember:
+        verify_fingerprint();
         return gang_roles_.serve_member(model_, problem_);
       case pb::WorkerRequest::kCoordinateGang:
         return gang_roles_.serve_coordinator(request.coordinate_gang());
@@ -168,6 +176,8 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
+    if (request.has_expected_fingerprint())
+      unverified_fingerprint_ = request.expected_fingerprint();
     model_inputs_ = request.inputs();
     // A gang's coordinator has no model.
     if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
@@ -201,13 +211,36 @@ class WorkerServer {
     Result<pb::StateDescription> description = describe_state(**model_);
     RETURN_IF_ERROR(description);
     *response.mutable_state_description() = *std::move(description);
+    if (has_proved_model(problem_)) return {};
+    *response.mutable_state_description()->mutable_fingerprint() =
+        compute_file_fingerprint((*model_)->get_model());
     return {};
+  }
+
+  Result<void> probe_solver(pb::WorkerResponse& response) {
+    RETURN_IF_ERROR(model_);
+    const Result<Digest> digest = compute_probe_digest(**model_, problem_);
+    RETURN_IF_ERROR(digest);
+    response.mutable_state_description()->mutable_fingerprint()->set_probe_digest(*digest);
+    return {};
+  }
+
+  // Replaces a model that differs by the error. The probe is a solve, so it waits for the first
+  // request that has solve slots.
+  void verify_fingerprint() {
+    const auto expected = std::exchange(unverified_fingerprint_, std::nullopt);
+    if (!model_ || !expected) return;
+    Result<void> outcome = check_file_fingerprint((*model_)->get_model(), *expected);
+    if (outcome) outcome = check_probe_digest(**model_, problem_, expected->probe_digest());
+    if (!outcome) model_ = outcome.error();
   }
 
   Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {
     const auto model = load_model(name, model_directory_);
     RETURN_IF_ERROR(model);
-    response.set_model_id(get_model_id(**model));
+    const ModelIdentity identity = get_model_identity(**model);
+    response.mutable_model_ids()->Assign(identity.model_ids.begin(), identity.model_ids.end());
+    response.set_has_missing_files(identity.has_missing_files);
     return {};
   }
 
@@ -252,6 +285,7 @@ class WorkerServer {
   const std::filesystem::path temporary_directory_;
   DaemonChannel& channel_;
   pb::Problem problem_;
+  std::optional<pb::ModelFingerprint> unverified_fingerprint_;
   WorkerInputs model_inputs_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
@@ -303,7 +337,8 @@ int serve_worker_requests(const std::filesystem::path& model_directory,
     pb::WorkerResponse response;
     if (const auto outcome = server.handle_request(request, response); !outcome) {
       response.set_error_code(static_cast<int>(outcome.error().code));
-      response.set_error_message(outcome.error().message);
+      response.set_error_message(
+          escape_invalid_utf8(outcome.error().message.substr(0, kMaxErrorSizeBytes)));
     }
     response.set_resident_size_bytes(measure_process_tree().resident_size_bytes);
     if (!channel.write_response(response)) break;

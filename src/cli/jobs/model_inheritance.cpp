@@ -21,6 +21,9 @@ using nlohmann::json;
 // Keys of a [model] table. That of an input is "inputs.NAME".
 using KeySet = std::set<std::string>;
 
+// The key that python_adapter.py adds for the files that a constructor reads.
+constexpr const char* kDataDigestKey = "data_files_digest";
+
 bool is_ocean_heat(const LoadedJob& job) {
   return job.get_problem().model().name() == ocean_heat::get_model().name;
 }
@@ -189,7 +192,10 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
   job.part_source = earlier_job.part_source;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
+  const bool gives_data_digest = document["model"].contains(kDataDigestKey);
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
+  // Other keys may select other files.
+  if (!changed_keys.empty() && !gives_data_digest) document["model"].erase(kDataDigestKey);
   if (!is_model_installed(earlier_job)) return {};
   if (!earlier_job.job.has_state_description())
     RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));

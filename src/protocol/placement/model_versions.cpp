@@ -16,6 +16,8 @@ std::optional<pb::Failure> find_version_failure(const Membership& membership,
     // A draining node may be resumed.
     if (!membership.is_alive(*member) && membership.needs_replacement(make_reference(*member)))
       continue;
+    if (std::ranges::count(member->process().incomplete_model_names(), problem.model().name()) > 0)
+      return std::nullopt;
     for (const std::string& model_id : member->process().models()) {
       if (model_id == required_id) return std::nullopt;
       if (has_model_name(model_id, problem.model().name()) && membership.is_alive(member->name())) {
@@ -55,6 +57,7 @@ Result<void> check_model_files(const Membership& membership, const pb::Problem& 
       total_weight += weight;
       ++node_count;
       if (is_alive && model_id != required_id) other_names.push_back(member->name());
+      break;  // A node's further IDs of this name serve only stored runs.
     }
   }
   const auto majority = std::ranges::find_if(

@@ -3,8 +3,6 @@
 #include <cstdlib>
 #include <utility>
 
-#include "common/input_parts.h"
-
 namespace parareal {
 
 InputStore::InputStore(const pb::Problem& problem, InputReader reader)
@@ -20,8 +18,8 @@ int64_t InputStore::read_input(const std::string& name, double* values) {
   const auto position = entries_.find(name);
   if (position == entries_.end()) return 0;
   Entry& entry = position->second;
-  // A model counts the parts in `create`, and loads each when a solve needs it.
-  if (values != nullptr || is_later_part(name)) entry.was_read = true;
+  // A model may ask only for the size in `create`, and load the values when a solve needs them.
+  entry.was_read = true;
   if (values == nullptr) return entry.value_count;
   if (const auto status = reader_(entry.input_index, std::span(values, entry.value_count));
       !status) {

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "common/limits.h"
+#include "common/utf8.h"
 #include "scheme/model/field_layout.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
@@ -23,9 +24,15 @@ constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
 
 std::atomic<SolverCallWrapper> solver_call_wrapper = nullptr;
 
-int32_t call_solver(const PararealModel& model, auto solver, auto... arguments) {
+int32_t call_model(const PararealModel& model, ModelCallKind kind, auto function,
+                   auto... arguments) {
   const SolverCallWrapper wrapper = solver_call_wrapper;
-  return wrapper ? wrapper(model, [&] { return solver(arguments...); }) : solver(arguments...);
+  return wrapper ? wrapper(model, kind, [&] { return function(arguments...); })
+                 : function(arguments...);
+}
+
+int32_t call_solver(const PararealModel& model, auto solver, auto... arguments) {
+  return call_model(model, ModelCallKind::kSolve, solver, arguments...);
 }
 
 // What PararealConfig::host points to during `create`.
@@ -212,7 +219,7 @@ bool has_coarse_estimates(const PararealModel& model) {
   return model.abi_version >= 2 && model.estimate_coarse != nullptr;
 }
 
-std::string copy_text(const char* text) { return text == nullptr ? "" : text; }
+std::string copy_text(const char* text) { return escape_invalid_utf8(text == nullptr ? "" : text); }
 
 struct FieldCollector {
   std::vector<ModelField> fields;
@@ -231,9 +238,13 @@ void collect_field(void* host, const PararealField* field) {
         copy_text(field->name), array.rank, PARAREAL_MAX_RANK);
     return;
   }
-  ModelField copy{
-      field->role, field->name, copy_text(field->units), copy_text(field->standard_name), {},
-      {},          {}};
+  ModelField copy{field->role,
+                  copy_text(field->name),
+                  copy_text(field->units),
+                  copy_text(field->standard_name),
+                  {},
+                  {},
+                  {}};
   for (int axis = 0; axis < array.rank; ++axis) {
     copy.dimension_names.push_back(copy_text(field->dimension_names[axis]));
     copy.shape.push_back(array.shape[axis]);
@@ -263,7 +274,11 @@ ModelInstance::ModelInstance(const PararealModel& model, const pb::Problem& prob
     : model_(model), reader_("model", problem.model().parameters()) {}
 
 ModelInstance::~ModelInstance() {
-  if (is_created_ && model_.destroy != nullptr) model_.destroy(instance_);
+  if (!is_created_ || model_.destroy == nullptr) return;
+  call_model(model_, ModelCallKind::kOther, [this] {
+    model_.destroy(instance_);
+    return 0;
+  });
 }
 
 Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
@@ -284,7 +299,8 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
       InputStore(problem, reader ? std::move(reader) : make_memory_reader(inputs));
 
   const PararealConfig config = make_config(host, problem);
-  const int32_t status = model.create(&config, &instance->info_, &instance->instance_);
+  const int32_t status = call_model(model, ModelCallKind::kCreation, model.create, &config,
+                                    &instance->info_, &instance->instance_);
   instance->is_created_ = status == 0;
   // A model that fails may stop reading keys, so unread ones count only after success.
   RETURN_IF_ERROR(instance->reader_.get_first_error());
@@ -416,7 +432,8 @@ ValueRange ModelInstance::get_value_range() const {
 Result<std::vector<ModelField>> ModelInstance::describe_fields() {
   FieldCollector collector;
   if (model_.describe_fields != nullptr) {
-    RETURN_IF_ERROR(check_status(model_.describe_fields(instance_, collect_field, &collector),
+    RETURN_IF_ERROR(check_status(call_model(model_, ModelCallKind::kOther, model_.describe_fields,
+                                            instance_, collect_field, &collector),
                                  "describe_fields"));
     RETURN_IF_ERROR(collector.status);
   }
@@ -475,9 +492,10 @@ Result<CoarseEstimate> ModelInstance::estimate_coarse(int solver_index, int64_t 
   }
   double work = 0;
   double defect = 0;
-  RETURN_IF_ERROR(check_status(
-      model_.estimate_coarse(instance_, solver_index, first_step_index, step_count, &work, &defect),
-      "estimate_coarse"));
+  RETURN_IF_ERROR(
+      check_status(call_model(model_, ModelCallKind::kOther, model_.estimate_coarse, instance_,
+                              solver_index, first_step_index, step_count, &work, &defect),
+                   "estimate_coarse"));
   RETURN_IF_ERROR(validate_work(work, "estimate_coarse"));
   if (std::isfinite(defect) && defect >= 0) return CoarseEstimate{work, defect};
   return make_error(ErrorCode::kModelFailure,
@@ -507,28 +525,30 @@ Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_
 Result<std::vector<double>> ModelInstance::restrict_state(int solver_index,
                                                           std::span<const double> state) {
   std::vector<double> reduced_state(info_.coarse_solvers[solver_index].reduced_value_count);
-  RETURN_IF_ERROR(check_status(
-      model_.restrict_state(instance_, solver_index, state.data(), reduced_state.data()),
-      "restrict_state"));
+  RETURN_IF_ERROR(
+      check_status(call_model(model_, ModelCallKind::kOther, model_.restrict_state, instance_,
+                              solver_index, state.data(), reduced_state.data()),
+                   "restrict_state"));
   return reduced_state;
 }
 
 Result<std::vector<double>> ModelInstance::prolong_state(int solver_index,
                                                          std::span<const double> reduced_state) {
   std::vector<double> state(info_.value_count);
-  RETURN_IF_ERROR(check_status(
-      model_.prolong_state(instance_, solver_index, reduced_state.data(), state.data()),
-      "prolong_state"));
+  RETURN_IF_ERROR(
+      check_status(call_model(model_, ModelCallKind::kOther, model_.prolong_state, instance_,
+                              solver_index, reduced_state.data(), state.data()),
+                   "prolong_state"));
   return state;
 }
 
 Result<GrowthBound> ModelInstance::get_growth_bound(int64_t first_step_index, int64_t step_count) {
   // NaN marks a value that the model did not write.
   GrowthBound bound{std::nan(""), std::nan("")};
-  RETURN_IF_ERROR(
-      check_status(model_.get_error_bounds(instance_, first_step_index, step_count,
-                                           &bound.lipschitz_bound, &bound.rounding_bound),
-                   "get_error_bounds"));
+  RETURN_IF_ERROR(check_status(
+      call_model(model_, ModelCallKind::kOther, model_.get_error_bounds, instance_,
+                 first_step_index, step_count, &bound.lipschitz_bound, &bound.rounding_bound),
+      "get_error_bounds"));
   if (!(bound.lipschitz_bound >= 0 && bound.rounding_bound >= 0)) {
     return make_error(ErrorCode::kModelFailure,
                       "get_error_bounds gave lipschitz_bound={} and rounding_bound={}; expected "

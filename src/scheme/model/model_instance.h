@@ -34,9 +34,11 @@ Result<void> visit_model_config(const pb::Problem& problem,
                                 std::span<const std::span<const double>> inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit);
 
-// Replaces each call of a model's solvers in this process. Returns the status of `call_solver`.
-using SolverCallWrapper = int32_t (*)(const PararealModel& model,
-                                      const std::function<int32_t()>& call_solver);
+enum class ModelCallKind { kCreation, kSolve, kOther };
+
+// Replaces each call of a model's functions in this process. Returns the status of `call_function`.
+using SolverCallWrapper = int32_t (*)(const PararealModel& model, ModelCallKind kind,
+                                      const std::function<int32_t()>& call_function);
 void set_solver_call_wrapper(SolverCallWrapper wrapper);
 
 class ModelInstance {

@@ -1,0 +1,22 @@
+# hang-20: a late mount or a killed child process was final
+
+**Found by.** An independent test of the model connectors, run by a model.
+
+**Symptom.** If a Python environment appeared 2 s after the nodes started, its runs stalled until the next restart. If the target of a link in `NAME.d/` did, they
+failed with `version_changed`. One SIGKILL of a model's child process failed a run with `model_failure`.
+
+**Cause.** A node identified its models once, and left a dangling link out of the ID. A solver's first failure counted as the result of its arguments.
+
+**Fix.** `ModelMonitor` repeats the identification of a model that does not load, has a dangling link or has an empty `NAME.d/`, and the listing of a directory without
+plug-ins. The period grows from 2 to 60 heartbeat intervals. For the first 600 intervals the node publishes those names as incomplete, which prevents `version_changed`.
+
+`TaskRunner` repeats a plug-in's failed task once: a fine solve in another worker, and other tasks in any. A broken Python process pool ends the worker. `plume` aborts if `calloc` fails.
+
+**Rejected.** Refusing a model with a dangling link: such models work today. Waiting for the link forever would keep their runs from ever failing after a real change.
+
+**Cost.** A failing task runs twice. An unusable model is loaded once per 60 intervals. Its runs fail up to 600 intervals later after an upgrade.
+
+**Open.** A lasting fault of one host that the model returns as a status still fails the run.
+
+**Tests.** In `tests/test_model_effects.py`: `test_run_survives_late_mount_of_linked_file`, `test_model_is_available_after_late_mount` and
+`test_solve_is_repeated_after_its_child_process_is_killed`.

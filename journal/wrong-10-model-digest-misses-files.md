@@ -1,0 +1,42 @@
+# wrong-10: a model's digest missed files
+
+**Found by.** Independent tests of the model connectors and of the clients, each run by a model.
+
+**Symptom.** After a file was replaced and the nodes were restarted, a run completed with slices of both versions and
+`error_bound = 0`. The files were: data that `__init__` read through netCDF, `np.memmap` or a resolved link; an executable whose name
+the compiler had split; a program beside a wrapper script; an installed library.
+
+**Cause.** Files were found by Python's `open` audit event, for read-only modes and unresolved paths only, and by a search
+for whole words from the top of the model directory. No search can find all that a solver depends on.
+
+**Fix.** Validation stores a `ModelFingerprint` in the job's state description, and each worker compares it before its first solve.
+The worker pool keys workers by it.
+
+1. The probe digest covers the state after three fine steps. It needs no knowledge of files.
+2. `open_tracer.c` is embedded in the programs, and preloaded into the interpreter from a memory file. It reports each `open` and `fopen` during
+   the import and the constructor.
+3. `program_search.cpp` also searches a file's own directory and, in a library that starts processes, for names in 4-byte pieces.
+
+Model IDs and `problem_sha256` are unchanged, and runs without a fingerprint skip the comparison.
+
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| A wider model ID or `data_files_digest` | It fails the unfinished runs of 8fb0f03, and the recomputation of stored ones. |
+| A second job key | It changes every Python job's digest, and continuations inherit it. |
+| One digest over all files | A constructor that fills a cache reads other files than one that finds it. With a hash per file, the sets may differ once a constructor has written a file, and the error names the file. |
+| All executables of the directory | Rebuilding one model would fail the runs of another. |
+| Refusing a job whose probe fails or is slow | Slow models work today, and a run reports a failing solver better than a refusal does. |
+| A probe of later steps | Validation has no valid state for them. |
+
+**Cost.** Six fine steps per validation of a plug-in, outside the solve slots and for at most 5 s; three per new worker, which for a gang
+member is an unsplit solve of the full state. Each worker hashes the data files, up to 1 GiB of each. A job grows by 20 bytes per file.
+Nodes whose first steps differ in their bits, as through libm, no longer cooperate.
+
+**Open.** A change is still missed if it leaves the first three steps equal, or the job has no probe digest, and the file is outside the
+model directory or is read only by solves outside `NAME.d/`. The same holds for a stale `NAME.build-id`. A running worker does not repeat
+the probe. Hashing installed libraries would fail every run at each update of the operating system.
+
+**Tests.** `tests/test_model_fingerprints.py`. Its file tests change only later steps, so the probe cannot pass them.
+`tests/known_issues/test_model_digests.py` shows the open part.

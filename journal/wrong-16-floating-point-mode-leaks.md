@@ -1,0 +1,17 @@
+# wrong-16: a model's floating-point mode changed the service's arithmetic
+
+**Found by.** An independent test of earlier leads, run by a model.
+
+**Symptom.** With a plug-in that set flush-to-zero or upward rounding, the means of `fetch` and `serial` differed at tolerance 0, and `verify --recompute` failed.
+
+**Cause.** No call of a model saved or restored the floating-point environment.
+
+**Fix.** Each loaded plug-in has its own environment. `call_plugin` installs it for every call, and restores the service's afterwards. It starts as the
+library's initializers leave it.
+
+**Rejected.** Only restoring the service's mode: a model that sets its mode once, in `create`, would compute other bits than its stored runs.
+
+**Cost.** Two exchanges of the environment per call. Means and bounds that an earlier release stored under a leaked mode stay as they are, and
+may not pass `verify --recompute`.
+
+**Test.** `test_rounding_mode_applies_only_to_the_model`, for a mode set in the solver, in `create` and in an initializer.
