@@ -12,6 +12,9 @@ slices and its votes.
 them has been blocked for 30 s, the node exchanges no messages and answers clients with 503. To the cluster that is a partition,
 which it already handles. The node returns by itself. The watchdog counts ticks, so a paused process does not trip it.
 
+A test of this fix found that a deletion of over 30 s tripped every node's watchdog. Each file now counts as progress
+(`EachFileOfALargeDeletionIsAStepForTheWatchdog`).
+
 **Rejected without a trial.** Reporting no free space: that moves the slice, but its new owner still waits for the blobs of a node
 that seems alive. Exiting: a thread in uninterruptible sleep keeps the directory's lock.
 

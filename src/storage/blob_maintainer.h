@@ -45,7 +45,7 @@ class BlobMaintainer {
 
   const SyncStatistics& get_statistics() const { return statistics_; }
   // Increases with each interval and each file, unless the thread is blocked.
-  int64_t get_step_count() const { return step_count_; }
+  int64_t get_step_count() const { return step_count_ + store_.get_visited_file_count(); }
 
  private:
   void run(const std::stop_token& stop_token);

@@ -48,6 +48,15 @@ TEST_F(BlobMaintainerTest, BlobCountsAsSyncedAfterItsFileAndItsDirectory) {
   EXPECT_THAT(is_file_by_sync.get_values(), ElementsAre(true, false));
 }
 
+TEST_F(BlobMaintainerTest, EachFileOfALargeDeletionIsAStepForTheWatchdog) {
+  const BlobMaintainer maintainer(*store, {.interval = std::chrono::hours(1)},
+                                  [](const SyncRequest&) {});
+  for (int size_bytes = 1; size_bytes <= 10; ++size_bytes)
+    store->remove(add_blob(generate_content(size_bytes))->digest);
+  store->collect_garbage();
+  EXPECT_EQ(maintainer.get_step_count(), 10);
+}
+
 TEST_F(BlobMaintainerTest, FailedFileFsyncIsNotRetried) {
   const ScopedDiskFaults faults({.should_fail_sync = [is_first = true](int) mutable {
     return std::exchange(is_first, false);

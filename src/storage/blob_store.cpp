@@ -232,6 +232,7 @@ void BlobStore::handle_read_error(const BlobHandle& blob, const Error& error) {
 void BlobStore::check_files_after_loss() {
   if (!may_have_missing_files_.exchange(false)) return;
   for (BlobHandle blob = find_next({}); blob; blob = find_next(blob->digest)) {
+    ++visited_file_count_;
     if (const auto file = open_blob_file(get_file(blob)); !file)
       handle_read_error(blob, file.error());
   }
@@ -270,6 +271,7 @@ void BlobStore::collect_garbage() {
   const std::vector<Digest> digests(unpublished_digests_.begin(), unpublished_digests_.end());
   lock.unlock();
   for (const Digest& digest : digests) {
+    ++visited_file_count_;
     // With the index locked, a use count of 1 cannot increase.
     erase_entry_if(digest, [&](const Entry& entry) {
       return unpublished_digests_.contains(digest) && entry.blob.use_count() == 1;

@@ -84,6 +84,8 @@ class BlobStore {
   void discard(const BlobHandle& blob, const Error& cause);
   // Unlinks the files that are neither published nor pinned, and measures the free space. Blocks.
   void collect_garbage();
+  // Increases with each file of collect_garbage and check_files_after_loss.
+  int64_t get_visited_file_count() const { return visited_file_count_; }
   // Makes earlier commits' directory entries durable. Blocks.
   Result<void> sync_directory();
 
@@ -119,6 +121,7 @@ class BlobStore {
   std::atomic<int64_t> stored_bytes_ = 0;
   std::atomic<uint64_t> temporary_file_count_ = 0;
   std::atomic<bool> may_have_missing_files_ = false;
+  std::atomic<int64_t> visited_file_count_ = 0;
   SpareFiles spare_files_{[this] { return make_temporary_path(); }};
 
   // Makes a rename or unlink atomic with its index update. Locked before `index_mutex_`.
