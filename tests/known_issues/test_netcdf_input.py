@@ -6,6 +6,7 @@ import xarray
 from harness import format_toml
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records
 
+from .basin import upload_basin
 from .support import assert_promise, known_issue
 
 AXES = {"lat": np.arange(30.0, 40), "lon": np.arange(-40.0, -28)}
@@ -43,6 +44,15 @@ def test_end_stamped_means_without_bounds_apply_to_their_period(solve_input, fir
     """`date` is the centre of the period that ends at the stamp with index 3."""
     dataset = make_records(np.datetime64(first_stamp) + np.arange(6), 10 + np.arange(6))
     model = STILL_LAYER | {"start_date": date, "restoring_time_days": 1.0000001}
+    temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
+    assert_promise(temperature is None or np.allclose(temperature, 13, atol=0.01), temperature)
+
+
+@known_issue("input-1")
+def test_unmarked_five_day_means_apply_at_centre_of_their_period(solve_input):
+    """xarray's resample stamps each mean at its start, and adds no attribute."""
+    dataset = make_records(np.datetime64("2019-01-01") + 5 * np.arange(6), 10 + np.arange(6))
+    model = STILL_LAYER | {"start_date": "2019-01-18 12:00:00", "restoring_time_days": 1.0000001}
     temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
     assert_promise(temperature is None or np.allclose(temperature, 13, atol=0.01), temperature)
 
@@ -110,3 +120,13 @@ def test_given_currents_are_not_changed_by_over_half(solve_input):
             applied_m_s > velocity_m_s[0, 5, 6] / 2,
             f"velocity_m_s={applied_m_s}; expected {velocity_m_s[0, 5, 6]}",
         )
+
+
+@known_issue("input-9")
+def test_uploaded_divergent_currents_are_refused_after_step_zero(cluster):
+    """Jobs with a first_step skip the check, so that stored runs can be continued."""
+    inputs = upload_basin(cluster, eastward_velocity=np.full((1, 3, 3), 0.1))
+    inputs["initial_state"] = cluster.upload_array([10] * 9)
+    job = {"steps": 2, "slices": 1, "first_step": 2, "inherited_error_bound": 0}
+    response = cluster.post_job(job | {"model": {"inputs": inputs}})
+    assert_promise(response.status != 200, "currents that change the heat content are accepted")
