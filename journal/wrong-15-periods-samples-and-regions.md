@@ -21,3 +21,8 @@ than its file now gives, so its request ID is refused.
 a join can therefore still move one sample across it.
 
 **Tests.** `tests/test_output_periods.py` and `src/job/job_conditions_test.cpp`.
+
+**A later form.** An independent test of this fix, run by a model, fetched means of 21.4 and 5.9 °C for 12.8 and 13.2 °C with a client
+of 8fb0f03. That client keeps unknown fields, so its digest check passed, and it divided by the old sample counts. It does refuse
+unknown keys of a stored job, so the status of an affected run now has `job.min_client_format = 2`. Such a client can no longer fetch,
+verify or continue these runs. `test_periods_that_earlier_clients_misread_add_a_job_key` shows it.

@@ -72,3 +72,19 @@ def test_every_adds_no_record_at_a_join(cluster, make_job, tmp_path):
     result = read_result(cluster, tmp_path / "result.nc", "fetch", run_id, *options)
     assert result.step.values.tolist() == [1000, 2000, 3000, 3501]
     assert len(list(tmp_path.glob("raw/*.f64"))) == 4
+
+
+@pytest.mark.parametrize(
+    ("start_date", "dt_s", "expected_format"),
+    [("2020-01-01", 86400, None), ("2021-01-01", 86400, 2), ("2020-01-01", 50000, 2)],
+)
+def test_periods_that_earlier_clients_misread_add_a_job_key(
+    cluster, make_job, start_date, dt_s, expected_format
+):
+    """Release 8fb0f03 refuses a stored job with an unknown key."""
+    model = {"grid": [6, 4, 1], "dx_m": 4e5, "dt_s": dt_s, "start_date": start_date}
+    output = {"means": "5 months", "sampling": "1 day"}
+    run_id = cluster.complete_run(make_job(steps=400, model=model, output=output))
+    job = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
+    assert job.get("min_client_format") == expected_format
+    cluster.wait_for_state(cluster.submit_by_http(job), "complete")

@@ -127,6 +127,10 @@ json format_job_details(const pb::Job& job) {
                {"state_units", job.problem().state_units()},
                {"state_variables", variables},
                {"error_budgets", job.problem().error_bounds().budgets()}};
+  // A client of format 1 ignores these fields of the clock, but refuses an unknown key of the job.
+  const pb::OutputClock& clock = job.problem().output_plan().clock();
+  if (clock.origin_year() != 0 || clock.has_exact_midpoints())
+    details["job"]["min_client_format"] = 2;
   if (job.has_state_description())
     details["state_description"] = format_hex(job.state_description().SerializeAsString());
   if (!job.overrides_digest().empty())

@@ -180,6 +180,8 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
 }
 
 void read_conditions(JsonReader& reader, pb::Job& job) {
+  constexpr int kClientFormat = 2;  // See format_job_details.
+  std::ignore = reader.get_integer("min_client_format", 1, kClientFormat, 1);
   job.set_expected_model_id(reader.get_text("expected_model_id", kMaxParameterTextSizeBytes, ""));
   const std::string key = "initial_state_description";
   if (reader.get_value(key) != nullptr &&
