@@ -26,3 +26,8 @@ of an earlier release. An HTTP job that starts inside a slice must give `inherit
 nothing records the old ones. Such a run with split inputs is compared on the node only by its stored problem.
 
 **Test.** `tests/test_continuation_checks.py`.
+
+**A later form.** An independent test of this fix, run by a model, continued a run of 8fb0f03 in °C with a model in K. A problem with one
+variable stores its units but not its name, and only named variables were compared. `variables_digest` now starts with a digest of the
+first variable's units, and digests are compared as far as both go. It costs 8 bytes per job. Renaming the only variable of such a run stays
+undetected. `JobConditionsTest.StoredUnitsOfAnOnlyVariableAreCompared` shows it.

@@ -47,5 +47,20 @@ TEST(JobConditionsTest, ChainKeepsThePeriodsOfItsFirstRun) {
   }
 }
 
+TEST(JobConditionsTest, StoredUnitsOfAnOnlyVariableAreCompared) {
+  const pb::StateDescription description =
+      describe_state({{PARAREAL_FIELD_STATE, "heat", "K", "", {"x"}, {2}, {}}}, 86400);
+  for (const pb::StateDescription& derived : {description, pb::StateDescription()}) {
+    for (const std::string units : {"", "K", "degC"}) {
+      pb::Problem stored_problem;
+      stored_problem.set_state_units(units);
+      pb::Job job;
+      *job.mutable_state_description() = description;
+      *job.mutable_initial_state_description() = describe_stored_state(stored_problem, derived);
+      EXPECT_EQ(static_cast<bool>(consume_job_conditions(job)), units != "degC") << units;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace parareal

@@ -25,6 +25,12 @@ std::string format_variable(std::string_view name, std::string_view units, const
   return fmt::format("{}\n{}\n{}\n", name, units, format_shape(shape));
 }
 
+// Starts with a digest of `first_units`, because a Problem has the units of an only variable but
+// not its name.
+std::string compute_variables_digest(std::string_view first_units, std::string_view variables) {
+  return compute_short_digest(first_units) + compute_short_digest(variables);
+}
+
 // Rounds to float32, because the mathematical libraries of two hosts may differ in the last bits.
 std::string format_field(const ModelField& field) {
   std::vector<float> values(field.values.size());
@@ -42,8 +48,9 @@ std::string compute_unordered_digest(std::vector<std::string> texts) {
   return compute_short_digest(fmt::to_string(fmt::join(texts, "")));
 }
 
+// The bytes beyond the shorter digest are unknown.
 bool is_known_difference(const std::string& left, const std::string& right) {
-  return !left.empty() && !right.empty() && left != right;
+  return !left.starts_with(right) && !right.starts_with(left);
 }
 
 const char* find_layout_difference(const pb::StateDescription& left,
@@ -108,7 +115,7 @@ pb::StateDescription describe_state(const std::vector<ModelField>& fields, doubl
     }
   }
   description.set_shape_digest(compute_short_digest(format_shape(get_state_shape(fields))));
-  description.set_variables_digest(compute_short_digest(variables));
+  description.set_variables_digest(compute_variables_digest(fields.front().units, variables));
   description.set_grid_digest(compute_unordered_digest(std::move(grid_fields)));
   description.set_mask_digest(compute_unordered_digest(std::move(masks)));
   description.set_integrals_digest(compute_unordered_digest(std::move(integrals)));
@@ -129,7 +136,14 @@ pb::StateDescription describe_stored_state(const pb::Problem& problem,
   std::string variables;
   for (const pb::StateVariable& variable : problem.state_variables())
     variables += format_variable(variable.name(), variable.units(), variable.shape());
-  if (!variables.empty()) description.set_variables_digest(compute_short_digest(variables));
+  const std::string units_digest = compute_short_digest(problem.state_units());
+  if (!variables.empty()) {
+    description.set_variables_digest(
+        compute_variables_digest(problem.state_variables(0).units(), variables));
+  } else if (!problem.state_units().empty() &&
+             !description.variables_digest().starts_with(units_digest)) {
+    description.set_variables_digest(units_digest);
+  }
   return description;
 }
 
