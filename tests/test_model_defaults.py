@@ -5,7 +5,7 @@ import hashlib
 
 import pytest
 from harness import SMALL_JOB, read_state
-from model_builders import SLAB_JOB, compile_slab_plugin
+from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 
 
 @pytest.mark.parametrize(
@@ -35,3 +35,15 @@ def test_input_with_more_bytes_than_its_shape_is_refused(cluster):
     response = cluster.post_job(SMALL_JOB | {"model": SMALL_JOB["model"] | {"inputs": inputs}})
     assert response.status == 400
     assert "initial_state has size_bytes=9217" in response.body["error"]["message"]
+
+
+def test_continuation_drops_the_inherited_keys_of_a_disabled_option(
+    start_cluster, model_directory, model_environment, make_job
+):
+    init_body = 'config.get_boolean("restoring", True) and config.get_number("rate", 1, 0, 9)'
+    write_slab_python_model(model_directory, init_body=init_body)
+    cluster = start_cluster(2, environment=model_environment)
+    job = SLAB_JOB | {"continue_from": cluster.complete_run(make_job(**SLAB_JOB))}
+    cluster.complete_run(make_job(**job | {"model": {"restoring": False}}))
+    job_path = make_job(**job | {"model": {"restoring": False, "rate": 1}})
+    assert "unknown key model.rate" in cluster.run("submit", job_path, exit_code=2).stderr

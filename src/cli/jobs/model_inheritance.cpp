@@ -193,13 +193,24 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   job.part_source = earlier_job.part_source;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
   const bool gives_data_digest = document["model"].contains(kDataDigestKey);
+  const json given_table = document["model"];
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
   // Other keys may select other files.
   if (!changed_keys.empty() && !gives_data_digest) document["model"].erase(kDataDigestKey);
   if (!is_model_installed(earlier_job)) return {};
   if (!earlier_job.job.has_state_description())
     RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));
-  return check_plugin_keys(changed_keys, document, job);
+  // A changed key may disable an option, whose inherited keys the model then no longer reads.
+  while (true) {
+    Result<void> checked = check_plugin_keys(changed_keys, document, job);
+    const auto is_unread = [&](const auto& entry) {
+      return !given_table.contains(entry.first) &&
+             checked.error().message.find(fmt::format("unknown key model.{}=", entry.first)) !=
+                 std::string::npos;
+    };
+    if (checked || std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0)
+      return checked;
+  }
 }
 
 }  // namespace parareal::cli

@@ -1,0 +1,14 @@
+# A continuation could not disable a model option that has keys of its own
+
+**Found by** an independent test of the clients, run by a model. With `restoring = false`, a continuation was refused for
+`model.restoring_rate`, which no job file gave and none could remove.
+
+**Cause.** A continuation inherits every stored key, and a key that the model does not read is refused.
+
+**Fix.** The client drops an inherited key that the model refuses as unknown, and validates again. A key of the job file is still refused.
+
+**Cost.** One more creation of the model for each dropped key. A later continuation that enables the option gets the defaults.
+
+**What remains.** A client that lacks the model cannot tell which keys it reads, so the node still refuses its job.
+
+**Test.** `tests/test_model_defaults.py`.
