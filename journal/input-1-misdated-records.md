@@ -27,3 +27,12 @@ one record's position and the median spacing.
 
 Unmarked start-stamped monthly series from March to December were right and now need `time_stamp = "start"`, which gives
 the same arrays. `tests/test_netcdf_stamps.py` shows the bugs, and `tests/test_netcdf_digests.py` pins the files that were right.
+
+## A later form
+
+An independent test of this fix, run by a model, found cdo's means of `time: point` data misdated by up to 182 days: `cdo merge` and
+`--no_history` hide the mean, and `settaxis` drops its bounds. An incomplete history and gaps between all bounds now also make an
+off-centre stamp ambiguous, and without bounds a mean of the records' spacing in the history does. Such files need `time_stamp`,
+although 8fb0f03 read those with bounds correctly; instants can have the same metadata. `test_processed_cdo_mean_of_instants_needs_time_stamp` shows it.
+
+xarray's means with `keep_attrs=True` stay misdated. Their file equals a valid file of instants, so a refusal would reject all of those.

@@ -15,3 +15,7 @@ still interpolated.
 
 Cost: the positions are read once for each batch of records. A regular MOM grid north of 65° N needs `geolat` in its file.
 `tests/test_netcdf_positions.py` shows each case.
+
+An independent test of this fix, run by a model, found a regression: `cdo remapnn` remaps undeclared `geolon` and `geolat` as data, and its
+regular grid was refused as curvilinear. After a remapping they may now differ by 1.5°. Ignoring them was rejected, because they reveal a
+tripolar grid that cdo remapped by its nominal axes. A source coarser than 3°, or a lost history, still needs them removed.

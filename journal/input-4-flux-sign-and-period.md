@@ -14,3 +14,10 @@ shrink over the selected records, or have ECMWF's attributes, no restart, no mon
 
 Cost: a true hourly series of another producer that grows by 20% needs `period_s = 3600`, which gives the same arrays.
 `tests/test_netcdf_fluxes.py` shows each case.
+
+An independent test of this fix, run by a model, found two more forms, which the same test file shows.
+
+- A daily mean of hourly sums was 24 times too small after `cdo merge`, which keeps only its first file's history. Energies over more than an
+  hour now need `period_s` if cdo's history is incomplete. That includes true daily sums, whose metadata is the same.
+- Hourly sunlight of a four-hour day was refused, because its sunset resembled a restart. A running total stays at its maximum until it
+  restarts, so a series that declines before each night is now accepted. So is one with at most two lit hours a day, which could be either.

@@ -12,3 +12,15 @@ The stricter coverage cannot be part of `create`, which also opens stored runs. 
 and on the node that admits a job.
 
 `tests/test_netcdf_fill_values.py`, `tests/test_ocean_job_checks.py` and `tests/test_netcdf_positions.py` show the three bugs.
+
+## Stored request IDs
+
+An independent test of these fixes, run by a model, resubmitted unchanged job files of 8fb0f03. With the width margin, a 0.15° grid was
+another job. Ambiguous stamps and strongly adjusted currents were refused before the request ID was looked up.
+
+If a job's request ID has a run with other inputs, or the job is refused, the client now reads the files again with the earlier rules. It uses
+that reading only if it gives the digests of the stored inputs, and then warns. The cluster compares the other fields as always. Removing the margin
+was rejected, because rounding would again choose the regridding of new jobs. `tests/test_stored_job_files.py` shows it.
+
+Cost: with `--request-id`, one lookup for each job file that has input files or is refused. A new job or continuation at a ratio of 1.5 has other bits
+than in 8fb0f03. Misread files, MOM's nominal axes north of 65° N, deep first levels and jobs that fail `check_new_ocean_job` on the node still lose their IDs.

@@ -32,9 +32,11 @@ def job_path(tmp_path_factory):
         ("sst", 0, 26, {"units": "degC"}),
         ("half_sst", np.nan, np.where(np.arange(48) < 24, 26, np.nan), {"units": "degC"}),
         ("flux", 0, 150, {"units": "W m-2", "positive": "down"}),
+        ("masked_flux", np.nan, 1, {"units": "W m-2", "positive": "down"}),
     ):
         values = np.where(is_land, land_value, water_value).astype(float)
         dataset[name] = (("lat", "lon"), values, attributes)
+    dataset.masked_flux[30, 35] = 0
     directory = tmp_path_factory.mktemp("islands")
     dataset.to_netcdf(directory / "input.nc")
     return directory / "job.toml"
@@ -92,3 +94,8 @@ def test_zeros_are_ambiguous_after_a_run_without_wet_fractions(
     for inputs in (declared_forcing, FORCING | BATHYMETRY):
         actual_sha256 = compute_final_digest(cluster, job_path, run_id, {"inputs": inputs})
         assert actual_sha256 == expected_sha256
+
+    # This variable marks land as missing, so its zero is data.
+    inputs = {"surface_heat_flux": make_input("masked_flux")}
+    actual_sha256 = compute_final_digest(cluster, job_path, run_id, {"inputs": inputs})
+    assert actual_sha256 == compute_final_digest(cluster, job_path, first_id, {"inputs": inputs})

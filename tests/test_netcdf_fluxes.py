@@ -62,11 +62,24 @@ def test_mean_of_accumulations_needs_the_key_period_s(solver, axis_name, cell_me
     assert read_flux(solver, write_flux(solver, dataset, period_s=3600))[0] == 240
 
 
-def test_cdo_mean_of_sums_needs_the_key_period_s(solver, tmp_path):
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["daymean input.nc daily.nc"],
+        ["--no_history daymean input.nc daily.nc"],
+        [
+            "daymean input.nc means.nc",
+            "--no_history setname,other -daymean input.nc other.nc",
+            "merge other.nc means.nc daily.nc",
+        ],
+    ],
+)
+def test_cdo_mean_of_sums_needs_the_key_period_s(solver, tmp_path, commands):
     bounds = [HOURS[:-1], HOURS[1:]]
     dataset = make_records(HOURS[:-1], [864000] * 96, bounds, cell_methods="time: sum", **ENERGY)
     inputs = write_flux(solver, dataset)
-    subprocess.run(["cdo", "-s", "daymean", "input.nc", "daily.nc"], cwd=tmp_path, check=True)
+    for command in commands:
+        subprocess.run(["cdo", "-s", "-L", *command.split()], cwd=tmp_path, check=True)
     inputs["surface_heat_flux"]["path"] = "daily.nc"
     assert "period_s" in solver.read_refusal(inputs)
     inputs["surface_heat_flux"]["period_s"] = 3600
@@ -90,3 +103,21 @@ def test_running_totals_are_not_read_as_single_hours(solver, units, totals):
     assert "subtract from each record" in solver.read_refusal(write_flux(solver, dataset))
     flux = read_flux(solver, write_flux(solver, dataset, period_s=3600), "2019-01-01 00:30")
     assert flux[0] == totals[0]
+
+
+@pytest.mark.parametrize("daylight_fluxes", [[3, 4], [5, 20, 6], [10, 40, 38, 8]])
+def test_sunlight_of_short_days_is_not_a_running_total(solver, daylight_fluxes):
+    fluxes = np.zeros((3, 24))
+    fluxes[:, 10 : 10 + len(daylight_fluxes)] = daylight_fluxes
+    dataset = make_records(HOURS[1:73], 3600 * fluxes, units="J m**-2", positive="down")
+    flux = read_flux(solver, write_flux(solver, dataset), "2019-01-02 11:30")
+    assert flux[0] == daylight_fluxes[1]
+
+
+@pytest.mark.parametrize("period_hours", [3, 6, 12])
+def test_running_totals_of_short_days_are_refused(solver, period_hours):
+    fluxes = np.zeros((3, 24))
+    fluxes[:, 10:14] = [10, 40, 38, 8]
+    totals = fluxes.reshape(-1, period_hours).cumsum(axis=1)
+    dataset = make_records(HOURS[1:73], 3600 * totals, units="J m**-2", positive="down")
+    assert "subtract from each record" in solver.read_refusal(write_flux(solver, dataset))

@@ -1,5 +1,7 @@
 """A value is used only at the longitude, latitude and depth at which its file declares it."""
 
+import subprocess
+
 import numpy as np
 import pytest
 import xarray
@@ -137,3 +139,18 @@ def test_cells_one_and_a_half_times_as_wide_are_all_interpolated(tmp_path):
     result, _ = read_initial_state(tmp_path, make_dataset(values, lon=longitudes), region=region)
     expected = np.interp(result.longitude, longitudes, values)
     np.testing.assert_allclose(result.temperature[0, 0, 0], expected)
+
+
+@pytest.mark.parametrize("displacement_degrees", [0, 5])
+def test_remapped_positions_may_differ_by_a_source_cell(solver, tmp_path, displacement_degrees):
+    dataset = make_dataset(15, lat=np.arange(30.1, 50, 0.7), lon=np.arange(0.1, 20, 0.7))
+    latitudes = dataset.lat + 0 * dataset.lon + displacement_degrees
+    dataset["geolat"] = latitudes.assign_attrs(units="degrees_north")
+    solver.write_input(dataset, "source.nc")
+    command = ["cdo", "-s", "remapnn,r360x181", "source.nc", "input.nc"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    inputs = write_basin(solver) | {"surface_temperature": make_input()}
+    if displacement_degrees:
+        assert "curvilinear" in solver.read_refusal(inputs)
+    else:
+        assert solver.compute_surface(inputs, restoring_time_days=1.0000001) == pytest.approx(15)

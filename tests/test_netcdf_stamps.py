@@ -123,6 +123,29 @@ def test_cdo_mean_of_instants_is_not_an_instant(solver, tmp_path, position):
     assert solver.read_forcing("2019-02-15", **keys) == pytest.approx(23, abs=0.3)
 
 
+@pytest.mark.parametrize("form", ["no history", "merged", "no attributes", "no bounds"])
+def test_processed_cdo_mean_of_instants_needs_time_stamp(solver, tmp_path, form):
+    dataset = make_records(DAYS[:90], np.arange(1, 91) / 2, cell_methods="time: point")
+    solver.write_input(dataset, "daily.nc")
+    mean = "--timestat_date first monmean daily.nc"
+    commands = {
+        "merged": [
+            f"{mean} monthly.nc",
+            "--no_history --timestat_date first setname,other -monmean daily.nc other.nc",
+            "merge other.nc monthly.nc input.nc",
+        ],
+        "no bounds": ["settaxis,2019-01-01,00:00:00,1mon -monmean daily.nc input.nc"],
+    }.get(form, [f"--no_history {mean} input.nc"])
+    for command in commands:
+        subprocess.run(["cdo", "-s", "-L", *command.split()], cwd=tmp_path, check=True)
+    if form == "no attributes":
+        with netCDF4.Dataset(tmp_path / "input.nc", "a") as file:
+            for name in file.ncattrs():
+                file.delncattr(name)
+    assert "set time_stamp" in read_refusal(solver)
+    assert solver.read_forcing("2019-02-15", time_stamp="start") == pytest.approx(23, abs=0.3)
+
+
 def test_subdaily_avg_period_declares_a_mean(solver):
     dataset = make_ramp(DAYS[0] + 6 * np.arange(8))
     dataset.time.attrs["avg_period"] = "0000-00-00 06:00:00"

@@ -129,6 +129,22 @@ bool may_have_stale_cell_methods(const Variable& variable) {
                                  "yearmon", "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"});
 }
 
+bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
+  if (spacing_days == 0) return may_have_stale_cell_methods(variable);
+  if (spacing_days < 27) return has_cdo_mean(variable, {"timsel", "day"});
+  return spacing_days < 32
+             ? has_cdo_mean(variable, {"timsel", "mon", "ymon"})
+             : has_cdo_mean(variable, {"timsel", "mon", "seas", "yseas", "year", "yearmon"});
+}
+
+bool has_incomplete_cdo_history(const Variable& variable) {
+  if (variable.get_global_attribute("CDI").empty() && variable.get_global_attribute("CDO").empty())
+    return false;
+  // `merge` keeps only the history of its first file.
+  const std::string history = variable.get_global_attribute("history");
+  return !contains_any(history, {"cdo "}) || contains_any(history, {" merge ", "-merge "});
+}
+
 bool has_instants(const Variable& variable, const Variable& time) {
   return find_time_cell_method(variable, time) == "point";
 }
@@ -201,9 +217,11 @@ Result<double> find_accumulation_period_s(const Variable& variable, const InputO
   if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && sum_count == 0) {
     return kSecondsPerDay;
   }
+  const bool may_be_mean = may_have_stale_cell_methods(variable) ||
+                           (record_period_s > 1.01 * 3600 && has_incomplete_cdo_history(variable));
   if (record_period_s > 0 && sum_count == methods.size() && !has_forecast_steps(variable) &&
       variable.get_normalized_attribute("GRIB_stepType") != "avgad" &&
-      !may_have_stale_cell_methods(variable)) {
+      (!may_be_mean || options.uses_earlier_rules)) {
     return record_period_s;
   }
   return make_error(
@@ -222,6 +240,7 @@ Result<double> find_flux_sign(const Variable& variable, const InputOptions& opti
   if (contains_any(standard_name, {"upward"})) {
     const EcmwfEvidence evidence = find_ecmwf_evidence(variable, options);
     if (evidence == EcmwfEvidence::kNone) return -1;
+    if (options.uses_earlier_rules && is_accumulated(variable, options)) return 1;
     // ECMWF publishes these fluxes in J/m^2, with the standard name of a flux in W/m^2. Whoever
     // corrected the units or the name may also have changed the sign.
     if (evidence == EcmwfEvidence::kConclusive && is_accumulated(variable, options) &&

@@ -33,6 +33,11 @@ bool is_accumulated(const Variable& variable, const InputOptions& options);
 
 // Whether cdo may have averaged the records. It then keeps the cell_methods of its input.
 bool may_have_stale_cell_methods(const Variable& variable);
+// Whether the history names a mean of cdo that can give records `spacing_days` apart (0 if
+// unknown).
+bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days);
+// Whether cdo wrote the file and may have omitted a mean of `variable` from the history.
+bool has_incomplete_cdo_history(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

@@ -61,7 +61,8 @@ class FieldConverter {
     Result<RegriddedField> without_zeros = read_values([](double) {});
     RETURN_IF_ERROR(without_zeros);
     return remove_zeros_on_land(*std::move(with_zeros), *std::move(without_zeros), water,
-                                field_.type.quantity, has_declared_land, zero_);
+                                field_.type.quantity, has_declared_land, zero_,
+                                field_.options.uses_earlier_rules);
   }
 
  private:

@@ -82,10 +82,11 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
   }
   RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
   if (field.type.name == "initial_temperature" && !basin.bathymetry.values.empty() &&
-      !field.options.allows_missing) {
+      !field.options.allows_missing && !field.options.uses_earlier_rules) {
     RETURN_IF_ERROR(check_open_water(field, grid, basin.bathymetry, list.get_values()));
   }
-  if (field.type.quantity == Quantity::kTemperature && !field.options.missing_values) {
+  if (field.type.quantity == Quantity::kTemperature && !field.options.missing_values &&
+      !field.options.uses_earlier_rules) {
     RETURN_IF_ERROR(check_zero_levels(result.field.shape, mask, list.get_records(),
                                       list.get_values(), precision));
   }

@@ -13,6 +13,8 @@ namespace {
 constexpr double kMaxDisplacement = 0.1;
 // Covers positions that were rounded to two decimals.
 constexpr double kMinToleranceDegrees = 0.006;
+// Nearest-neighbour remapping displaces positions by half a cell of its source grid.
+constexpr double kRemappedToleranceDegrees = 1.5;
 // MOM's grids are regular up to this latitude.
 constexpr double kTripolarLatitude = 65;
 constexpr size_t kMaxReadValueCount = size_t{1} << 21;
@@ -70,7 +72,7 @@ Result<void> check_grid_mapping(const Variable& variable, const Variable& axis) 
 }
 
 Result<void> compare_positions(const Variable& coordinate, bool is_latitude, const UsedAxis& rows,
-                               const UsedAxis& columns) {
+                               const UsedAxis& columns, double min_tolerance_degrees) {
   const std::vector<Dimension>& dimensions = coordinate.get_dimensions();
   const size_t first_column = columns.indexes.front();
   const size_t column_count = columns.indexes.back() - first_column + 1;
@@ -103,7 +105,7 @@ Result<void> compare_positions(const Variable& coordinate, bool is_latitude, con
         // Models leave such values in the blocks of land that no process computes.
         const bool is_fill_value = value == 0 || value == -1 || !(std::abs(value) <= 720);
         if (is_fill_value || std::abs(std::remainder(value - axis.values[index], 360)) <=
-                                 axis.compute_tolerance(index)) {
+                                 std::max(min_tolerance_degrees, axis.compute_tolerance(index))) {
           continue;
         }
         return make_error(ErrorCode::kInvalidArgument,
@@ -139,6 +141,10 @@ Result<void> check_horizontal_positions(const Variable& variable, const Variable
   RETURN_IF_ERROR(rows);
   const Result<UsedAxis> columns = read_used_axis(longitude, weights[kLongitude]);
   RETURN_IF_ERROR(columns);
+  const size_t declared_count = coordinates.size();
+  // cdo remaps undeclared positions as data.
+  const bool is_remapped =
+      contains_any(variable.get_global_attribute("history"), {" remap", "-remap"});
   // MOM and NEMO do not always name their positions in `coordinates`.
   for (const std::string prefix : {"geolon", "geolat", "nav_lon", "nav_lat"}) {
     for (const char* suffix : {"", "_t", "_c", "_u", "_v"}) {
@@ -151,7 +157,8 @@ Result<void> check_horizontal_positions(const Variable& variable, const Variable
     }
   }
   bool is_confirmed = false;
-  for (const Variable& coordinate : coordinates) {
+  for (size_t index = 0; index < coordinates.size(); ++index) {
+    const Variable& coordinate = coordinates[index];
     const std::optional<AxisKind> kind = identify_position(coordinate);
     const auto spans_axis = [&](const UsedAxis& axis) {
       return axis.values.size() == 1 || coordinate.has_dimension(axis.dimension);
@@ -160,7 +167,9 @@ Result<void> check_horizontal_positions(const Variable& variable, const Variable
         is_one_of(coordinate.get_name(), {latitude.get_name(), longitude.get_name()})) {
       continue;
     }
-    RETURN_IF_ERROR(compare_positions(coordinate, kind == kLatitude, *rows, *columns));
+    RETURN_IF_ERROR(
+        compare_positions(coordinate, kind == kLatitude, *rows, *columns,
+                          is_remapped && index >= declared_count ? kRemappedToleranceDegrees : 0));
     is_confirmed = true;
   }
   if (is_confirmed) return {};

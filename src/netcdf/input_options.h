@@ -51,6 +51,7 @@ struct InputOptions {
   std::vector<std::filesystem::path> matched_paths;  // At least one.
   std::array<bool, kEdgeNames.size()> is_edge_open;
   bool are_edges_listed = false;
+  bool uses_earlier_rules = false;  // See read_model_inputs.
 
   bool has_wildcards() const { return matched_paths.front() != path; }
 };

@@ -202,11 +202,12 @@ Result<std::vector<InputOptions>> parse_inputs(const nlohmann::json& table,
 
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
-                                      const InputArrays& grid) {
+                                      const InputArrays& grid, bool uses_earlier_rules) {
   if (!model_table.is_object()) return ModelInputs();
-  const Result<std::vector<InputOptions>> inputs =
+  Result<std::vector<InputOptions>> inputs =
       parse_inputs(model_table.value("inputs", nlohmann::json::object()), job_directory);
   RETURN_IF_ERROR(inputs);
+  for (InputOptions& options : *inputs) options.uses_earlier_rules = uses_earlier_rules;
   model_table.erase("inputs");
   if (model_table.contains("name") && model_table["name"] != "ocean-heat") {
     return read_plain_inputs(*inputs);

@@ -41,8 +41,12 @@ struct ModelInputs {
 // bathymetry, wet fraction and initial temperature. The fields are then converted as in that run.
 // The result holds coordinates only if the table has a region or an initial temperature, and
 // nothing else if they differ from those of `grid`.
+//
+// With `uses_earlier_rules`, an ambiguous file or cell width is read as release 8fb0f03 read it.
+// The result may only serve to recognize a stored job.
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
-                                      const InputArrays& grid = {});
+                                      const InputArrays& grid = {},
+                                      bool uses_earlier_rules = false);
 
 }  // namespace parareal::netcdf

@@ -64,6 +64,17 @@ bool contains_stamp(const Calendar& calendar, const Interval& bounds, double sta
                       : std::abs(distance) <= radius + std::min(radius, kMonthTolerance);
 }
 
+// cdo bounds a mean of instants by the first and the last of them, which leaves gaps.
+bool has_gaps_between_bounds(const RecordTimes& times) {
+  const auto lacks_gap = [](const RecordTime& left, const RecordTime& right) {
+    return !left.bounds || !right.bounds ||
+           round_to_second(std::max(left.bounds->first, right.bounds->first) -
+                           std::min(left.bounds->last, right.bounds->last)) <= 0;
+  };
+  return times.records.size() > 1 &&
+         std::ranges::adjacent_find(times.records, lacks_gap) == times.records.end();
+}
+
 Result<PartialCentres> locate_bounded_records(const RecordTimes& times, const RecordCentres& series,
                                               const InputOptions& options) {
   const Calendar& calendar = times.calendar;
@@ -71,6 +82,7 @@ Result<PartialCentres> locate_bounded_records(const RecordTimes& times, const Re
   // stamp, which are whole years apart.
   const double min_width_days =
       series.is_climatology ? std::min(1.1, 0.4 * series.spacing_days) : 0;
+  const bool has_gaps = has_gaps_between_bounds(times);
   PartialCentres centres;
   for (const RecordTime& record : times.records) {
     std::optional<RecordCentre>& centre = centres.emplace_back();
@@ -82,16 +94,17 @@ Result<PartialCentres> locate_bounded_records(const RecordTimes& times, const Re
     if (bounds.last - bounds.first <= min_width_days) continue;
     if (contains_stamp(calendar, bounds, record.stamp, series.is_climatology)) {
       centre = {(bounds.first + bounds.last) / 2, bounds.last - bounds.first};
+      const bool may_be_mean = record.may_have_stale_method || has_gaps;
       // A point value lies at its coordinate, whatever its bounds (CF 1.9 section 7.3).
       if (record.method != TimeMethod::kInstant || options.time_stamp ||
-          (series.is_climatology && record.may_have_stale_method)) {
+          (may_be_mean && (series.is_climatology || options.uses_earlier_rules))) {
         continue;
       }
-      if (!record.may_have_stale_method) centre->day_number = record.stamp;
+      if (!may_be_mean) centre->day_number = record.stamp;
       if (std::abs(centre->day_number - record.stamp) > 0.05 * centre->width_days) {
         return make_error(ErrorCode::kInvalidArgument,
                           "the record of {} may be an instant, as cell_methods says, or the mean "
-                          "over its bounds, as the history says; {}",
+                          "over its bounds, for which cdo keeps that attribute; {}",
                           format_date(calendar.get_date(record.stamp)), kTimeStampAdvice);
       }
     } else if (!options.time_stamp) {

@@ -174,16 +174,25 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       .is_declared_climatology =
           stamps->are_times_of_year || is_in_year_zero || is_declared_climatology(variable, time),
       .constant_spacing_days = compute_constant_spacing(*values) * stamps->unit_days};
-  const TimeMethod method =
-      stamps->are_centres ? TimeMethod::kInstant : identify_time_method(variable, time, options);
+  std::optional<Variable> bounds = time.find_bounds_variable("climatology");
+  if (!bounds) bounds = time.find_bounds_variable("bounds");
+  TimeMethod method = identify_time_method(variable, time, options);
+  if (stamps->are_centres) {
+    method = TimeMethod::kInstant;
+  } else if (method == TimeMethod::kInstant && !bounds && !options.uses_earlier_rules &&
+             has_cdo_mean_of_spacing(
+                 variable, values->size() < 2
+                               ? 0
+                               : std::abs((*values)[1] - values->front()) * stamps->unit_days)) {
+    method = TimeMethod::kGribInstant;
+  }
   const StampConvention convention = identify_stamp_convention(variable, time);
-  const bool may_be_stale = may_have_stale_cell_methods(variable);
+  const bool may_be_stale = may_have_stale_cell_methods(variable) ||
+                            (!stamps->are_centres && has_incomplete_cdo_history(variable));
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back({stamp, {}, method, convention, stamps->zone_days, may_be_stale});
   }
 
-  std::optional<Variable> bounds = time.find_bounds_variable("climatology");
-  if (!bounds) bounds = time.find_bounds_variable("bounds");
   if (!bounds) return times;
   const Result<void> status = add_bounds(time, *bounds, first_index, times.records);
   if (status || options.time_stamp || stamps->are_centres) return times;

@@ -65,6 +65,21 @@ bool has_periodic_restarts(std::span<const double> magnitudes) {
   return false;
 }
 
+// Sunlight declines before each night, unless its day has at most two records. A running total
+// stays at its maximum until it restarts.
+bool is_hourly_sunlight(std::span<const double> magnitudes) {
+  const double max_night_magnitude = 1e-3 * std::ranges::max(magnitudes);
+  const auto is_night = [&](double magnitude) { return magnitude <= max_night_magnitude; };
+  bool has_sunset = false;
+  for (size_t index = 2; index + 1 < magnitudes.size(); ++index) {
+    if (is_night(magnitudes[index]) || !is_night(magnitudes[index + 1])) continue;
+    if (magnitudes[index] > 0.99 * magnitudes[index - 1] && !is_night(magnitudes[index - 2]))
+      return false;
+    has_sunset = true;
+  }
+  return has_sunset && 3 * std::ranges::count_if(magnitudes, is_night) >= std::ssize(magnitudes);
+}
+
 // Compares whole days if there are any, because sunlight grows every morning.
 bool has_growth(std::span<const double> magnitudes) {
   const auto count = std::ssize(magnitudes) > 24 ? 24 : std::ssize(magnitudes) / 2;
@@ -81,13 +96,14 @@ Result<void> check_hourly_accumulations(const OceanField& field,
   if (records.front().period_s != 3600 || field.options.period_s) return {};
   const std::vector<double> magnitudes = compute_mean_magnitudes(fluxes, records.size());
   RETURN_IF_ERROR(check_daily_restarts(records, magnitudes));
-  if (std::ranges::all_of(records, &SelectedRecord::has_bounds)) return {};
+  if (field.options.uses_earlier_rules || std::ranges::all_of(records, &SelectedRecord::has_bounds))
+    return {};
   // ERA5 holds single hours, which may grow over its records, but not through a whole day.
   const bool is_growing =
       has_growth(magnitudes) && (!is_ecmwf_flux(field.source.get_variable(), field.options) ||
                                  (magnitudes.size() > 24 && std::ranges::is_sorted(magnitudes)));
-  if (!is_growing && std::ranges::max(magnitudes) <= kMaxMeanFlux &&
-      !has_periodic_restarts(magnitudes)) {
+  if (std::ranges::max(magnitudes) <= kMaxMeanFlux &&
+      (is_hourly_sunlight(magnitudes) || (!is_growing && !has_periodic_restarts(magnitudes)))) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,

@@ -52,7 +52,8 @@ bool is_close(double value, double expected) {
 StampSeries::StampSeries(const RecordTimes& times, const InputOptions& options)
     : times_(times),
       period_days_(options.period_s.value_or(0) / kSecondsPerDay),
-      is_cycle_(times.is_declared_climatology || options.repeat == true) {
+      is_cycle_(times.is_declared_climatology || options.repeat == true),
+      uses_earlier_rules_(options.uses_earlier_rules) {
   for (const RecordTime& record : times.records) stamps_.push_back(round_to_second(record.stamp));
   sort_distinct_times(stamps_);
   spacing_days_ = compute_median_spacing(stamps_);
@@ -160,6 +161,7 @@ Result<double> StampSeries::shift_to_centre(const RecordTime& record, TimeStamp 
 Result<double> StampSeries::infer_centre(const RecordTime& record) const {
   if (record.method == TimeMethod::kInstant || spacing_days_ == 0) return record.stamp;
   const std::optional<double> centre = apply_convention(record);
+  if (uses_earlier_rules_) return centre.value_or(record.stamp);
   if (!centre && record.method == TimeMethod::kUndeclared) {
     return refuse_record(record, "may be an instant or a mean");
   }

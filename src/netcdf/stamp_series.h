@@ -55,6 +55,7 @@ class StampSeries {
   const RecordTimes& times_;
   double period_days_;  // 0 unless the job gives it.
   bool is_cycle_;
+  bool uses_earlier_rules_;
   std::vector<double> stamps_;  // Strictly ascending.
   double spacing_days_;
   bool is_even_;

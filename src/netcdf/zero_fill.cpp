@@ -20,6 +20,7 @@ constexpr double kMaxContradictedShare = 0.25;
 struct ZeroShares {
   double dry;
   double wet;
+  double max_dry;  // If the zeros in the water lay on unknown land.
 };
 
 ZeroShares compute_zero_shares(const RegriddedField& with_zeros,
@@ -38,7 +39,9 @@ ZeroShares compute_zero_shares(const RegriddedField& with_zeros,
     wet_sum += wet;
     wet_zero_sum += zero - dry_zero;
   }
-  return {dry_sum > 0 ? dry_zero_sum / dry_sum : 0, wet_sum > 0 ? wet_zero_sum / wet_sum : 0};
+  const auto compute_share = [](double part, double total) { return total > 0 ? part / total : 0; };
+  return {compute_share(dry_zero_sum, dry_sum), compute_share(wet_zero_sum, wet_sum),
+          compute_share(dry_zero_sum + wet_zero_sum, dry_sum + wet_zero_sum)};
 }
 
 // Whether a cell that may contain land mixes zeros with other values in every record.
@@ -93,30 +96,35 @@ bool has_discontinuous_zeros(const RegriddedField& with_zeros, const RegriddedFi
 
 Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
                                             const WaterMask& mask, Quantity quantity,
-                                            bool has_missing_values, double zero) {
+                                            bool has_missing_values, double zero,
+                                            bool uses_earlier_rules) {
   const auto refuse_zeros = [&](std::string_view cause) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}; set missing_value = {:g} if they stand for land or absent data, and "
                       "missing_value = [] if they are data",
                       cause, zero);
   };
-  if (has_ambiguous_zeros(with_zeros, without_zeros, mask)) {
-    return refuse_zeros(
-        "the file has zeros in parts of cells, and the continued run does not record their land "
-        "unless this job repeats model.inputs.bathymetry");
-  }
   const bool is_temperature = quantity == Quantity::kTemperature;
-  bool are_zeros_on_land = true;
+  bool are_zeros_on_land = true, may_zeros_mark_land = true;
   std::vector<ZeroShares> shares;
   for (size_t record_index = 0; record_index < with_zeros.shape[kTime]; ++record_index) {
     shares.push_back(compute_zero_shares(with_zeros, without_zeros, mask, record_index));
     are_zeros_on_land &= shares.back().dry > 0.5;
+    may_zeros_mark_land &=
+        shares.back().max_dry > 0.5 && (!has_missing_values || zero != 0 || shares.back().dry > 0);
+  }
+  if (may_zeros_mark_land && !uses_earlier_rules &&
+      has_ambiguous_zeros(with_zeros, without_zeros, mask)) {
+    return refuse_zeros(
+        "the file has zeros in parts of cells, and the continued run does not record their land "
+        "unless this job repeats model.inputs.bathymetry");
   }
   // Land has its zeros in every record.
   const double wet_share = std::ranges::min(shares, {}, &ZeroShares::wet).wet;
   if (wet_share == 1) return with_zeros;
   if (!are_zeros_on_land) {
-    if (is_temperature && has_discontinuous_zeros(with_zeros, without_zeros, mask)) {
+    if (is_temperature && !uses_earlier_rules &&
+        has_discontinuous_zeros(with_zeros, without_zeros, mask)) {
       return refuse_zeros(fmt::format(
           "the water has zeros next to values that differ by over {:g} K", kMaxHorizontalJumpK));
     }

@@ -16,7 +16,8 @@ namespace parareal::netcdf {
 // another way to mark land. The file stores `zero` for 0.
 Result<RegriddedField> remove_zeros_on_land(RegriddedField with_zeros, RegriddedField without_zeros,
                                             const WaterMask& mask, Quantity quantity,
-                                            bool has_missing_values, double zero);
+                                            bool has_missing_values, double zero,
+                                            bool uses_earlier_rules);
 
 // Fails if a level of a temperature input has zeros that the records or the level next to it
 // contradict. `values` holds all `records`, with errors up to `precision`.

@@ -16,9 +16,10 @@ namespace parareal::cli {
 class CurrentAdjuster {
  public:
   // Updates model.inputs of `document` and `job`, which is parsed from it. `given_document` is the
-  // job file, before its inputs and continuation were resolved.
+  // job file, before its inputs and continuation were resolved. The size of the adjustment is
+  // limited only if `is_new_job` is set.
   Result<void> adjust_currents(const nlohmann::json& given_document, nlohmann::json& document,
-                               LoadedJob& job, std::vector<std::string>& warnings);
+                               LoadedJob& job, std::vector<std::string>& warnings, bool is_new_job);
 
  private:
   struct Adjustment {
@@ -29,7 +30,7 @@ class CurrentAdjuster {
   };
 
   Result<void> set_potential(const nlohmann::json& given_document, nlohmann::json& document,
-                             LoadedJob& job, std::vector<std::string>& warnings);
+                             LoadedJob& job, std::vector<std::string>& warnings, bool is_new_job);
   static Result<Adjustment> compute_adjustment(const PararealConfig& config);
 
   // By the keys and inputs that determine the currents.

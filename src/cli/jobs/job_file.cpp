@@ -47,6 +47,7 @@ struct BatchCaches {
   std::set<std::string> printed_warnings;  // Of the current file, whose members repeat them.
   std::string request_id;                  // Of the batch; may be empty.
   size_t job_count = 0;                    // Of the earlier files.
+  bool uses_earlier_rules = false;         // See load_resubmitted_file.
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -86,8 +87,8 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       document["model"].emplace("name", earlier_job.get_problem().model().name());
       grid = get_inherited_grid(earlier_job);
     }
-    const Result<netcdf::ModelInputs> inputs =
-        caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
+    const Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
+        document["model"], path.parent_path(), job, grid, caches.uses_earlier_rules);
     RETURN_IF_ERROR(inputs);
     if (continuation && continuation->earlier_job)
       job.overrides_digest = compute_overrides_digest(document);
@@ -106,7 +107,9 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
-  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
+  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings,
+                                                  /*is_new_job=*/!caches.uses_earlier_rules));
+  if (caches.uses_earlier_rules) return validate_problem(job.get_problem());
   if (const auto causes = find_ineffective_keys(varied_keys, document["model"]); !causes.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}; expected ensemble.values to vary only keys that change the result",
@@ -225,6 +228,43 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
   return std::vector{std::move(job)};
 }
 
+// As load_job_file for a batch with a request ID. A job whose ID has a run is read with the rules
+// of earlier releases if only those give the inputs of that run. The cluster compares the other
+// fields.
+Result<std::vector<LoadedJob>> load_resubmitted_file(const fs::path& path,
+                                                     const MemberSelection& selection,
+                                                     Connection& connection, BatchCaches& caches) {
+  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
+  if (jobs ? jobs->front().input_paths.empty() : jobs.error().code != ErrorCode::kInvalidArgument)
+    return jobs;
+  std::optional<pb::Problem> stored_problem =
+      find_stored_problem(connection, caches.get_request_id(0));
+  if (!stored_problem ||
+      (jobs && jobs->size() == 1 && has_stored_inputs(jobs->front(), *stored_problem)))
+    return jobs;
+
+  caches.uses_earlier_rules = true;
+  Result<std::vector<LoadedJob>> earlier_jobs = load_job_file(path, selection, connection, caches);
+  caches.uses_earlier_rules = false;
+  if (!earlier_jobs) return jobs;
+  for (size_t index = 0; index < earlier_jobs->size(); ++index) {
+    LoadedJob& job = (*earlier_jobs)[index];
+    if (!jobs || !has_stored_inputs((*jobs)[index], job.get_problem())) {
+      if (index > 0) stored_problem = find_stored_problem(connection, caches.get_request_id(index));
+      if (stored_problem && has_stored_inputs(job, *stored_problem)) {
+        print_warnings(
+            job.source,
+            {"the request ID has a stored run; as a new job, this one would " +
+             (jobs ? "have other input values" : "be refused: " + jobs.error().message)});
+        continue;
+      }
+    }
+    RETURN_IF_ERROR(jobs);
+    job = std::move((*jobs)[index]);
+  }
+  return earlier_jobs;
+}
+
 Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
     if (jobs[index].submitted_status) return {};
@@ -265,7 +305,9 @@ Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& pa
   caches.request_id = request_id;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<std::vector<LoadedJob>> members = load_job_file(path, selection, connection, caches);
+    Result<std::vector<LoadedJob>> members =
+        request_id.empty() ? load_job_file(path, selection, connection, caches)
+                           : load_resubmitted_file(path, selection, connection, caches);
     RETURN_IF_ERROR(members);
     for (LoadedJob& job : *members) {
       caches.inputs.share_arrays(job);

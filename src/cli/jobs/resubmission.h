@@ -1,5 +1,6 @@
 // Recognizes a continuation that was submitted before its predecessor failed or was deleted. Such a
-// job cannot be built again, so its run records a digest of what the job file gave.
+// job cannot be built again, so its run records a digest of what the job file gave. Also
+// recognizes a stored job whose input files a new job would read differently.
 #pragma once
 
 #include <optional>
@@ -25,5 +26,14 @@ Result<nlohmann::json> find_submitted_continuation(Connection& connection,
 // run of `request_id` has the job's name and overrides.
 Result<void> match_submitted_run(Connection& connection, const std::string& request_id,
                                  LoadedJob& job);
+
+// The problem of the run of `request_id`. Returns nothing if there is no such run or no node can
+// tell, because a lookup may need more nodes than a submission.
+std::optional<pb::Problem> find_stored_problem(Connection& connection,
+                                               const std::string& request_id);
+
+// Whether `job` has every input of `stored_problem`, except for initial_state, which a queued
+// continuation lacks.
+bool has_stored_inputs(const LoadedJob& job, const pb::Problem& stored_problem);
 
 }  // namespace parareal::cli
