@@ -12,7 +12,7 @@ for whole words from the top of the model directory. No search can find all that
 **Fix.** Validation stores a `ModelFingerprint` in the job's state description, and each worker compares it before its first solve.
 The worker pool keys workers by it.
 
-1. The probe digest covers the state after three fine steps. It needs no knowledge of files.
+1. The probe digest covers the state after three fine steps. It needs no knowledge of files, and is checked again after each unsplit fine solve. A first version did that only for plain tasks, and its test showed that gang members solve unsplit slices too.
 2. `open_tracer.c` is embedded in the programs, and preloaded into the interpreter from a memory file. It reports each `open` and `fopen` during
    the import and the constructor.
 3. `program_search.cpp` also searches a file's own directory and, in a library that starts processes, for names in 4-byte pieces.
@@ -30,12 +30,12 @@ Model IDs and `problem_sha256` are unchanged, and runs without a fingerprint ski
 | Refusing a job whose probe fails or is slow | Slow models work today, and a run reports a failing solver better than a refusal does. |
 | A probe of later steps | Validation has no valid state for them. |
 
-**Cost.** Six fine steps per validation of a plug-in, outside the solve slots and for at most 5 s; three per new worker, which for a gang
+**Cost.** Six fine steps per validation of a plug-in, outside the solve slots and for at most 5 s; three per fine solve, which is one more start of an executable; three per new worker, which for a gang
 member is an unsplit solve of the full state. Each worker hashes the data files, up to 1 GiB of each. A job grows by 20 bytes per file.
 Nodes whose first steps differ in their bits, as through libm, no longer cooperate.
 
 **Open.** A change is still missed if it leaves the first three steps equal, or the job has no probe digest, and the file is outside the
-model directory or is read only by solves outside `NAME.d/`. The same holds for a stale `NAME.build-id`. A running worker does not repeat
+model directory or is read only by solves outside `NAME.d/`. The same holds for a stale `NAME.build-id`. Split solves do not repeat
 the probe. Hashing installed libraries would fail every run at each update of the operating system.
 
 **Tests.** `tests/test_model_fingerprints.py`. Its file tests change only later steps, so the probe cannot pass them.

@@ -88,6 +88,17 @@ def test_probe_detects_upgrade_of_installed_library(start_paused_run, model_dire
     run.cluster.wait_for_state(run.cluster.submit_by_http(SLAB_JOB | {"slices": 8}), "complete")
 
 
+def test_running_worker_detects_upgrade_of_installed_program(
+    start_paused_run, model_directory, tmp_path
+):
+    path = tmp_path / "bin/solver"
+    write_script(path, "echo 1")
+    write_flux_model(model_directory, f'float(os.popen("{path}").read())', first_step_index=0)
+    run = start_paused_run()
+    write_script(path, "echo 100")
+    run.assert_failure("give other bits than when the job was submitted")
+
+
 @pytest.mark.parametrize("reader", ["init_body", "header"])
 def test_worker_notices_edit_of_data_file(start_paused_run, model_directory, reader):
     (model_directory / "flux.txt").write_text("1")

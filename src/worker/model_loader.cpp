@@ -116,13 +116,6 @@ Result<LoadedModel> load_source_model(const std::string& name, const std::filesy
   return LoadedModel{model->table, *std::move(files), model->opened_files};
 }
 
-// An error value would claim that the solve fails on every node, so the process exits instead.
-void exit_on_failure(const Result<void>& outcome) {
-  if (outcome) return;
-  fmt::print(stderr, "error: {}\n", outcome.error().message);
-  std::_Exit(kRefusalExitCode);
-}
-
 // An adapter starts its executable anew in each solve, so the files are checked around each.
 int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
                     const std::function<int32_t()>& call_function) {
@@ -177,6 +170,12 @@ Result<std::filesystem::path> find_model_path(const std::string& name,
 }
 
 }  // namespace
+
+void exit_on_failure(const Result<void>& outcome) {
+  if (outcome) return;
+  fmt::print(stderr, "error: {}\n", outcome.error().message);
+  std::_Exit(kRefusalExitCode);
+}
 
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path) {
   // dlopen searches the library path for a name without a slash.

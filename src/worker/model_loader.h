@@ -22,6 +22,9 @@ Result<const PararealModel*> load_model(const std::string& name,
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
                                                  const std::filesystem::path& model_directory);
 
+// For a fault of this host. An error value would claim that the solve fails on every node.
+void exit_on_failure(const Result<void>& outcome);
+
 struct ModelIdentity {
   // New runs get the first. Stored runs may have the second for the same files.
   std::vector<std::string> model_ids;

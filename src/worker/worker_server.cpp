@@ -230,8 +230,13 @@ class WorkerServer {
   void verify_fingerprint() {
     const auto expected = std::exchange(unverified_fingerprint_, std::nullopt);
     if (!model_ || !expected) return;
+    const auto check_probe = [this, digest = expected->probe_digest()] {
+      return check_probe_digest(**model_, problem_, digest);
+    };
+    // A solver may run or read a file that is not watched.
+    (*model_)->set_solver_check([check_probe] { exit_on_failure(check_probe()); });
     Result<void> outcome = check_file_fingerprint((*model_)->get_model(), *expected);
-    if (outcome) outcome = check_probe_digest(**model_, problem_, expected->probe_digest());
+    if (outcome) outcome = check_probe();
     if (!outcome) model_ = outcome.error();
   }
 

@@ -92,6 +92,10 @@ class ModelInstance {
   // Requires get_model().get_error_bounds. The Lipschitz bound returned is at least 1.
   Result<GrowthBound> get_growth_bound(int64_t first_step_index, int64_t step_count);
 
+  // `check` runs after the fine solve of each task, and ends the process if the solver has changed.
+  void set_solver_check(std::function<void()> check) { solver_check_ = std::move(check); }
+  void check_solver() const { solver_check_(); }
+
   const PararealModel& get_model() const { return model_; }
   // The values in effect, defaults included, sorted by key.
   ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
@@ -109,6 +113,7 @@ class ModelInstance {
   InputStore input_store_;
   PararealModelInfo info_{};
   std::vector<double> initial_state_;  // Empty unless an input gives it.
+  std::function<void()> solver_check_ = [] {};
   void* instance_ = nullptr;
   bool is_created_ = false;
 };

@@ -87,6 +87,7 @@ class TaskExecution {
     Result<State> diagnostics =
         advance_and_sample(problem_, task_.slice_index(), state, advance_fine_);
     RETURN_IF_ERROR(diagnostics);
+    model_.check_solver();
     RETURN_IF_ERROR(add_output(std::move(state), "the output of advance_fine"));
     if (!diagnostics->empty()) output_.arrays.push_back(*std::move(diagnostics));
     return {};
