@@ -18,3 +18,7 @@ at midnight, has another `problem_sha256`; its request ID still matches.
 message that gives the existing run's ID.
 
 **Test.** `tests/test_request_ids.py`.
+
+**A later form.** A history checker of an independent test, run by a model, saw a queued continuation refused as another job. The client had read
+the predecessor's final state, but the run was deleted before the node could confirm that state. The node now accepts the state and bound if the
+digest of the job file equals that of the queued run. The same test file shows it.

@@ -89,3 +89,22 @@ def test_spellings_of_a_clock_are_one_job(cluster, make_job, keys, equal_keys):
     assert repeated["run_id"] == first["run_id"]
     assert cluster.read_json("run", paths[1])["problem_sha256"] == first["problem_sha256"]
     cluster.complete_run(make_job(**JOB | {"model": equal_keys}, continue_from=first["run_id"]))
+
+
+def test_queued_job_is_repeatable_while_its_predecessor_is_deleted(cluster, make_job):
+    first_id = cluster.submit(make_job(**SLOW_JOB))
+    request_id = f"after-{first_id}"
+    job_path = make_job(**JOB, continue_from=first_id)
+    run_id = cluster.run("submit", job_path, "--request-id", request_id).stdout.strip()
+    details = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body
+    cluster.run("cancel", first_id)
+    cluster.run("delete", first_id)
+
+    # The request of a client that read a final state just before the deletion.
+    job = details["job"] | {"awaits_predecessor": False, "inherited_error_bound": 1e-4}
+    state = cluster.upload_array([10] * (details["state_size_bytes"] // 8))
+    job["model"]["inputs"] = job["model"].get("inputs", {}) | {"initial_state": state}
+    for digest, expected_status in ((details["overrides_sha256"], 200), ("ab" * 32, 409)):
+        body = {"request_id": request_id, "job": job, "overrides_sha256": digest}
+        response = cluster.send_request(0, "POST", "/v1/runs", body)
+        assert response.status == expected_status, response

@@ -111,11 +111,20 @@ bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
          (stored_job.predecessor_run_id().empty() && !stored_job.has_inherited_error_bound());
 }
 
+// The client may have read the final state and bound of a predecessor that the node no longer
+// finds. overrides_digest covers any perturbation and inherited_error_bound of the job file.
+bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
+  return stored_job.awaits_predecessor() && !job.overrides_digest().empty() &&
+         job.overrides_digest() == stored_job.overrides_digest() &&
+         job.predecessor_run_id() == stored_job.predecessor_run_id();
+}
+
 }  // namespace
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
-  if (!has_same_predecessor(submission.job(), stored_job) ||
-      !has_same_error_bound(submission, stored_job)) {
+  if (!repeats_queued_job_file(submission.job(), stored_job) &&
+      (!has_same_predecessor(submission.job(), stored_job) ||
+       !has_same_error_bound(submission, stored_job))) {
     return false;
   }
   std::set<std::string> added_keys(submission.defaulted_parameter_keys().begin(),
