@@ -58,9 +58,14 @@ std::optional<pb::Problem> find_stored_problem(Connection& connection,
   const Result<ClusterClient*> client = connection.get_client();
   if (!client) return std::nullopt;
   const std::string target = fmt::format("/v1/runs/{}?job=1", compute_run_id(request_id));
+  constexpr int kMaxUnavailableCount = 3;
+  int unavailable_count = 0;
   for (const std::string& url : (*client)->get_node_urls()) {
     const Result<json> status = (*client)->call_node(url, "GET", target);
     if (!status && status.error().code == ErrorCode::kIo) continue;
+    if (!status && status.error().code == ErrorCode::kUnavailable &&
+        ++unavailable_count < kMaxUnavailableCount)
+      continue;
     if (!status) break;
     const Result<pb::Job> job = parse_stored_job(*status);
     if (job) return job->problem();
