@@ -57,6 +57,16 @@ def test_unmarked_five_day_means_apply_at_centre_of_their_period(solve_input):
     assert_promise(temperature is None or np.allclose(temperature, 13, atol=0.01), temperature)
 
 
+@known_issue("input-1")
+def test_means_that_are_marked_as_instants_apply_to_their_period(solve_input):
+    """xarray's resample(time="MS").mean(keep_attrs=True) writes such a file."""
+    stamps = np.datetime64("2019-01") + np.arange(6)
+    dataset = make_records(stamps, 10 + np.arange(6), cell_methods="time: point")
+    model = STILL_LAYER | {"start_date": "2019-03-16 12:00:00", "restoring_time_days": 1.0000001}
+    temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
+    assert_promise(temperature is None or np.allclose(temperature, 12, atol=0.01), temperature)
+
+
 @known_issue("input-4")
 def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
     flux_w_m2, hours = 20, np.arange(25, 49)
