@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from parareal.errors import RunFailedError
@@ -27,8 +27,9 @@ def check_problem(details: Mapping[str, Any], submitted_sha256: str | None) -> N
 class CertificateChecker:
     """Checks a run's certificates in order, from slice 0 on."""
 
-    def __init__(self, details: Mapping[str, Any]) -> None:
+    def __init__(self, details: Mapping[str, Any], download_blob: Callable[[str], bytes]) -> None:
         self.checked_count = 0
+        self._download_blob = download_blob
         self._details = details
         inputs = details["job"]["model"].get("inputs", {})
         self._predecessor_sha256: str | None = inputs.get("initial_state", {}).get("sha256")
@@ -36,6 +37,10 @@ class CertificateChecker:
 
     def check_next(self, certificate: Mapping[str, Any]) -> None:
         predecessor_sha256 = certificate["predecessor_sha256"]
+        if self.checked_count == 0 and self._predecessor_sha256 not in (None, predecessor_sha256):
+            # Earlier releases ignored an incomplete float64 at the end of initial_state.
+            content = self._download_blob(str(self._predecessor_sha256))
+            self._predecessor_sha256 = hashlib.sha256(content[: len(content) // 8 * 8]).hexdigest()
         jump = certificate["jump"]
         error_bound = certificate.get("own_error_bound", certificate["error_bound"])
         has_constants = "problem" in self._details

@@ -212,7 +212,7 @@ class Run:
             is_last_answer = time.monotonic() >= deadline
             # The problem of a queued run is provisional.
             if answer["state"] != "queued":
-                checker = checker or CertificateChecker(self._details)
+                checker = checker or CertificateChecker(self._details, self._download_input)
                 for entry in answer["slices"]:
                     checker.check_next(entry)
                 yield [
@@ -240,6 +240,9 @@ class Run:
             check_problem(details, self._problem_sha256)
             self._cached_details = details
         return self._cached_details
+
+    def _download_input(self, sha256: str) -> bytes:
+        return self._transport.download_blob(f"{self._target}/blobs/{sha256}", sha256, [])
 
     def _describe_failure(self, answer: dict[str, Any]) -> str:
         if answer["state"] == "cancelled":

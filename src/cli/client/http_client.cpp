@@ -87,9 +87,11 @@ size_t store_body(char* bytes, size_t /*element_size*/, size_t size, void* conte
     if (transfer.response.body.size() + size > kMaxBodySizeBytes) return 0;
     transfer.response.body.append(bytes, size);
   } else {
-    if (transfer.buffered_size_bytes + size > buffer.size()) return 0;
-    std::memcpy(buffer.data() + transfer.buffered_size_bytes, bytes, size);
-    transfer.buffered_size_bytes += size;
+    const size_t copied_size = std::min(size, buffer.size() - transfer.buffered_size_bytes);
+    std::memcpy(buffer.data() + transfer.buffered_size_bytes, bytes, copied_size);
+    transfer.buffered_size_bytes += copied_size;
+    transfer.response.body.append(bytes + copied_size, size - copied_size);
+    if (transfer.response.body.size() > transfer.request.max_surplus_size_bytes) return 0;
   }
   return size;
 }

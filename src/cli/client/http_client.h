@@ -23,6 +23,8 @@ struct HttpRequest {
   std::string content_type = "application/json";
   // If not empty, a successful response must have this size and is stored here.
   std::span<std::byte> response_buffer{};
+  // The response may exceed `response_buffer` by this size. Those bytes become its body.
+  size_t max_surplus_size_bytes = 0;
 };
 
 struct HttpResponse {

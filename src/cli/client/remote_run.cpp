@@ -57,11 +57,18 @@ Result<SliceList> RemoteRun::list_slices(int first_slice_index, double wait_s) c
 Result<std::vector<double>> RemoteRun::download_blob(
     const pb::Blob& blob, const std::vector<std::string>& holder_urls) const {
   std::vector<double> values(blob.size_bytes() / sizeof(double));
+  // Earlier releases accepted an input that ends with part of a value, and ignored those bytes.
   const HttpRequest request{.target = get_target() + "/blobs/" + format_hex(blob.digest()),
-                            .response_buffer = std::as_writable_bytes(std::span(values))};
+                            .response_buffer = std::as_writable_bytes(std::span(values)),
+                            .max_surplus_size_bytes = sizeof(double) - 1};
   const auto download_from = [&](const std::string& node_url) -> Result<void> {
-    RETURN_IF_ERROR(client_->send_to_node(node_url, request));
-    if (compute_digest(values) == blob.digest()) return {};
+    const Result<std::string> surplus = client_->send_to_node(node_url, request);
+    RETURN_IF_ERROR(surplus);
+    const std::string_view bytes(reinterpret_cast<const char*>(values.data()),
+                                 request.response_buffer.size());
+    const Digest digest =
+        surplus->empty() ? compute_digest(values) : compute_digest(std::string(bytes) + *surplus);
+    if (digest == blob.digest()) return {};
     return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
                       request.target);
   };

@@ -83,6 +83,13 @@ Result<std::vector<SavedSlice>> list_checked_slices(const RemoteRun& run,
   std::vector<SavedSlice> slices = std::move(list->slices);
   pb::Certificate predecessor = make_initial_certificate(
       problem, slices.empty() ? pb::Certificate() : slices.front().certificate);
+  if (!slices.empty() &&
+      slices.front().certificate.predecessor_output_digest() != predecessor.output().digest()) {
+    // The input may have surplus bytes, which the certificate does not cover.
+    const Result<std::vector<double>> values = run.download_blob(predecessor.output());
+    RETURN_IF_ERROR(values);
+    predecessor.mutable_output()->set_digest(compute_digest(*values));
+  }
   for (const SavedSlice& slice : slices) {
     if (const char* field = find_inconsistent_field(problem, predecessor, slice.certificate)) {
       return make_error(ErrorCode::kDataLoss,
