@@ -84,11 +84,13 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
   CountsByLabel run_counts{{"queued", 0}, {"running", 0},   {"complete", 0},
                            {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
   int64_t degraded_slice_count = 0;
+  int64_t degraded_input_count = 0;
   int64_t remaining_slice_count = 0;
   int stalled_run_count = 0;
   for (const pb::RunStatus& run : list.runs()) {
     ++run_counts[format_run_state(run)];
     degraded_slice_count += run.degraded_slice_count();
+    degraded_input_count += run.degraded_input_count();
     stalled_run_count += !run.stall_cause().empty();
     if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
   }
@@ -99,6 +101,8 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
                     remaining_slice_count);
   writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",
                     degraded_slice_count);
+  writer.add_sample("cluster_degraded_inputs", "Inputs of runs with fewer than two live copies.",
+                    degraded_input_count);
 }
 
 void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast) {

@@ -56,6 +56,7 @@ function listRunWarnings(runs) {
     (run) => run.state === "unavailable" && "No majority of the record's holders answers",
     (run) => isOverdue(run) && overdueCause,
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
+    (run) => run.degraded_input_count > 0 && "Inputs have fewer than two copies",
   ].flatMap((getCause) =>
     groupByCause(runs, "run", getCause, (run) => createRunLink(run.run_id, getRunLabel(run))));
 }

@@ -97,6 +97,9 @@ std::string format_status(const json& status) {
   if (const int count = status.at("degraded_slice_count"); count > 0) {
     text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
   }
+  if (const int count = status.value("degraded_input_count", 0); count > 0) {
+    text += fmt::format("\n{} inputs have fewer than two copies on live nodes", count);
+  }
   if (!status.value("activity", json()).empty())
     text += "\n" +
             format_activity(status["activity"], status.at("scheme").at("method") == "single-sweep");

@@ -186,20 +186,16 @@ void ClientService::fetch_blob(const pb::ClientRequest::FetchBlob& request,
       respond(std::move(response));
     };
   }
-  if (blobs_.is_pinned(request.run_id(), request.digest())) {
-    handler({});
-    return;
-  }
+  // A pinned blob needs the record too, because this node may have missed the run's deletion.
+  const bool is_pinned = blobs_.is_pinned(request.run_id(), request.digest());
   pb::ClientRequest query;
-  query.mutable_get_run()->set_include_job(true);
-  query.mutable_get_run()->set_include_slices(true);
-  const auto handle_response = [this, digest = request.digest(),
+  query.mutable_get_run()->set_include_job(!is_pinned);
+  query.mutable_get_run()->set_include_slices(!is_pinned);
+  const auto handle_response = [this, is_pinned, digest = request.digest(),
                                 handler = std::move(handler)](pb::ClientResponse response) {
-    if (response.error_code() == 0) {
-      copy_blob(response.run(), digest, handler);
-    } else {
-      handler(std::move(response));
-    }
+    if (response.error_code() != 0) return handler(std::move(response));
+    if (is_pinned) return handler({});
+    copy_blob(response.run(), digest, handler);
   };
   route_request(context_, request.run_id(), query, handle_response);
 }

@@ -48,6 +48,19 @@ bool InputReplicator::needs_inputs() const {
   return !is_own_disk_full(context_.membership) && !sync_.list_missing_inputs().empty();
 }
 
+int InputReplicator::count_degraded_inputs() const {
+  int degraded_count = 0;
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    const auto may_have_copy = [&](const pb::NodeReference& holder) {
+      return context_.membership.is_alive(holder) &&
+             sync_.get_input_presence(holder, index) != InputPresence::kMissing;
+    };
+    degraded_count += std::cmp_less(
+        std::ranges::count_if(state_.get_summary().holders(), may_have_copy), kRequiredCopyCount);
+  }
+  return degraded_count;
+}
+
 bool InputReplicator::has_overdue_input() const {
   return !refusals_.empty() &&
          std::ranges::any_of(sync_.list_missing_inputs(),

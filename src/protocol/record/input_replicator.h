@@ -21,6 +21,9 @@ class InputReplicator {
   bool is_copying() const { return !requested_digests_.empty(); }
   // Whether this node lacks an input for which it may have disk space.
   bool needs_inputs() const;
+  // The inputs with fewer than two copies on live holders. One that has not answered may have a
+  // copy.
+  int count_degraded_inputs() const;
 
   // Whether the sources have refused an input for so long that it may be lost.
   bool has_overdue_input() const;

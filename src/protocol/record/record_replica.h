@@ -27,6 +27,7 @@ class RecordReplica {
 
   const RecordState& get_state() const { return state_; }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
+  int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
 
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();

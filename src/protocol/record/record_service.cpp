@@ -274,6 +274,8 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       return;
     }
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
+    if (response.has_run())
+      response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
     if (request.get_run().include_activity() && response.has_run() &&
         response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&
         *saved_count < response.run().slice_count()) {
