@@ -6,12 +6,10 @@ import signal
 
 import pytest
 from execution_benchmark.link_proxies import list_child_pids
-from harness import poll_until, wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin
+from harness import poll_until
 
 from .support import (
     HEARTBEAT_OPTIONS,
-    RECOVERY_TIMEOUT_S,
     assert_promise,
     get_member,
     known_issue,
@@ -25,33 +23,6 @@ SPLIT_JOB = {
     "model": {"grid": [48, 48, 4]},
     "cost": {"mode": "sleep", "step_cost_us": 100000},
 }
-
-
-@known_issue("promise-17")
-def test_fault_of_one_model_does_not_shrink_gangs_of_another(
-    start_cluster, model_directory, model_environment
-):
-    """slot_occupancy.cpp keeps one count of usable slots for all models."""
-    compile_slab_plugin(
-        model_directory, 'if (getenv("IS_FAULTY")) _exit(1); usleep(10000 * step_count);'
-    )
-    cluster = start_cluster(3, environment=model_environment)
-    cluster.kill_node(2)
-    cluster.configure_node(2, solve_slots=8)
-    cluster.start_node(2, {"IS_FAULTY": 1})
-    cluster.wait_until_connected()
-    submit_to_node(cluster, 0, SLAB_JOB | {"steps": 20000, "slices": 200, "priority": "low"})
-    wait_until(lambda: get_member(cluster, 2).get("model_faults"))
-    run_id = submit_to_node(cluster, 0, SPLIT_JOB | {"priority": "urgent"}, "urgent")
-
-    def get_gang_size():
-        return cluster.get_status(run_id).get("gang_size", 0)
-
-    wait_until(get_gang_size)
-    assert_promise(
-        poll_until(lambda: get_gang_size() > 2, RECOVERY_TIMEOUT_S),
-        f"gang_size={get_gang_size()} on 10 slots",
-    )
 
 
 @known_issue("promise-18", is_race=True)

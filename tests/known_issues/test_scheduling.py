@@ -1,10 +1,18 @@
 """Runs that get no slot, solves that are repeated, and healthy gangs that fail."""
 
-import pytest
-from harness import poll_until
+import time
+
+from harness import wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
-from .support import FINAL_STATES, RECOVERY_TIMEOUT_S, assert_promise, known_issue, submit_to_node
+from .support import (
+    FINAL_STATES,
+    TINY_JOB,
+    assert_promise,
+    assert_run_completes,
+    known_issue,
+    submit_to_node,
+)
 
 # Each member sends 7 to the next one, which receives it after a reduction.
 TILE_SOURCE = """
@@ -32,34 +40,6 @@ static int32_t advance_tile(void* instance, const PararealGang* gang, int32_t so
 """
 
 
-@known_issue("hang-17")
-@pytest.mark.parametrize(
-    "urgent_keys",
-    [{"slots_per_solve": 4}, {"scheme": {"method": "windowed", "window": 2}}],
-    ids=["wide", "window"],
-)
-def test_urgent_run_leaves_unusable_slots_to_other_runs(start_cluster, urgent_keys):
-    cluster = start_cluster(5, "--solve-slots", 2)
-    cluster.kill_node(0)
-    cluster.configure_node(0, solve_slots=urgent_keys.get("slots_per_solve", 2))
-    cluster.start_nodes()
-    cost = {"mode": "sleep", "step_cost_us": 2500}
-    urgent_job = {
-        "steps": 256000,
-        "slices": 256,
-        "priority": "urgent",
-        "model": {"name": "cooling"},
-        "cost": cost,
-    }
-    cluster.wait_for_slices(submit_to_node(cluster, 0, urgent_job | urgent_keys, "urgent"), 1)
-    job = {"steps": 1600, "slices": 8, "tolerance": 0, "model": {"grid": [32, 24, 6]}, "cost": cost}
-    run_id = submit_to_node(cluster, 0, job)
-    has_progress = poll_until(
-        lambda: cluster.get_status(run_id).get("accepted_count"), RECOVERY_TIMEOUT_S
-    )
-    assert_promise(has_progress, "the run of normal priority has no slice")
-
-
 @known_issue("promise-9")
 def test_gang_message_may_be_received_after_reduction(
     start_cluster, model_directory, model_environment
@@ -75,3 +55,15 @@ def test_gang_message_may_be_received_after_reduction(
     job = SLAB_JOB | {"steps": 120, "cost": {"mode": "sleep", "step_cost_us": 100000}}
     status = cluster.wait_for_state(submit_to_node(cluster, 0, job), *FINAL_STATES)
     assert_promise(status["state"] == "complete", status.get("error"))
+
+
+@known_issue("hang-17")
+def test_tiny_run_does_not_wait_for_the_part_of_a_gang(start_cluster):
+    """A gang releases a slot to a run of its own priority only between parts of 16 steps."""
+    cluster = start_cluster(3)
+    cost = {"mode": "sleep", "step_cost_us": 18e6}
+    job = {"steps": 200, "slices": 1, "model": {"grid": [12, 8, 4]}, "cost": cost}
+    gang_run_id = submit_to_node(cluster, 0, job, "gang")
+    wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
+    time.sleep(5)  # A task that has just started is restarted at once.
+    assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))

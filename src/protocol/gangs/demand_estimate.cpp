@@ -6,6 +6,17 @@
 #include "protocol/core/task_properties.h"
 
 namespace parareal {
+namespace {
+
+// The most segments that can be open. A window grows by at most one for each accepted segment.
+int compute_max_window_width(const pb::Problem& problem, int saved_count) {
+  const pb::SchemeParameters& scheme = problem.scheme();
+  if (scheme.coarse_solver_index() < 0) return 1;
+  return std::max(1, std::min(scheme.max_window(),
+                              scheme.initial_window() + find_segment_index(problem, saved_count)));
+}
+
+}  // namespace
 
 void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
                              pb::SlotDemand& demand) {
@@ -39,6 +50,7 @@ void estimate_remaining_work(const pb::Job& job, const ChainProgress& progress,
     open_count =
         static_cast<int>(std::min<double>(count_segments(problem, saved_count, slice_count),
                                           std::ceil(2 * task_ratio / std::max(chain_ratio, 1e-6))));
+    open_count = std::min(open_count, compute_max_window_width(problem, saved_count));
   }
   demand.set_open_task_count(sequential_count > 0 || task_ratio == 0 ? 0 : open_count);
 }

@@ -45,6 +45,7 @@ void DemandPublisher::publish_changes() {
       demand_.max_gang_size() != published_.max_gang_size() ||
       (demand_.fine_solve_us() > 0) != (published_.fine_solve_us() > 0) ||
       (demand_.open_task_count() > 0) != (published_.open_task_count() > 0) ||
+      !std::ranges::equal(demand_.excluded_node_hashes(), published_.excluded_node_hashes()) ||
       !std::ranges::equal(demand_.member_node_hashes(), published_.member_node_hashes());
   const bool is_work_stale =
       demand_.saved_count() >= published_.saved_count() + kMaxSavedCountError ||

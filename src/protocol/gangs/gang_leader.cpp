@@ -5,6 +5,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/core/task_properties.h"
+#include "protocol/placement/placement.h"
 #include "scheme/problem/task.h"
 
 namespace parareal {
@@ -198,6 +199,7 @@ void GangLeader::advance_gang() {
   update_demand();
   SlotLedger& ledger = services_.ledger;
   const int slot_count = ledger.get_grant(key_);
+  recruiter_.reclaim_excess_members();
   const bool must_shrink_now =
       recruiter_.has_reclaimed_member()
           ? ledger.has_priority_above(demand_.priority())
@@ -320,6 +322,18 @@ int GangLeader::find_unmeasured_size() const {
   return best.second;
 }
 
+void GangLeader::update_excluded_nodes() {
+  const Membership& membership = context_.membership;
+  const uint64_t version = membership.get_view_version();
+  if (std::exchange(exclusion_view_version_, version) == version) return;
+  demand_.clear_excluded_node_hashes();
+  for (const pb::Member* member : membership.get_roster()) {
+    const std::string& name = member->name();
+    if (membership.is_eligible(name) && !can_solve(membership, name, run_->get_problem()))
+      demand_.add_excluded_node_hashes(compute_short_hash(name));
+  }
+}
+
 void GangLeader::update_demand() {
   const Runtime& runtime = context_.runtime;
   const bool expects_task =
@@ -329,6 +343,7 @@ void GangLeader::update_demand() {
   if (key_.is_chain()) {
     progress_.saved_count = run_->get_progress().saved_count();
     estimate_remaining_work(*run_->get_job(), progress_, demand_);
+    update_excluded_nodes();
     if (is_busy) demand_.clear_is_chain_unsplit();
     // Work that fell in whole slices would move slots back and forth at each result.
     if (queue_.get_current_task() && latest_task_.kind() == pb::TASK_KIND_FINE) {

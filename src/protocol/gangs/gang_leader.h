@@ -64,6 +64,7 @@ class GangLeader {
   void answer_requests();
   SweepQueue::Limits get_limits() const;
   int find_unmeasured_size() const;
+  void update_excluded_nodes();
   void update_demand();
 
   LeaderServices& services_;
@@ -82,6 +83,7 @@ class GangLeader {
   pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;
   std::set<int> split_error_slice_indexes_;  // The demand has only the latest.
   ChainProgress progress_;
+  std::optional<uint64_t> exclusion_view_version_;  // Of demand_.excluded_node_hashes.
   pb::Task latest_task_;
   int last_size_ = 0;               // Of the gang, at the latest result.
   int next_slice_index_;            // After the latest result.

@@ -131,6 +131,15 @@ void GangRecruiter::expire_leases() {
   for (const GangMemberId member_id : member_ids) leave_node(member_id);
 }
 
+void GangRecruiter::reclaim_excess_members() {
+  NodeSlotCounts held_counts;
+  for (Member& member : members_) {
+    const int slot_limit = ledger_.get_slot_limit(key_.run_id, member.node_hash);
+    if (!member.is_reclaimed && slot_limit < std::ssize(members_))
+      member.is_reclaimed = ++held_counts[member.node_hash] > slot_limit;
+  }
+}
+
 void GangRecruiter::resize(int size, const std::vector<GangMemberAddress>& busy_members) {
   const Runtime& runtime = context_.runtime;
   std::set<GangMemberId> kept_ids;
@@ -197,8 +206,9 @@ std::vector<std::string> GangRecruiter::list_candidates(int size, bool must_avoi
     // Tiles are weighted by speed, but a single member sets the pace. Steps of 20% hide noise.
     const double ratio = loads_.get_sample(*node).solve_time_ratio();
     const double speed_rank = size == 1 && ratio > 1 ? std::floor(5 * (ratio - 1)) : 0;
+    const int slot_limit = ledger_.get_slot_limit(key_.run_id, compute_short_hash(name));
     for (int count = std::ranges::count(members_, name, &Member::node_name);
-         count < std::min(free_count, size); ++count) {
+         count < std::min({free_count, size, slot_limit}); ++count) {
       slots.emplace_back(speed_rank, node != &self, -free_count,
                          node->process().failure_domain() != self.process().failure_domain(),
                          compute_hash(name, seed), name);

@@ -44,6 +44,8 @@ class GangRecruiter {
   // Measures the members' speeds, which their nodes then report to later gangs.
   void record_fine_solve(const std::vector<GangMemberAddress>& members, const GangTiming& timing);
   void expire_leases();
+  // Marks the members beyond the ledger's slot limit of their node as reclaimed.
+  void reclaim_excess_members();
   // Recruits or releases members. Those in `busy_members` stay.
   void resize(int size, const std::vector<GangMemberAddress>& busy_members);
   // Releases all members on this one's node, and avoids the node for longer each time.

@@ -25,6 +25,9 @@ RunRequests make_run_requests(std::span<const pb::SlotDemand* const> demands) {
       run.chain = make_gang_request(*demand);
       if (run.is_chain_unsplit) run.chain.max_count = 1;
       run.tasks = {demand->task_work(), demand->open_task_count()};
+      run.excluded_node_hashes.assign(demand->excluded_node_hashes().begin(),
+                                      demand->excluded_node_hashes().end());
+      std::ranges::sort(run.excluded_node_hashes);
       continue;
     }
     if (is_active_segment(*demand)) run.segments.push_back(make_gang_request(*demand));

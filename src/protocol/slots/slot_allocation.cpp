@@ -93,10 +93,13 @@ SlotRequest sum_gang_requests(const RunRequests& run, int slot_count) {
 std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slot_count) {
   std::vector<RunGrants> grants;
   std::map<int, std::vector<size_t>> run_indexes_by_rank;
+  double idle_count = slot_count;
   for (const SlotShare& share : compute_slot_shares(runs, slot_count)) {
     run_indexes_by_rank[get_priority_rank(runs[grants.size()].priority)].push_back(grants.size());
     grants.push_back({share});
+    idle_count -= share.get_total();
   }
+  for (RunGrants& run_grants : grants) run_grants.idle_slot_count = idle_count;
   const std::vector<double> work_times_us = compute_work_times_us(runs);
   int free_count = slot_count;
   for (const auto& [rank, run_indexes] : run_indexes_by_rank) {

@@ -2,6 +2,7 @@
 // coordinator is needed.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,9 @@ struct RunGrants {
   SlotShare share;
   int chain_slot_count = 0;
   std::vector<int> segment_slot_counts{};
+  double idle_slot_count = 0;  // The slots that the run could use and that are in no run's share.
+  // The most slots that a gang of the run may hold on each node; nullptr if there is no limit.
+  std::shared_ptr<const NodeSlotCounts> slot_limits{};
 };
 
 // The gangs' grants add up to the slots that plain tasks do not need, unless no gang can use more.

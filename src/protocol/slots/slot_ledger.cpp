@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 #include <set>
 #include <tuple>
@@ -9,6 +10,7 @@
 #include "common/limits.h"
 #include "protocol/core/task_properties.h"
 #include "protocol/slots/run_demands.h"
+#include "protocol/slots/slot_pools.h"
 
 namespace parareal {
 namespace {
@@ -143,6 +145,14 @@ int SlotLedger::get_grant(const GangKey& key) {
   return own_grant;
 }
 
+int SlotLedger::get_slot_limit(const std::string& run_id, uint32_t node_hash) const {
+  const auto run = runs_.find(run_id);
+  const NodeSlotCounts* limits =
+      run == runs_.end() ? nullptr : run->second.grants.slot_limits.get();
+  return limits && limits->contains(node_hash) ? limits->at(node_hash)
+                                               : std::numeric_limits<int>::max();
+}
+
 double SlotLedger::get_task_share(const std::string& run_id) {
   const RunEntries* run = find_allocated_run(run_id);
   return run ? run->grants.share.task_slot_count : 0;
@@ -156,7 +166,7 @@ bool SlotLedger::has_slots_to_split_tasks(const std::string& run_id) {
   const double open_task_count = requests.tasks.max_count + requests.segments.size();
   const double task_work = std::max(requests.tasks.work, get_segment_work(requests));
   return run->grants.share.segment_slot_count + run->grants.share.task_slot_count +
-             idle_slot_count >=
+             run->grants.idle_slot_count >=
          std::max(std::min(open_task_count, task_work / kTailSolveCount), 1.0);
 }
 
@@ -178,7 +188,7 @@ bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
         used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
     });
   }
-  return used_count > get_slot_count();
+  return used_count > get_view().slot_count;
 }
 
 std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {
@@ -301,10 +311,16 @@ const SlotLedger::View& SlotLedger::get_view() {
     requests.push_back(run.requests ? *std::move(run.requests)
                                     : make_run_requests(list_demands(run_id)));
   }
-  const int slot_count = get_slot_count();
-  std::vector<RunGrants> grants = allocate_slots(requests, slot_count);
+  int slot_count = get_slot_count();
+  std::vector<RunGrants> grants;
+  if (std::ranges::any_of(requests, is_restricted)) {
+    grants = allocate_pool_slots(requests, occupancy_.get_usable_nodes());
+    slot_count -= count_excluded_slots(requests, occupancy_.get_usable_nodes());
+  } else {
+    grants = allocate_slots(requests, slot_count);
+  }
   const std::vector<double> times_us = compute_work_times_us(requests);
-  View& view = view_.emplace(View{context_.runtime.get_time()});
+  View& view = view_.emplace(View{context_.runtime.get_time(), slot_count});
   view.idle_slot_count = slot_count;
   view.horizon_us = std::reduce(times_us.begin(), times_us.end()) / std::max(slot_count, 1);
   for (size_t index = 0; auto& [run_id, run] : runs_) {

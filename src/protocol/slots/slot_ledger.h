@@ -40,6 +40,8 @@ class SlotLedger {
   Intervals get_publication_period() const;
 
   int get_grant(const GangKey& key);
+  // The most slots of the node that a gang of the run may hold, as of the run's latest grant.
+  int get_slot_limit(const std::string& run_id, uint32_t node_hash) const;
   double get_task_share(const std::string& run_id);
   // Whether each of the run's open tasks could have a slot, or a plain task would end last.
   bool has_slots_to_split_tasks(const std::string& run_id);
@@ -87,6 +89,7 @@ class SlotLedger {
   };
   struct View {
     Instant computed_at;
+    int slot_count = 0;  // Without the nodes that every run excludes.
     double idle_slot_count = 0;
     double horizon_us = 0;
     bool is_stale = false;

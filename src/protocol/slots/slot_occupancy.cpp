@@ -35,6 +35,16 @@ std::vector<const pb::Member*> SlotOccupancy::list_free_nodes(const pb::SlotDema
   return members;
 }
 
+const NodeSlotCounts& SlotOccupancy::get_usable_nodes() const {
+  if (get_roster_cache().usable_nodes.empty()) {
+    for (const NodeSlots& node : roster_cache_.nodes) {
+      if (membership_.is_eligible(node.member->name()))
+        roster_cache_.usable_nodes[node.hash] += node.slot_count;
+    }
+  }
+  return roster_cache_.usable_nodes;
+}
+
 const SlotOccupancy::RosterCache& SlotOccupancy::get_roster_cache() const {
   RosterCache& cache = roster_cache_;
   if (cache.view_version == membership_.get_view_version()) return cache;
@@ -43,12 +53,7 @@ const SlotOccupancy::RosterCache& SlotOccupancy::get_roster_cache() const {
     const uint32_t hash = compute_short_hash(member->name());
     const int slot_count = member->process().solve_slot_count();
     cache.nodes.push_back({member, &held_counts_[hash], hash, slot_count});
-    // A slot that is granted but cannot be recruited would keep an urgent gang waiting.
-    const auto& faults = member->process().model_faults();
-    const bool is_usable = faults.empty()
-                               ? membership_.is_eligible(member->name())
-                               : membership_.can_compute(member->name(), faults[0].model_id());
-    if (is_usable) cache.usable_slot_count += slot_count;
+    if (membership_.is_eligible(member->name())) cache.usable_slot_count += slot_count;
   }
   return cache;
 }

@@ -7,6 +7,7 @@
 
 #include "protocol/gang.pb.h"
 #include "protocol/membership/membership.h"
+#include "protocol/slots/slot_request.h"
 
 namespace parareal {
 
@@ -23,6 +24,7 @@ class SlotOccupancy {
   std::vector<const pb::Member*> list_free_nodes(const pb::SlotDemand* ignored) const;
   // The slots that can be recruited, whether they are held or not.
   int count_usable_slots() const { return get_roster_cache().usable_slot_count; }
+  const NodeSlotCounts& get_usable_nodes() const;
 
  private:
   struct NodeSlots {
@@ -35,6 +37,7 @@ class SlotOccupancy {
     uint64_t view_version = 0;
     std::vector<NodeSlots> nodes;
     int usable_slot_count = 0;
+    NodeSlotCounts usable_nodes{};  // Empty until it is needed.
   };
 
   const RosterCache& get_roster_cache() const;

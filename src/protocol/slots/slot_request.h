@@ -2,11 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "protocol/job.pb.h"
 
 namespace parareal {
+
+using NodeSlotCounts = std::map<uint32_t, int>;  // By node hash.
 
 struct SlotRequest {
   double work = 0;     // In fine solves.
@@ -24,6 +27,8 @@ struct RunRequests {
   // The plain tasks, and all work for which no gang has been asked yet.
   SlotRequest tasks{};
   std::vector<SlotRequest> segments{};  // Those that have a gang with a task, in slice order.
+  // The nodes that cannot solve the run, in ascending order.
+  std::vector<uint32_t> excluded_node_hashes{};
 };
 
 }  // namespace parareal

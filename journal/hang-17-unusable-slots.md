@@ -1,0 +1,34 @@
+# hang-17: an urgent run reserved slots that it could not use
+
+**Found by** an independent test of gangs, run by a model.
+
+**Symptom.** A normal run got no slot although 4 to 8 were idle. The urgent run had a model that 3 of 5 nodes have,
+a `slots_per_solve` that one node has, or `window = 2`.
+
+**Cause.** The allocation divided one slot count for the whole cluster, and the demand of an unsplit chain ignored its window.
+
+**Fix.** The chain's demand names the nodes that cannot solve the run, and its open tasks are limited by the window.
+`allocate_pool_slots` wraps the unchanged allocation: if the runs within one pool get more slots than it has, they divide
+the pool, and the others divide the rest. A ledger without a restricted run does not call it.
+
+**Rejected.** A limit for each run fails for two urgent runs of one model. Limits on counts alone let the other gang keep
+exactly the nodes that the urgent gang needs, so the grants carry a limit for each node.
+
+**Cost.** Four bytes per excluded node in a chain's demand. Makespans of `parareal-simulate night`, in hours:
+
+| Options | Before | After |
+|---|---|---|
+| `--nodes 128 --runs 10` | 2.890 | 2.890 |
+| with `--urgent latency --speed-spread 2 --killed-share 0.05` | 3.364 | 3.364 |
+| with `--no-splitting` | 3.147 | 3.147 |
+| `--nodes 64 --runs 5 --urgent throughput --faulty-node-share 0.1 --heartbeat-s 20`, seeds 0 to 3 | 3.849, 4.011, 4.035, 3.859 | 3.861, 3.963, 3.974, 3.853 |
+
+**Tests.** `SlotPoolsTest`, `DemandEstimateTest` and `tests/test_slot_pools.py`.
+
+**Open.**
+
+- The demand of an unsplit chain is still a prediction. An urgent `cooling` run with `rate = 1e-3` and `tolerance = 1e-9`
+  has a wide window, uses few slots and reserves all. Limiting the demand by the window's growth did not change that.
+- A tiny run waits for the end of a part of a gang of its own priority. Shrinking at once would lose that part for each tiny run,
+  so a sequence of them would stop the gang.
+- Gangs leave a pool only if it is oversubscribed. Otherwise they may hold the slots that a restricted gang has been granted.
