@@ -5,16 +5,22 @@ import json
 import threading
 
 import faults
+import numpy as np
 import xarray
 from harness import Client, format_toml, poll_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
+from .basin import upload_basin
 from .support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
+    TINY_JOB,
     assert_promise,
+    complete_on_node,
     fill_disk_until_noticed,
+    has_exited,
     known_issue,
+    start_command,
     upload_job_input,
 )
 
@@ -73,3 +79,31 @@ def test_submit_repeats_upload_that_expires_twice(
         proxy.shutdown()
     assert dropped_paths
     assert_promise(process.returncode == 0, process.stderr)
+
+
+def delete_all_copies(cluster, digests):
+    cluster.stop_nodes()
+    for digest in digests:
+        for index in faults.find_copies(cluster, digest):
+            faults.get_blob_path(cluster, index, digest).unlink()
+    cluster.start_nodes()
+
+
+@known_issue("loss-4")
+def test_fetch_fails_if_later_part_of_input_is_lost(start_cluster, tmp_path):
+    """Only the loss of an input's first part fails a recomputation."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    parts = {
+        "surface_temperature": np.full((1, 3, 3), 11),
+        "surface_temperature.part1": np.full((1, 3, 3), 12),
+    }
+    inputs = upload_basin(
+        cluster, **parts, surface_temperature_times=[0, 0.5], surface_temperature_range=[11, 12]
+    )
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1, "model": {"inputs": inputs}})
+    (event,) = cluster.get_accepted_events(run_id)
+    delete_all_copies(cluster, [event["sha256"], inputs["surface_temperature.part1"]["sha256"]])
+    with start_command(
+        cluster, "fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw"
+    ) as process:
+        assert_promise(has_exited(process, 3 * RECOVERY_TIMEOUT_S), "fetch still waits")

@@ -1,17 +1,18 @@
 """Runs and states that were stored without the information that a later check needs."""
 
-import json
 import re
 import shutil
+import sys
 import tomllib
 
 import pytest
 import xarray
-from harness import REPOSITORY, Client
+from harness import REPOSITORY, Client, wait_until
 from model_builders import compile_library
 from upgrade.stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
 
 from .support import TINY_JOB, assert_promise, known_issue
+from .write_stored_runs import ARCHIVE_PATH
 
 
 @pytest.fixture
@@ -21,9 +22,35 @@ def stored_cluster(tmp_path):
         yield cluster
 
 
-def find_run_id(name):
-    runs = json.loads((RELEASE_DIRECTORY / "8fb0f03.json").read_text())["runs"]
-    return next(run["status"]["run_id"] for run in runs if run["status"]["name"] == name)
+@pytest.fixture
+def edited_client(stored_cluster, tmp_path):
+    """A client whose cooling model has another step duration."""
+    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
+    edited_source = re.sub(
+        r"(info->value_count = .*;)",
+        r"\1 info->step_duration_s = 7;",
+        re.sub(r"info->step_duration_s = .*;", "", source),
+    )
+    assert edited_source != source
+    (tmp_path / "edited-models").mkdir()
+    compile_library(tmp_path / "edited-models/cooling.so", edited_source, "-lm")
+    return Client(
+        stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"}
+    )
+
+
+@pytest.fixture
+def archived_cluster(tmp_path):
+    extract_archive(ARCHIVE_PATH, tmp_path)
+    with start_stored_cluster(tmp_path) as cluster:
+        yield cluster
+
+
+def find_run_id(cluster, name):
+    def find_run():
+        return next((run for run in cluster.read_json("list")["runs"] if run["name"] == name), None)
+
+    return wait_until(find_run)["run_id"]
 
 
 @known_issue("wrong-3")
@@ -45,23 +72,11 @@ def test_copied_state_file_is_not_continued_with_another_step_duration(client, m
 
 
 @known_issue("wrong-7")
-def test_old_run_is_not_labelled_with_edited_step_duration(stored_cluster, tmp_path):
+def test_old_run_is_not_labelled_with_edited_step_duration(stored_cluster, edited_client, tmp_path):
     """8fb0f03 stored no step duration for a run without [output]."""
-    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
-    edited_source = re.sub(
-        r"(info->value_count = .*;)",
-        r"\1 info->step_duration_s = 7;",
-        re.sub(r"info->step_duration_s = .*;", "", source),
-    )
-    assert edited_source != source
-    (tmp_path / "edited-models").mkdir()
-    compile_library(tmp_path / "edited-models/cooling.so", edited_source, "-lm")
-    run_id = find_run_id("plugin-complete")
+    run_id = find_run_id(stored_cluster, "plugin-complete")
     stored_cluster.run("fetch", run_id, "--output", tmp_path / "expected.nc")
-    client = Client(
-        stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"}
-    )
-    process = client.run("fetch", run_id, "--output", tmp_path / "actual.nc", exit_code=None)
+    process = edited_client.run("fetch", run_id, "--output", tmp_path / "actual.nc", exit_code=None)
     if process.returncode == 0:
         expected, actual = (
             xarray.load_dataset(tmp_path / name, decode_times=False).time
@@ -76,4 +91,84 @@ def test_old_continuation_is_resubmitted_without_its_predecessor(stored_cluster,
     job_path = tmp_path / "jobs/continued-complete.toml"
     stored_cluster.run("delete", tomllib.loads(job_path.read_text())["continue_from"])
     process = stored_cluster.run("submit", job_path, "--request-id", job_path.stem, exit_code=None)
-    assert_promise(process.stdout.strip() == find_run_id(job_path.stem), process.stderr)
+    assert_promise(
+        process.stdout.strip() == find_run_id(stored_cluster, job_path.stem), process.stderr
+    )
+
+
+@known_issue("wrong-4")
+def test_old_run_is_not_continued_with_edited_step_duration(
+    stored_cluster, edited_client, make_job, tmp_path
+):
+    job_path = make_job(model={}, continue_from=find_run_id(stored_cluster, "plugin-complete"))
+    process = edited_client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
+    assert_promise(process.returncode != 0, "the continuation is solved with a shifted clock")
+
+
+@known_issue("wrong-12")
+def test_old_run_with_surplus_byte_in_initial_state_is_fetched(archived_cluster, tmp_path):
+    """Its first certificate cannot be tied to its job."""
+    run_id = find_run_id(archived_cluster, "surplus-byte")
+    process = archived_cluster.run("fetch", run_id, "--raw", tmp_path / "raw", exit_code=None)
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("wrong-15")
+def test_periods_of_old_chain_count_from_its_first_january(archived_cluster, make_job, tmp_path):
+    """A continuation keeps the periods of its predecessor, which count from the year 0."""
+    predecessor_id = find_run_id(archived_cluster, "long-periods")
+    run_id = archived_cluster.complete_run(
+        make_job(steps=334, slices=1, model={}, continue_from=predecessor_id)
+    )
+    archived_cluster.run("fetch", run_id, "--chain", "--output", tmp_path / "means.nc")
+    bounds_days = (
+        xarray.load_dataset(tmp_path / "means.nc", decode_times=False).time_bounds.values / 86400
+    )
+    assert_promise(bounds_days[0].tolist() == [0, 151], bounds_days)
+
+
+@known_issue("wrong-5")
+def test_bound_given_in_norm_of_earlier_run_is_not_certified(client, make_job, tmp_path):
+    """A copied state file does not say which [tolerances] its run's error_bound was weighted by."""
+    client.environment = {
+        "PARAREAL_MODEL_DIRECTORY": REPOSITORY / "models/estuary",
+        "PARAREAL_PYTHON": sys.executable,
+    }
+    model = {"name": "estuary", "cells": 20}
+    job_path = make_job(
+        steps=2400,
+        slices=8,
+        model=model,
+        tolerance=1e-5,
+        tolerances={"temperature": 0.1, "salinity": 0.1},
+    )
+    bound = client.read_json("run", job_path, "--in-process", "--raw", tmp_path / "raw")[
+        "error_bound"
+    ]
+    shutil.copyfile(next(tmp_path.rglob("slice_00007.f64")), tmp_path / "state.f64")
+    job_path = make_job(
+        steps=10,
+        slices=1,
+        model=model,
+        continue_from={"path": "state.f64", "step": 2400},
+        inherited_error_bound=bound,
+    )
+    if (
+        client.run(
+            "serial", job_path, "--output", tmp_path / "actual.nc", exit_code=None
+        ).returncode
+        == 0
+    ):
+        client.run(
+            "serial",
+            make_job(steps=2410, slices=1, model=model),
+            "--output",
+            tmp_path / "expected.nc",
+        )
+        actual, expected = (
+            xarray.load_dataset(tmp_path / name, decode_times=False)
+            for name in ("actual.nc", "expected.nc")
+        )
+        error_k = abs(actual.temperature.values - expected.temperature.values).max()
+        bound_k = actual.temperature_error_bound.values[-1]
+        assert_promise(error_k <= bound_k, f"error_k={error_k} exceeds bound_k={bound_k}")
