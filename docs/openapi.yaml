@@ -456,6 +456,11 @@ components:
           description: >
             The `state_description` of the run that computed `initial_state`, or empty if it is
             unknown. A job with another clock, grid, mask or variables is refused. Not stored.
+        min_client_format:
+          type: integer
+          minimum: 1
+          maximum: 2
+          description: Set in a run's job if a client that does not know it would misread the output. Not stored.
         expected_model_id:
           type: string
           description: The job is refused unless this is its model's entry in the node's `models`. Not stored.
