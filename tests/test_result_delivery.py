@@ -86,16 +86,14 @@ def test_closed_standard_streams_do_not_reach_the_result(
         assert list(dataset["state"][:, 0]) == [2, 4, 6, 8]
 
 
-def test_step_files_of_two_runs_are_not_mixed(cluster, make_job, tmp_path):
+@pytest.mark.parametrize("step_interval", [5, 20])
+def test_step_files_of_two_runs_are_not_mixed(cluster, make_job, tmp_path, step_interval):
     long_id, short_id = (
         cluster.complete_run(make_job(**TINY_JOB | {"steps": steps})) for steps in (40, 20)
     )
     cluster.run("fetch", long_id, "--every", 5, "--raw", tmp_path / "raw")
-    process = cluster.run(
-        "fetch", short_id, "--every", 5, "--raw", tmp_path / "raw", exit_code=None
-    )
-    paths = list(tmp_path.glob("raw/step_*"))
-    assert process.returncode == 2 or len(paths) == 4, paths
+    options = ["--every", step_interval, "--raw", tmp_path / "raw"]
+    assert "not part of this result" in cluster.run("fetch", short_id, *options, exit_code=2).stderr
 
 
 def test_step_files_of_partial_run_keep_their_label(cluster, make_job, tmp_path):

@@ -26,16 +26,17 @@ bool is_step_file(const fs::path& path) {
 }
 
 // Single steps, and the steps before a series, such as its predecessor's, may share a directory.
-Result<void> check_no_other_states(const fs::path& path, const std::set<std::string>& file_names) {
+Result<void> check_no_other_states(const fs::path& path, const std::set<std::string>& file_names,
+                                   bool is_single_step) {
   if (file_names.empty()) return {};
   const auto get_order = [](const std::string& name) { return std::pair(name.size(), name); };
   const std::string first_name = std::ranges::min(file_names, {}, get_order);
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
     const std::string name = entry.path().filename();
-    const bool is_in_series = is_slice_file(first_name)
-                                  ? is_slice_file(name)
-                                  : file_names.size() > 1 && is_step_file(name) &&
-                                        get_order(name) > get_order(first_name);
+    const bool is_in_series =
+        is_slice_file(first_name)
+            ? is_slice_file(name)
+            : !is_single_step && is_step_file(name) && get_order(name) > get_order(first_name);
     if (is_in_series && !file_names.contains(name)) {
       return make_error(ErrorCode::kConflict,
                         "--raw={} holds {}, which is not part of this result; expected a directory "
@@ -48,13 +49,14 @@ Result<void> check_no_other_states(const fs::path& path, const std::set<std::str
 
 }  // namespace
 
-Result<std::unique_ptr<RawDirectory>> RawDirectory::create(
-    const fs::path& path, const std::set<std::string>& file_names) {
+Result<std::unique_ptr<RawDirectory>> RawDirectory::create(const fs::path& path,
+                                                           const std::set<std::string>& file_names,
+                                                           bool is_single_step) {
   fs::path destination = fs::weakly_canonical(fs::absolute(path));
   if (!destination.has_filename()) destination = destination.parent_path();
   // A new directory appears with one rename. An existing one may be a mount point.
   const bool is_new = !fs::exists(destination);
-  if (!is_new) RETURN_IF_ERROR(check_no_other_states(destination, file_names));
+  if (!is_new) RETURN_IF_ERROR(check_no_other_states(destination, file_names, is_single_step));
   const fs::path staging_path =
       add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
   RETURN_IF_ERROR(create_directories_durably(staging_path));

@@ -18,7 +18,8 @@ class RawDirectory {
   // Fails if the directory holds state files other than `file_names` that would pass for
   // part of this result.
   static Result<std::unique_ptr<RawDirectory>> create(const std::filesystem::path& path,
-                                                      const std::set<std::string>& file_names);
+                                                      const std::set<std::string>& file_names,
+                                                      bool is_single_step = false);
   RawDirectory(const RawDirectory&) = delete;
   ~RawDirectory();
 

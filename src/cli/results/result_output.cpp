@@ -217,8 +217,8 @@ Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
   }
   for (const std::string& name : file_names)
     RETURN_IF_ERROR(check_not_input(source.job, fs::path(options_.raw_directory) / name));
-  Result<std::unique_ptr<RawDirectory>> directory =
-      RawDirectory::create(options_.raw_directory, file_names);
+  Result<std::unique_ptr<RawDirectory>> directory = RawDirectory::create(
+      options_.raw_directory, file_names, options_.steps.step_index.has_value());
   RETURN_IF_ERROR(directory);
   raw_directory_ = *std::move(directory);
   return {};
