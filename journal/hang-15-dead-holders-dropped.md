@@ -20,3 +20,7 @@ R is down, and Q restarts. P cannot tell that from this history: P is cut off fo
 restored from a snapshot of just before the cancel. P and Q have the same state in both. A marker of a clean shutdown does not
 help, since the snapshot can contain one, and start numbers show only rollbacks across a start that P has seen. Answering would
 undo an acknowledged cancel with one old disk, so the run answers 503 until R returns or is removed.
+
+An independent check, run by a model, narrowed this. It holds only if Q restarts before P and Q can agree on R's absence. After that
+they could drop R, as `cluster drain` does, and stored runs would survive Q's restart. Doing so automatically is the fault above:
+if R returns and P dies, two of three nodes are up and the run is unavailable. It would not help submissions either.

@@ -26,11 +26,16 @@ The argument does hold for the rest. Take two histories:
 
 B to E have the same disks in both, so they must behave alike. Waiting for A is safe in the first, and in the second lets one dead
 machine block every run after a power cut. With 16 holders, two dead ones would. The operator's only remedy would be to remove
-A, which loses the decision too. We kept the availability, and list the limit in `run-record.md`. The mark also ends at the node's
-next restart, even if it has not caught up by then.
+A, which loses the decision too. This is a trade-off, not the absence of a fix: waiting is safe. We kept the
+availability, and list the limit in `run-record.md`.
+
+The mark first ended at the node's next restart, and an independent test, run by a model, lost the run by restarting the restored
+nodes once more. It now lasts until the node has caught up with all its records.
 
 **Cost.** After a restart of all nodes, 16 holders tolerate 2 dead ones in 3 domains and 4 in 4, instead of 7. With one holder per
-domain nothing changes. While a holder is dead, another's restart can cause 503 until gossip has spread it.
+domain nothing changes. With one of three domains down, a simultaneous restart of 2 of 9 or 3 of 16 nodes in another blocks everything.
+For submissions that holds even if the domain was drained, since draining nodes still vote on creations, and may be the only ones
+that remember one. Excluding them would have to be a change of the roster, which we did not attempt. While a holder is dead, another's restart can cause 503 until gossip has spread it.
 
 **Tests.** `RecordQuorumTest.OldDisksOfOneDomain*`, `DisksThatLackAKnownStart*` and `RestartOfAllNodes*`;
 `QuorumTest.SilentVotersAndTheRestartedOnesOfOneDomainAreNoMajority`. The simulator's seeds now roll back whole domains.

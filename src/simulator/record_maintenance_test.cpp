@@ -239,6 +239,37 @@ TEST(RecordMaintenanceTest, LateMessageDoesNotRecreateADeletedRecord) {
   EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
 }
 
+TEST(RecordMaintenanceTest, ManyStoredRecordsGrowOntoAddedNodes) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice, .solve_duration = 1ms});
+  const std::vector<std::string> run_ids = submit_runs(scenario, 400);
+  scenario.get_loop().run_for(30s);
+  for (int count = 0; count < 2; ++count) scenario.get_cluster().add_node();
+  scenario.get_loop().run_for(30s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 5 * std::ssize(run_ids));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RecordMaintenanceTest, RecomputationsDoNotDelayTheCopiesOfOtherRuns) {
+  Scenario scenario({.solve_duration = 1ms});
+  SimulatedNetwork& network = scenario.get_cluster().get_network();
+  submit_runs(scenario, 200);
+  scenario.get_loop().run_for(1min);
+  // No recomputation ends. Each run starts its copies with its first CopyRequest.
+  std::set<std::string> repairing_run_ids;
+  network.set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (!envelope.has_copy_request()) return true;
+    const bool has_live_source =
+        std::ranges::any_of(envelope.copy_request().source_names(),
+                            [](const std::string& name) { return name < "n3"; });
+    if (has_live_source) repairing_run_ids.insert(envelope.run_id());
+    return has_live_source;
+  });
+  for (const int index : {3, 4}) scenario.get_node(index).crash(CrashKind::kProcess);
+  scenario.get_loop().run_for(20s);
+  EXPECT_EQ(repairing_run_ids.size(), 200);
+}
+
 TEST(RecordMaintenanceTest, CallsAfterARestartDoNotGrowWithTheHistory) {
   constexpr int kRunCount = 200;
   Scenario scenario({.problem = kOneSlice, .solve_duration = 1ms});

@@ -77,6 +77,10 @@ class RecordQuorumTest : public testing::Test {
       ASSERT_TRUE(is_retryable(get_run(restored_indexes[0])));
       ASSERT_TRUE(is_retryable(submit_run(restored_indexes[0])));
       run_for(count * 100ms);
+      if (count != 10) continue;
+      // Another restart does not make the disks current.
+      crash_nodes(restored_indexes);
+      start_nodes(restored_indexes);
     }
     start_nodes(intact_indexes);
     EXPECT_EQ(scenario_.get_status().state(), pb::RUN_STATE_CANCELLED);
@@ -120,6 +124,20 @@ TEST_F(RecordQuorumTest, DisksThatLackAKnownStartDoNotForgetAnOutcome) {
     run_for(5s);
   }
   expect_cancel_to_survive_rollback({0}, {1, 4}, {2, 3});
+}
+
+TEST_F(RecordQuorumTest, DisksThatHaveCaughtUpNoLongerCountAsOld) {
+  form_cluster(5, 5);
+  take_snapshots({1, 4});
+  scenario_.submit_job();
+  for (int count = 0; count < 2; ++count) {
+    restore_disks({1, 4});
+    run_for(10s);
+  }
+  crash_nodes({0, 1, 2, 3, 4});
+  start_nodes({1, 2, 3, 4});
+  run_for(10s);
+  EXPECT_TRUE(get_run(1).has_run());
 }
 
 TEST_F(RecordQuorumTest, VoteThatARollbackUndidDecidesNoCreation) {

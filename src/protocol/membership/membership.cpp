@@ -119,10 +119,9 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   insert_id(*self.mutable_known_disk_ids(), self_reference_.disk_id());
   // A new disk has start_number 0, and is not an old one.
   if (!identities.empty()) {
-    own_process_.set_start_number(self.highest_start_number() + 1);
-    self.set_highest_start_number(own_process_.start_number());
-    self.clear_highest_start_ids();
-    self.add_highest_start_ids(self_reference_.boot_id());
+    record_start(self);
+    // The disk stays marked as old until clear_old_disk_mark.
+    if (has_old_disk(config.name)) own_process_.set_start_number(self.highest_start_number() - 1);
   }
   publish_self(std::move(self), /*is_disk_full=*/false);
   handle_own_entry(get_self());
@@ -240,6 +239,19 @@ bool Membership::is_expected_to_return(const std::string& name) const {
 
 bool Membership::has_just_restarted() const {
   return !runtime_.has_elapsed(restarted_at_, kOutageGracePeriod);
+}
+
+void Membership::record_start(pb::Member& self) {
+  own_process_.set_start_number(self.highest_start_number() + 1);
+  self.set_highest_start_number(own_process_.start_number());
+  self.clear_highest_start_ids();
+  self.add_highest_start_ids(self_reference_.boot_id());
+}
+
+void Membership::clear_old_disk_mark() {
+  pb::Member self = get_self();
+  record_start(self);
+  publish_self(std::move(self), own_process_.is_disk_full());
 }
 
 bool Membership::has_old_disk(const std::string& name) const {

@@ -63,7 +63,7 @@ class Membership {
   bool is_expected_to_return(const std::string& name) const;
   // Whether this node has restarted so recently that other nodes may still be starting.
   bool has_just_restarted() const;
-  // Whether the node's process began with a disk that lacks one of its earlier starts. False proves
+  // Whether the node is recovering from a disk that lacks one of its earlier starts. False proves
   // nothing: a rollback leaves no trace unless a node has seen a start that it undid.
   bool has_old_disk(const std::string& name) const;
   // Equal on two nodes if they know of the same starts of `nodes`, or of all members of the roster.
@@ -80,6 +80,8 @@ class Membership {
   void update_own_process(const std::function<void(pb::Member::Process&)>& update);
   // Makes the record holders check every copy on this node again, as they do after a restart.
   void renew_boot_id();
+  // Ends has_old_disk for this node, which has caught up with all its records.
+  void clear_old_disk_mark();
   // Turns old suspicions into deaths. `pause` is time for which this node did not run.
   void handle_tick(Duration pause);
 
@@ -92,6 +94,7 @@ class Membership {
   bool has_faulty_majority(const std::string& model_id) const;
   bool can_exclude_bad_links() const;
   void detect_outage(Duration pause);
+  void record_start(pb::Member& self);
   void publish_self(pb::Member self, bool is_disk_full);
   void handle_own_entry(pb::Member self);
   void index_address(const pb::Member& member);

@@ -48,6 +48,13 @@ void MaintenanceQueue::record_progress(const std::string& run_id) {
   if (is_admitted(run_id)) progress_time_ = context_.runtime.get_time();
 }
 
+bool MaintenanceQueue::reserve_recomputation() {
+  if (context_.runtime.restart_if_elapsed(recomputation_period_start_, kProgressTimeout)) {
+    remaining_recomputation_count_ = kMaxAdmittedCount;
+  }
+  return remaining_recomputation_count_-- > 0;
+}
+
 void MaintenanceQueue::handle_tick() {
   if (context_.runtime.has_elapsed(progress_time_, kProgressTimeout)) {
     retrying_.ids.merge(admitted_ids_);

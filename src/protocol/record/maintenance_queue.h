@@ -29,6 +29,8 @@ class MaintenanceQueue {
   void set_calling(const std::string& run_id, bool is_calling);
   // If no admitted record makes progress, all are released after a timeout.
   void record_progress(const std::string& run_id);
+  // Recomputations are too long to keep a record admitted, so their starts are limited by rate.
+  bool reserve_recomputation();
 
   // The records that await admission or a retry.
   size_t count_queued_records() const { return waiting_.ids.size() + retrying_.ids.size(); }
@@ -55,6 +57,8 @@ class MaintenanceQueue {
   std::set<std::string> admitted_ids_;
   std::set<std::string> calling_ids_;
   int remaining_admission_count_ = 0;  // Until the next tick.
+  int remaining_recomputation_count_ = 0;
+  Instant recomputation_period_start_ = kDistantPast;
   Instant progress_time_ = kDistantPast;
   DeferredCall admission_call_;
 };

@@ -22,7 +22,7 @@ bool are_equal_copies(const Copies& first, const Copies& second) {
 
 }  // namespace
 
-void RecordRepair::advance() {
+void RecordRepair::advance(const std::function<bool()>& reserve_recomputation) {
   // Another definition has other slices.
   if (std::exchange(definition_hash_, state_.get_definition_hash()) !=
       state_.get_definition_hash()) {
@@ -35,7 +35,17 @@ void RecordRepair::advance() {
         advance_repair(repair->first, repair->second) ? repairs_.erase(repair) : std::next(repair);
   }
   check_slices();
+  const bool needs_recomputation = std::ranges::any_of(checks_, [](const SliceCheck& check) {
+    return std::ranges::max(check.kinds_by_role) > RepairKind::kCopy;
+  });
+  may_recompute_ = needs_recomputation && (may_recompute_ || reserve_recomputation());
+  has_deferred_recomputations_ = needs_recomputation && !may_recompute_;
   start_repairs();
+}
+
+bool RecordRepair::has_active_copies() const {
+  return std::ranges::any_of(
+      repairs_, [](const auto& entry) { return entry.second.kind == RepairKind::kCopy; });
 }
 
 bool RecordRepair::advance_repair(const BlobKey& key, Repair& repair) {
@@ -109,9 +119,9 @@ RepairKind RecordRepair::get_needed_kind(const BlobKey& key) const {
 }
 
 void RecordRepair::start_repairs() {
-  std::array<size_t, 4> free_counts_by_kind{0, kMaxConcurrentCopyCount,
-                                            kMaxConcurrentRecomputationCount,
-                                            kMaxConcurrentRecomputationCount};
+  const size_t recomputation_count = may_recompute_ ? kMaxConcurrentRecomputationCount : 0;
+  std::array<size_t, 4> free_counts_by_kind{0, kMaxConcurrentCopyCount, recomputation_count,
+                                            recomputation_count};
   const auto reserve_capacity = [&](RepairKind kind) {
     size_t& free_count = free_counts_by_kind[static_cast<size_t>(kind)];
     if (free_count == 0) return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -16,7 +17,10 @@ class RecordRepair {
   RecordRepair(NodeContext& context, RecordState& state, DeferredCall& advance_call)
       : context_(context), state_(state), advance_call_(advance_call) {}
 
-  void advance();
+  // `reserve_recomputation` is called before a series of solves and replays, and may defer it.
+  void advance(const std::function<bool()>& reserve_recomputation);
+  bool has_active_copies() const;
+  bool has_deferred_recomputations() const { return has_deferred_recomputations_; }
   bool is_idle() const { return repairs_.empty() && postponed_repairs_.empty(); }
 
  private:
@@ -53,6 +57,8 @@ class RecordRepair {
   std::vector<SliceCheck> checks_;
   uint64_t checked_view_version_ = 0;
   uint64_t definition_hash_ = 0;
+  bool may_recompute_ = false;
+  bool has_deferred_recomputations_ = false;
 };
 
 }  // namespace parareal

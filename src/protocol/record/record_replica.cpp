@@ -144,6 +144,7 @@ void RecordReplica::handle_tick() {
 }
 
 void RecordReplica::start_maintenance() {
+  repeated_decision_version_ = 0;
   was_copying_at_admission_ = is_copying(is_acting_holder());
   if (!inputs_.is_copying() && context_.catalog.has_ended(state_.get_run_id())) {
     inputs_.request_missing_inputs();
@@ -179,16 +180,30 @@ void RecordReplica::advance() {
   if (exists && may_maintain && summary.state() == pb::RUN_STATE_RUNNING) {
     check_model_version(is_acting);
   }
+  if (!sync_.is_calling() && std::exchange(awaits_late_replies_, false)) {
+    failed_decision_time_ = kDistantPast;
+  }
   if (exists && may_maintain && sync_.is_caught_up() && decisions_.empty() &&
       needs_decision(is_acting)) {
     decide(std::bind_front(&RecordReplica::apply_due_change, this), [this](std::optional<int>) {
       // Whatever is still due cannot be done now, such as a deletion on one wrong clock.
-      if (needs_decision(is_acting_holder())) failed_decision_time_ = context_.runtime.get_time();
+      if (!needs_decision(is_acting_holder())) return;
+      failed_decision_time_ = context_.runtime.get_time();
+      // A confirmation ends at a majority, but a change of holders may need the other replies,
+      // which would be too old by the record's next admission.
+      const uint64_t version = state_.get_summary().version();
+      awaits_late_replies_ =
+          sync_.is_calling() && std::exchange(repeated_decision_version_, version) != version;
     });
   }
   advance_decision();
   if (is_acting && !summary.is_deleted()) {
-    if (sync_.is_caught_up() && (may_maintain || !repair_.is_idle())) repair_.advance();
+    if (sync_.is_caught_up() && (may_maintain || !repair_.is_idle())) {
+      repair_.advance([this] {
+        return !context_.catalog.has_ended(state_.get_run_id()) ||
+               maintenance_.reserve_recomputation();
+      });
+    }
     // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
@@ -218,7 +233,7 @@ void RecordReplica::update_schedule(bool is_acting) {
     maintenance_.release(run_id, should_retry);
     if (is_acting && !should_retry) deadline_ms = get_expiry_time_ms();
   }
-  if (maintenance_.is_admitted(run_id) || has_pending_requests() || is_copying(is_acting)) {
+  if (maintenance_.is_admitted(run_id) || has_pending_requests() || is_repairing(is_acting)) {
     ticks_.resume(run_id);
   } else {
     ticks_.suspend(run_id, deadline_ms);
@@ -226,6 +241,10 @@ void RecordReplica::update_schedule(bool is_acting) {
 }
 
 bool RecordReplica::is_copying(bool is_acting) const {
+  return inputs_.is_copying() || (is_acting && repair_.has_active_copies());
+}
+
+bool RecordReplica::is_repairing(bool is_acting) const {
   return inputs_.is_copying() || (is_acting && !repair_.is_idle());
 }
 
@@ -233,7 +252,8 @@ bool RecordReplica::is_maintained(bool is_acting) const {
   const pb::RunSummary& summary = state_.get_summary();
   const pb::RunSummary& published = *context_.catalog.find(summary.run_id());
   return !is_newer_summary(summary, published) && !is_newer_summary(published, summary) &&
-         !has_expired() && sync_.is_idle() && !inputs_.needs_inputs() && !is_copying(is_acting) &&
+         !has_expired() && sync_.is_idle() && !inputs_.needs_inputs() && !is_repairing(is_acting) &&
+         (!is_acting || !repair_.has_deferred_recomputations()) &&
          context_.runtime.has_elapsed(failed_decision_time_, kRetryPeriod);
 }
 

@@ -26,6 +26,7 @@ class RecordReplica {
                 MaintenanceQueue& maintenance, RecordState state, bool is_caught_up);
 
   const RecordState& get_state() const { return state_; }
+  bool is_caught_up() const { return sync_.is_caught_up(); }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
 
@@ -59,6 +60,8 @@ class RecordReplica {
   void advance();
   bool is_acting_holder() const;
   bool is_copying(bool is_acting) const;
+  // Also includes recomputations and postponed copies.
+  bool is_repairing(bool is_acting) const;
   bool has_pending_requests() const;
   // Updates the record's entries in the TickSchedule and the MaintenanceQueue after an `advance`.
   void update_schedule(bool is_acting);
@@ -100,6 +103,9 @@ class RecordReplica {
   bool is_deciding_ = false;
   Instant decision_retry_time_ = kDistantPast;
   Instant failed_decision_time_ = kDistantPast;
+  // The register version at which a failed decision was repeated during this admission.
+  uint64_t repeated_decision_version_ = 0;
+  bool awaits_late_replies_ = false;
   // The view and register versions at which the holders last needed no change.
   std::pair<uint64_t, uint64_t> checked_holder_versions_;
   uint64_t highest_round_ = 0;

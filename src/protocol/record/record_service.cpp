@@ -103,6 +103,17 @@ void RecordService::handle_tick() {
     for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
       if (lacks_register(run_id)) fetch_register(run_id);
     }
+    check_old_disk_recovery();
+  }
+}
+
+void RecordService::check_old_disk_recovery() {
+  if (context_.membership.has_old_disk(context_.runtime.get_name()) && context_.is_caught_up &&
+      std::ranges::all_of(replicas_,
+                          [](const auto& entry) { return entry.second->is_caught_up(); }) &&
+      std::ranges::none_of(context_.catalog.get_table().get_entries(),
+                           [&](const auto& entry) { return lacks_register(entry.first); })) {
+    context_.membership.clear_old_disk_mark();
   }
 }
 

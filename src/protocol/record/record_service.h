@@ -33,6 +33,7 @@ class RecordService {
   RecordReplica* open_replica(const std::string& run_id, const pb::Register& decided);
   // Erases the replica if it has expired, and returns whether it had.
   bool erase_if_expired(const std::string& run_id);
+  void check_old_disk_recovery();
   void maintain_record(const std::string& run_id);
   // Whether the catalog names this disk as a holder of a register that it lacks.
   bool lacks_register(const std::string& run_id);
