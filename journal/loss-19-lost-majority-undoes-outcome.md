@@ -13,4 +13,5 @@ Ended runs keep their outcome.
 **Cost.** Such a run used to complete after `cluster remove`, and must now be submitted again.
 
 **Tests.** `RecordQuorumTest.RunThatLostMostOfItsDisksFailsInsteadOfUndoingItsOutcome` and `LostMajorityTest`.
-`RecordAvailabilityTest.ComputationFinishesWithoutAMajorityAndTheErrorGivesTheCommand` now loses 4 of 8 nodes instead of 5.
+`RecordAvailabilityTest.ComputationFinishesWithoutAMajorityAndTheErrorGivesTheCommand` now loses 4 of 8 nodes instead of 5,
+and `RemovalOfMostHoldersFailsTheRunAndKeepsItsSavedSlices` loses 5.

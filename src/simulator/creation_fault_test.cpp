@@ -1,6 +1,8 @@
 // Faults during and just after a run's creation.
 #include <gtest/gtest.h>
 
+#include <limits>
+
 #include "common/run_id.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
@@ -38,12 +40,17 @@ pb::ClientResponse interrupt_creation_at_node(Scenario& scenario, int node_index
 }
 
 // Separates `side` from the other nodes once a creation is decided. `side` outlives the filter.
-void partition_after_decision(SimulatedCluster& cluster, const std::set<int>& side) {
-  cluster.get_network().set_filter([&side, is_decided = false](const auto& message) mutable {
-    is_decided |= parse_envelope(message).has_record_sync();
-    return !is_decided ||
-           side.contains(message.source_index) == side.contains(message.destination_index);
-  });
+// The votes of the nodes from `first_uncounted_index` on are dropped.
+void partition_after_decision(SimulatedCluster& cluster, const std::set<int>& side,
+                              int first_uncounted_index = std::numeric_limits<int>::max()) {
+  cluster.get_network().set_filter(
+      [&side, first_uncounted_index, is_decided = false](const auto& message) mutable {
+        const pb::Envelope envelope = parse_envelope(message);
+        if (envelope.has_vote() && message.source_index >= first_uncounted_index) return false;
+        is_decided |= envelope.has_record_sync();
+        return !is_decided ||
+               side.contains(message.source_index) == side.contains(message.destination_index);
+      });
 }
 
 void restore_old_disk(SimulatedNode& node, const DiskImage& image) {
@@ -59,10 +66,7 @@ void grow_cluster_after_proposal(Scenario& scenario, int node_index, int node_co
   EXPECT_TRUE(is_retryable(interrupt_creation_at_node(scenario, node_index, request)));
   scenario.get_node(node_index).pause();
   SimulatedCluster& cluster = scenario.get_cluster();
-  // The added nodes vote last, so every first phase includes the vote with the accepted value.
-  while (std::ssize(cluster.get_nodes()) < node_count) {
-    cluster.add_node({.machine = {.sync_duration = 20ms}});
-  }
+  while (std::ssize(cluster.get_nodes()) < node_count) cluster.add_node();
   scenario.get_loop().run_for(30s);
   scenario.get_node(node_index).resume();
   scenario.get_loop().run_for(30s);
@@ -81,10 +85,12 @@ TEST_P(OldHolderDiskTest, RepeatedSubmissionUndoesNeitherACancelNorACertificate)
   const size_t majority_size = holders.size() / 2 + 1;
   const DiskImage image = scenario.get_node(holders[2]).get_disk().get_image();
   std::set<int> side(holders.begin(), holders.begin() + majority_size);
-  partition_after_decision(cluster, side);
+  // A minimal quorum must include the proposer, which alone has accepted the five holders.
+  partition_after_decision(cluster, side, has_five_holders ? (node_count + 3) / 2 : node_count);
   const pb::ClientRequest request = make_submit_request(kRequestId, scenario.get_job());
   SimulatedNode& first_holder = scenario.get_node(holders[0]);
-  ASSERT_EQ(cluster.execute_request(first_holder, request).error_message(), "");
+  ASSERT_EQ(cluster.execute_request(first_holder, request).run().record_holder_names_size(),
+            holders.size());
   if (should_cancel) {
     ASSERT_EQ(cluster.execute_request(first_holder, make_cancel_request(scenario.get_run_id()))
                   .run()

@@ -11,6 +11,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Cuts all power during the run, after which `lost_count` nodes stay down. Returns a read's error.
+std::string lose_last_nodes(Scenario& scenario, int lost_count) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
+  for (int index = 0; index < std::ssize(cluster.get_nodes()) - lost_count; ++index) {
+    scenario.get_node(index).start();
+  }
+  scenario.get_loop().run_for(5min);
+  return cluster.execute_request(scenario.get_node(0), make_get_request(scenario.get_run_id()))
+      .error_message();
+}
+
 TEST(RecordAvailabilityTest, NightEndsAfterTheLossOfAnySevenMachines) {
   for (const int domain_count : {3, 4, 16, 28}) {
     const LossNightOptions options{
@@ -35,15 +49,8 @@ TEST(RecordAvailabilityTest, ComputationFinishesWithoutAMajorityAndTheErrorGives
     Scenario scenario({.node_count = 8,
                        .problem = {.step_count = 4000, .slice_count = 40, .tolerance = tolerance}});
     SimulatedCluster& cluster = scenario.get_cluster();
-    scenario.submit_job();
-    scenario.wait_until_accepted(2);
-    for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kPowerLoss);
-    for (const int index : {0, 1, 2, 3}) scenario.get_node(index).start();
-    scenario.get_loop().run_for(5min);
-    EXPECT_THAT(
-        cluster.execute_request(scenario.get_node(0), make_get_request(scenario.get_run_id()))
-            .error_message(),
-        testing::HasSubstr("`parareal cluster remove n4 n5 n6 n7`"));
+    EXPECT_THAT(lose_last_nodes(scenario, 4),
+                testing::HasSubstr("`parareal cluster remove n4 n5 n6 n7`"));
 
     // Only the lost copies of the first slices are computed again.
     cluster.set_task_observer(
@@ -52,6 +59,30 @@ TEST(RecordAvailabilityTest, ComputationFinishesWithoutAMajorityAndTheErrorGives
       cluster.execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
     }
     scenario.wait_until_complete();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(RecordAvailabilityTest, RemovalOfMostHoldersFailsTheRunAndKeepsItsSavedSlices) {
+  for (const double tolerance : {0.0, 1e-3}) {
+    Scenario scenario({.node_count = 8,
+                       .problem = {.step_count = 4000, .slice_count = 40, .tolerance = tolerance}});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    EXPECT_THAT(lose_last_nodes(scenario, 5),
+                testing::HasSubstr("`parareal cluster remove n3 n4 n5 n6 n7`"));
+    const int saved_count =
+        cluster.get_checker().get_runs().at(scenario.get_run_id()).knowledge.accepted_count;
+
+    cluster.get_checker().allow_record_loss();
+    cluster.execute_request(make_removal_request({"n3", "n4", "n5", "n6", "n7"}));
+    const pb::RunStatus run = scenario.get_status();
+    EXPECT_EQ(run.failure().code(), "record_lost");
+    EXPECT_GE(run.accepted_count(), saved_count);
+    for (const pb::SavedSlice& slice : run.slices()) {
+      const pb::ClientRequest request =
+          make_fetch_request(run.run_id(), slice.certificate().output().digest());
+      EXPECT_EQ(cluster.execute_request(request).error_message(), "");
+    }
     EXPECT_EQ(scenario.get_violation(), "");
   }
 }
