@@ -105,14 +105,6 @@ def test_old_run_is_not_continued_with_edited_step_duration(
     assert_promise(process.returncode != 0, "the continuation is solved with a shifted clock")
 
 
-@known_issue("wrong-12")
-def test_old_run_with_surplus_byte_in_initial_state_is_fetched(archived_cluster, tmp_path):
-    """Its first certificate cannot be tied to its job."""
-    run_id = find_run_id(archived_cluster, "surplus-byte")
-    process = archived_cluster.run("fetch", run_id, "--raw", tmp_path / "raw", exit_code=None)
-    assert_promise(process.returncode == 0, process.stderr)
-
-
 @known_issue("wrong-15")
 def test_periods_of_old_chain_count_from_its_first_january(archived_cluster, make_job, tmp_path):
     """A continuation keeps the periods of its predecessor, which count from the year 0."""

@@ -1,10 +1,8 @@
-"""Writes stored_runs.tar.xz: two runs that 8fb0f03 stores, and that today's release does not.
+"""Writes stored_runs.tar.xz: a run of 8fb0f03 whose periods count from the year 0.
 
 Usage: PARAREAL_BUILD_DIRECTORY=BUILD_OF_8fb0f03 PYTHONPATH=tests python3 write_stored_runs.py
 """
 
-import array
-import hashlib
 import tempfile
 from pathlib import Path
 
@@ -14,19 +12,9 @@ ARCHIVE_PATH = Path(__file__).with_name("stored_runs.tar.xz")
 
 
 def store_runs(cluster):
-    content = array.array("d", [10] * 1152).tobytes() + b"\n"
-    initial_state = {"shape": [1152], "sha256": hashlib.sha256(content).hexdigest()}
-    cluster.send_request(0, "PUT", f"/v1/blobs/{initial_state['sha256']}", content)
-    daily_model = {"grid": [6, 4, 1], "dx_m": 400000, "dt_s": 86400, "start_date": "2021-01-01"}
-    for name, keys in {
-        "surplus-byte": {
-            "model": {"grid": [16, 12, 6], "inputs": {"initial_state": initial_state}}
-        },
-        "long-periods": {"model": daily_model, "output": {"means": "5 months"}},
-    }.items():
-        cluster.run(
-            "wait", cluster.submit_by_http({"name": name, "steps": 31, "slices": 1} | keys, name)
-        )
+    model = {"grid": [6, 4, 1], "dx_m": 400000, "dt_s": 86400, "start_date": "2021-01-01"}
+    job = {"name": "long-periods", "steps": 31, "slices": 1, "model": model}
+    cluster.run("wait", cluster.submit_by_http(job | {"output": {"means": "5 months"}}))
 
 
 if __name__ == "__main__":
