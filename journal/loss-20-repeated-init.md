@@ -6,8 +6,11 @@
 
 **Cause.** The command wrote every host's `parareald.toml` again, without the operator's edits.
 
-**Fix.** An existing file is never replaced. A warning names each key that differs from what the command would write.
+**Fix.** An existing file keeps its values. A warning names each key that differs from what the command would write.
 Merging was rejected: an edit cannot be told from an option that has changed.
+
+A test of this fix found that a kept list of one seed let a reinstalled first host found a second cluster. The seeds now grow
+with the hosts, which drops the file's comments.
 
 **Cost.** To apply other options to an existing host, its file must be deleted first.
 

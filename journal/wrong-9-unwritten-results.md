@@ -15,6 +15,8 @@ The writer escapes names; refusing them would have broken models that work with 
 
 A test of this fix found that a variable with a dimension's name failed too. It is now renamed, unless it is the coordinate.
 
+Another found that `night.sbatch` also waited for a cluster that had lost its majority. It now ends then.
+
 **Cost.** A kept cluster must be deleted by hand. An allocation whose output stays unwritable lasts until its time
 limit.
 

@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -127,7 +128,9 @@ def test_repeated_init_keeps_edited_configuration_and_reports_it(client, tmp_pat
     edited_text = re.sub("failure_domain = .*", 'failure_domain = "rack-1"', path.read_text())
     path.write_text(edited_text)
     process = client.run("cluster", "init", *HOSTS, "added", "--directory", tmp_path)
-    assert path.read_text() == edited_text
+    expected_config = tomllib.loads(edited_text)
+    expected_config["seed_addresses"].append("added:7400")
+    assert tomllib.loads(path.read_text()) == expected_config
     assert (tmp_path / "hosts/added/parareald.toml").exists()
     assert 'kept failure_domain="rack-1"' in process.stderr
     assert "kept the existing certificate, key and token" in process.stderr

@@ -60,3 +60,10 @@ def test_allocation_lasts_until_every_complete_result_is_written(make_job, tmp_p
         wait_until((tmp_path / "ended").exists)
     paths = [path for path in output_directory.glob("*.nc") if path.is_file()]
     assert sorted(xarray.load_dataset(path).title for path in paths) == ["blocked", "other"]
+
+
+def test_allocation_ends_once_the_cluster_is_unreachable(make_job, tmp_path):
+    client_script = f'[[ $1 == cluster ]] || exit 3; exec {BINARY_DIRECTORY}/parareal "$@"'
+    mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
+    with start_night(tmp_path, mocks, [make_job()]):
+        wait_until((tmp_path / "ended").exists)

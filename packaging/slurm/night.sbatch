@@ -90,15 +90,14 @@ set +e # The log may be on the file system that has just refused a result.
 echo "$report"
 ((exit_code != 0)) || exit 0
 
-# The nodes have the only copy of a result that was not written, so the allocation lasts until it is.
-until runs=$(parareal list); do sleep "$fetch_retry_delay_s"; done
-mapfile -t run_ids < <(grep -Eo '^[0-9a-f]{16}' <<< "$runs")
+# The nodes have the only copy of a result that was not written, so the allocation lasts until it is,
+# or until they are unreachable.
+mapfile -t run_ids < <(sed -nE 's|^([0-9a-f]+) .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+$|\1|p' <<< "$report")
 while ((${#run_ids[@]} > 0)); do
   run_id=${run_ids[0]}
   run_ids=("${run_ids[@]:1}")
-  ! grep -q "^$run_id .*, W [0-9.]*, written to " <<< "$report" || continue
-  status=$(parareal status --json "$run_id") && [[ $status != *'"state":"complete"'* ]] && continue
-  ! parareal fetch "$run_id" --output "$output_directory/$run_id.nc" || continue
+  parareal fetch "$run_id" --output "$output_directory/$run_id.nc"
+  case $? in 0 | 3) continue ;; esac
   echo "run $run_id is complete but not written; correct the cause, or scancel to discard it" >&2
   run_ids+=("$run_id")
   sleep "$fetch_retry_delay_s"

@@ -57,12 +57,21 @@ Result<std::string> resolve_ipv4_address(const std::string& host) {
   return std::string(text.data());
 }
 
-// An existing file is never replaced, because it may have an operator's edits, such as
-// failure_domain.
+// An existing file keeps its values, which may be an operator's edits, such as failure_domain. Only
+// its seeds grow with the cluster: a reinstalled host that is its own only seed would found
+// another.
 Result<nlohmann::json> create_or_read_config(const fs::path& path, const nlohmann::json& config) {
   if (!fs::exists(path)) RETURN_IF_ERROR(replace_file(path, format_toml(config)));
   Result<nlohmann::json> stored_config = read_toml_file(path);
   RETURN_IF_ERROR(stored_config);
+  const nlohmann::json& seeds = config.at("seed_addresses");
+  const nlohmann::json stored_seeds =
+      stored_config->value("seed_addresses", nlohmann::json::array());
+  if (stored_seeds.size() < seeds.size() &&
+      std::equal(stored_seeds.begin(), stored_seeds.end(), seeds.begin())) {
+    (*stored_config)["seed_addresses"] = seeds;
+    RETURN_IF_ERROR(replace_file(path, format_toml(*stored_config)));
+  }
   for (const auto& [key, value] : config.items()) {
     const nlohmann::json stored_value = stored_config->value(key, nlohmann::json());
     if (stored_value == value) continue;
