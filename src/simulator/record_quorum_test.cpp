@@ -277,6 +277,29 @@ TEST_F(RecordQuorumTest, SevenLossesDuringTwoRebootsLeaveTheRunAvailable) {
   EXPECT_TRUE(get_run(0).has_run());
 }
 
+TEST(AddedNodeTest, AddedNodesReplaceDeadHolders) {
+  for (const int holder_count : {3, 4, 5, 7}) {
+    for (const int added_count : {1, 2, 5}) {
+      Scenario scenario({.node_count = holder_count, .solve_duration = 1h});
+      scenario.submit_job();
+      const int dead_count = (holder_count - 1) / 2;
+      for (int index = 1; index <= dead_count; ++index)
+        scenario.get_node(index).crash(CrashKind::kProcess);
+      scenario.get_loop().run_for(30s);
+      for (int count = 0; count < added_count; ++count) scenario.get_cluster().add_node();
+      scenario.get_loop().run_for(30s);
+      const pb::RunStatus run = scenario.get_status();
+      const int64_t live_count =
+          std::ranges::count_if(run.record_holder_names(), [&](const std::string& name) {
+            return scenario.get_cluster().get_node(name).is_running();
+          });
+      EXPECT_EQ(live_count, holder_count - dead_count + added_count)
+          << holder_count << " " << added_count;
+      EXPECT_EQ(scenario.get_violation(), "");
+    }
+  }
+}
+
 TEST_F(RecordQuorumTest, DrainOfOneOfTwoDomainsLeavesTheRecordInBoth) {
   form_cluster(6, 2);
   scenario_.submit_job();

@@ -76,9 +76,8 @@ Members choose_target_group(const pb::RunSummary& summary, const Membership& mem
   GroupLimits retention_limits = kRecordLimits;
   retention_limits.max_size = summary.holders_size();
   retention_limits.min_margin = 1;
-  return std::ranges::max({usable_group, choose_group(candidates, kRecordLimits),
-                           choose_group(candidates, retention_limits)},
-                          {}, [](const Members& group) { return group.size(); });
+  const Members retained_group = choose_group(candidates, retention_limits);
+  return retained_group.size() > usable_group.size() ? retained_group : usable_group;
 }
 
 bool may_remove_holder(const pb::RunSummary& summary, const Membership& membership,
