@@ -14,3 +14,7 @@ a forked child exits when the worker closes the socket, so a pool does not outli
 **Cost.** One idle thread per forked child.
 
 **Test.** `test_process_pool_ends_with_its_interpreter`.
+
+**Regression.** An independent test of this fix, run by a model, found that a forked child that closed its descriptors exited with 0 before its `exec`, so a
+run completed with steps missing. The thread took `POLLNVAL` for the worker's end. It now acts only if the descriptor is still the socket, and exits
+with 1. Test: `test_forked_child_may_close_its_descriptors`.

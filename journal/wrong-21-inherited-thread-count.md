@@ -12,3 +12,8 @@ libraries, are removed.
 **Cost.** Threads need `slots_per_solve`.
 
 **Test.** `test_model_gets_neither_the_callers_thread_count_nor_its_input`.
+
+**Regression.** An independent test of this fix, run by a model, found that an upgrade changed the bits of an unfinished run of 8fb0f03 whose nodes had
+`OMP_NUM_THREADS=2`, and that complete runs no longer verified. Workers and clients now inherit the variables for a run without a fingerprint, which
+only earlier releases stored. A run that they queued gets no fingerprint when it starts. Such runs still need one environment on all hosts.
+Test: `TaskRunnerTest.OnlyJobWithoutFingerprintInheritsThreadCount`.

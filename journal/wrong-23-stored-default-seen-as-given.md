@@ -15,3 +15,8 @@ keys give every getter the same result as the submitted ones.
 **Cost.** Such a job lacks the key, and so has a new `problem_sha256`. Stored runs keep their keys and their bits.
 
 **Test.** `test_each_getter_returns_its_own_default`.
+
+**Regression.** An independent test of this fix, run by a model, found that such a job of 8fb0f03 was refused under its request ID, because the stored job has the key.
+Validation now reports the default that 8fb0f03 stored, as an entry `"KEY"=VALUE` of `defaulted_parameter_keys`, and `is_same_job` ignores exactly that
+value in a job without a fingerprint. That release did not record whether the client gave the value, so both match.
+Test: `JobIdentityTest.StoredDefaultOfKeyWithSeveralDefaultsIsIgnored`.

@@ -168,3 +168,21 @@ def test_model_may_read_input_only_in_its_solves(client, model_directory, make_j
     model = {"name": "slab", "inputs": {"forcing": {"path": "forcing.nc", "variable": "flux"}}}
     client.run("serial", make_job(**SLAB_JOB | {"model": model}), "--raw", tmp_path / "raw")
     assert list(read_state(tmp_path / "raw/slice_00003.f64")) == [3, 4]
+
+
+def test_forked_child_may_close_its_descriptors(client, model_directory, make_job, tmp_path):
+    header = """
+def run_child():
+    if (process_id := os.fork()) == 0:
+        os.closerange(3, 1024)
+        os.kill(os.getpid(), signal.SIGSTOP)  # Restarts a poll that has already begun.
+        time.sleep(0.05)
+        os._exit(3)
+    if os.WIFSTOPPED(status := os.waitpid(process_id, os.WUNTRACED)[1]):
+        os.kill(process_id, signal.SIGCONT)
+        status = os.waitpid(process_id, 0)[1]
+    return os.waitstatus_to_exitcode(status)
+"""
+    write_slab_python_model(model_directory, "heat += run_child()", header="import signal" + header)
+    client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw")
+    assert list(read_state(tmp_path / "raw/slice_00003.f64")) == [24, 24]

@@ -23,6 +23,9 @@ struct Submission {
   pb::ModelSpecification submitted_model;
   std::optional<double> predecessor_error_bound;
   Responder respond;
+  // That of the CompletedProblem, once the job is validated.
+  std::shared_ptr<std::vector<std::string>> omitted_defaults =
+      std::make_shared<std::vector<std::string>>();
 };
 
 // Calls `proceed` if `checked` is a success, or if the request ID has a run: its predecessor or the
@@ -53,6 +56,8 @@ void submit_complete_job(Service& service, const Submission& submission, const p
       request.mutable_submit()->add_defaulted_parameter_keys(parameter.key());
     }
   }
+  for (const std::string& assignment : *submission.omitted_defaults)
+    request.mutable_submit()->add_defaulted_parameter_keys(assignment);
   const auto handle_answer = [&service, job, respond](pb::ClientResponse answer) {
     pb::RunStatus& run = *answer.mutable_run();
     if (!run.has_job()) *run.mutable_job() = job;
@@ -69,7 +74,10 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
     });
   };
   service.validator.complete_jobs(
-      {job}, forward_errors<std::vector<pb::Job>>(submission.respond, handle_jobs));
+      {job}, forward_errors<std::vector<pb::Job>>(submission.respond, handle_jobs),
+      [defaults = submission.omitted_defaults](const CompletedProblem& problem) {
+        *defaults = problem.omitted_defaults;
+      });
 }
 
 // Reads each of `run_ids`, and applies it to the jobs that continue it.

@@ -75,14 +75,15 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
 
 }  // namespace
 
-void JobValidator::complete_jobs(std::vector<pb::Job> jobs,
-                                 Callback<std::vector<pb::Job>> callback) {
+void JobValidator::complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
+                                 ProblemObserver observe_problem) {
   if (get_batch_count() >= kMaxQueuedValidationCount) {
     return callback(make_error(ErrorCode::kUnavailable,
                                "this node has reached its limit of {} queued submissions and plans",
                                kMaxQueuedValidationCount));
   }
-  queue_.push_back(std::make_shared<Batch>(Batch{std::move(jobs), std::move(callback)}));
+  queue_.push_back(std::make_shared<Batch>(
+      Batch{std::move(jobs), std::move(callback), std::move(observe_problem)}));
   start_validations();
 }
 
@@ -104,6 +105,7 @@ void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
   if (!problem) {
     batch->callback(add_job_index(problem.error(), batch->completed_count, batch->jobs.size()));
   } else {
+    if (batch->observe_problem) batch->observe_problem(*problem);
     pb::Job& job = batch->jobs[batch->completed_count++];
     *job.mutable_problem() = std::move(problem->problem);
     *job.mutable_state_description() = std::move(problem->state_description);

@@ -11,11 +11,15 @@ namespace parareal::api {
 // Each validation creates a model in a worker process, so only a few run at once.
 class JobValidator {
  public:
+  using ProblemObserver = std::function<void(const CompletedProblem&)>;
+
   explicit JobValidator(Backend& backend) : backend_(backend) {}
 
   // Completes the problem of each of `jobs`, which is not empty. With several jobs, an error names
-  // the index of its job. Fails at once with kUnavailable if the queue is full.
-  void complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback);
+  // the index of its job. Fails at once with kUnavailable if the queue is full. `observe_problem`,
+  // if set, gets each job's result before `callback` runs.
+  void complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
+                     ProblemObserver observe_problem = {});
 
   size_t get_batch_count() const { return queue_.size() + running_count_; }
 
@@ -23,6 +27,7 @@ class JobValidator {
   struct Batch {
     std::vector<pb::Job> jobs;
     Callback<std::vector<pb::Job>> callback;
+    ProblemObserver observe_problem;
     size_t completed_count = 0;
   };
 

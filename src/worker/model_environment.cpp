@@ -10,7 +10,7 @@
 
 namespace parareal {
 
-void set_model_environment() {
+void set_model_environment(ThreadVariables thread_variables) {
   // With these, a launcher takes the whole Slurm allocation for its own, and a program takes itself
   // for a rank of the job step that started the node.
   for (const char* name : {"SLURM_JOBID", "SLURM_JOB_ID", "SLURM_STEPID", "SLURM_STEP_ID",
@@ -28,6 +28,10 @@ void set_model_environment() {
   // Open MPI counts cores, whereas a solve slot may be a hardware thread.
   setenv("OMPI_MCA_rmaps_base_oversubscribe", "1", /*replace=*/0);
   setenv("PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe", /*replace=*/0);
+  if (thread_variables == ThreadVariables::kInherited) {
+    setenv("OMP_NUM_THREADS", "1", /*replace=*/0);
+    return;
+  }
   // The bits of a reduction depend on the threads, so only the job may choose them.
   setenv("OMP_NUM_THREADS", "1", /*replace=*/1);
   for (const char* name :

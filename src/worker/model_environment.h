@@ -8,9 +8,13 @@
 
 namespace parareal {
 
+// The variables that choose the threads of OpenMP and BLAS, on which a reduction's bits depend.
+// A run without a pb::ModelFingerprint was stored by a release that inherited them.
+enum class ThreadVariables { kFixed, kInherited };
+
 // Confines MPI launchers to this host, and leaves the choice of cores to the kernel. Call it before
 // a model is loaded.
-void set_model_environment();
+void set_model_environment(ThreadVariables thread_variables);
 
 // The absolute path of TMPDIR, or else /tmp.
 std::filesystem::path get_temporary_root();

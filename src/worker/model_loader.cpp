@@ -190,14 +190,15 @@ Result<const PararealModel*> load_model_library(const std::filesystem::path& pat
 }
 
 Result<const PararealModel*> load_model(const std::string& name,
-                                        const std::filesystem::path& model_directory) {
+                                        const std::filesystem::path& model_directory,
+                                        ThreadVariables thread_variables) {
   if (name == ocean_heat::get_model().name) return &ocean_heat::get_model();
   const Result<std::filesystem::path> path = find_model_path(name, model_directory);
   RETURN_IF_ERROR(path);
   const std::lock_guard lock(loaded_models_mutex);
   auto& models = get_loaded_models();
   if (models.contains(*path)) return &models.at(*path).table;
-  if (models.empty()) set_model_environment();
+  if (models.empty()) set_model_environment(thread_variables);
   Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
                                       ? load_compiled_model(name, *path)
                                       : load_source_model(name, *path);
@@ -212,8 +213,9 @@ Result<const PararealModel*> load_model(const std::string& name,
 }
 
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
-                                                 const std::filesystem::path& model_directory) {
-  auto model = load_model(specification.name(), model_directory);
+                                                 const std::filesystem::path& model_directory,
+                                                 ThreadVariables thread_variables) {
+  auto model = load_model(specification.name(), model_directory, thread_variables);
   const std::string& expected_version = specification.coarse_version();
   if (!model || expected_version.find(kFileDigestPrefix) == std::string::npos) return model;
   if (LoadedModel* plugin = find_loaded_model(**model)) {

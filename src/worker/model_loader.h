@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "scheme/scheme.pb.h"
+#include "worker/model_environment.h"
 
 namespace parareal {
 
@@ -16,11 +17,13 @@ namespace parareal {
 // model stays loaded until the process exits, which it does if a solver is called after one of the
 // model's programs was replaced.
 Result<const PararealModel*> load_model(const std::string& name,
-                                        const std::filesystem::path& model_directory);
+                                        const std::filesystem::path& model_directory,
+                                        ThreadVariables thread_variables = ThreadVariables::kFixed);
 
 // As load_model. Fails if `specification` was completed with other files; see ModelFiles.
-Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
-                                                 const std::filesystem::path& model_directory);
+Result<const PararealModel*> load_unedited_model(
+    const pb::ModelSpecification& specification, const std::filesystem::path& model_directory,
+    ThreadVariables thread_variables = ThreadVariables::kFixed);
 
 // For a fault of this host. An error value would claim that the solve fails on every node.
 void exit_on_failure(const Result<void>& outcome);

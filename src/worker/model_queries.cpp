@@ -80,7 +80,11 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
 }
 
 Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {
-  if (response) return CompletedProblem{response->problem(), response->state_description()};
+  if (response) {
+    const auto& defaults = response->omitted_defaults();
+    return CompletedProblem{
+        response->problem(), response->state_description(), {defaults.begin(), defaults.end()}};
+  }
   const Error& error = response.error();
   if (error.message.ends_with(kOutOfMemoryDescription))
     return Error{ErrorCode::kResourceExhausted, error.message};

@@ -57,6 +57,7 @@ class Channel:
         self._socket = socket.socket(fileno=os.dup(0))
         self._stream = self._socket.makefile("rwb")
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        self._socket_status = os.fstat(self._socket.fileno())
         self._watch_parent()
         os.register_at_fork(after_in_child=self._watch_parent)
 
@@ -67,7 +68,10 @@ class Channel:
         poller = select.poll()
         poller.register(self._socket, select.POLLHUP)
         poller.poll()
-        exit_process(0)
+        # A forked child may have closed the descriptor, or reused its number.
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.fstat(self._socket.fileno()), self._socket_status):
+                exit_process(1)
 
     def _read_bytes(self, size_bytes: int) -> bytearray:
         buffer = bytearray(size_bytes)

@@ -143,6 +143,16 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
   std::map<TaskId, Failure> failures_;
 };
 
+TEST_F(TaskRunnerTest, OnlyJobWithoutFingerprintInheritsThreadCount) {
+  const auto job = make_job("exit-with-thread-count");
+  setenv("OMP_NUM_THREADS", "5", /*replace=*/1);
+  expect_failure(start_task(job), TaskFailure::kWorkerDied, "exited with code 5");
+  pool_->prepare_worker(job->problem());
+  job->mutable_state_description()->mutable_fingerprint();
+  expect_failure(start_task(job), TaskFailure::kWorkerDied, "exited with code 1");
+  unsetenv("OMP_NUM_THREADS");
+}
+
 TEST_F(TaskRunnerTest, PreparedWorkerServesConsecutiveTasks) {
   pool_->prepare_worker(make_job()->problem());
   expect_result(start_task(make_job()));

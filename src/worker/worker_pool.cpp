@@ -38,7 +38,8 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   };
   const bool is_member = first_request != nullptr && first_request->has_start_member();
   const Digest digest = compute_digest(compute_problem_digest(problem) +
-                                       description.fingerprint().SerializeAsString());
+                                       description.fingerprint().SerializeAsString() +
+                                       (description.has_fingerprint() ? "1" : "0"));
   for (Entry& entry : entries_) {
     if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
         entry.worker->is_running()) {
@@ -56,6 +57,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
   pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
+  request.mutable_create_model()->set_inherits_thread_variables(!description.has_fingerprint());
   if (description.has_fingerprint())
     *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
   (*worker)->send_request(request, [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });

@@ -186,7 +186,10 @@ class WorkerServer {
         return Error{ErrorCode::kUnavailable, created.error().message};
       use_temporary_directories(temporary_directory_);
     }
-    const auto model = load_unedited_model(problem_.model(), model_directory_);
+    const auto model =
+        load_unedited_model(problem_.model(), model_directory_,
+                            request.inherits_thread_variables() ? ThreadVariables::kInherited
+                                                                : ThreadVariables::kFixed);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
@@ -212,6 +215,8 @@ class WorkerServer {
     RETURN_IF_ERROR(description);
     *response.mutable_state_description() = *std::move(description);
     if (has_proved_model(problem_)) return {};
+    for (const std::string& assignment : (*model_)->list_omitted_defaults())
+      response.add_omitted_defaults(assignment);
     *response.mutable_state_description()->mutable_fingerprint() =
         compute_file_fingerprint((*model_)->get_model());
     return {};

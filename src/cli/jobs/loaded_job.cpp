@@ -130,8 +130,8 @@ bool is_model_reentrant(const LoadedJob& job) {
 }
 
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
-  const Result<const PararealModel*> model =
-      load_model(job.get_problem().model().name(), get_default_model_directory());
+  const Result<const PararealModel*> model = load_model(
+      job.get_problem().model().name(), get_default_model_directory(), job.thread_variables);
   if (!model) return job.attribute_error(model.error());
   std::vector<std::span<const double>> inputs;
   for (const pb::ModelInput& input : job.get_problem().model().inputs()) {

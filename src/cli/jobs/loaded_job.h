@@ -14,6 +14,7 @@
 #include "common/digest.h"
 #include "protocol/job.pb.h"
 #include "scheme/model/model_instance.h"
+#include "worker/model_environment.h"
 
 namespace parareal::cli {
 
@@ -36,6 +37,7 @@ struct LoadedJob {
   Digest overrides_digest{};
   std::optional<Error> predecessor_error{};
   std::optional<nlohmann::json> submitted_status{};
+  ThreadVariables thread_variables = ThreadVariables::kFixed;
 
   const pb::Problem& get_problem() const { return job.problem(); }
   Result<std::shared_ptr<const std::vector<double>>> load_input(const pb::ModelInput& input) const;

@@ -50,6 +50,8 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<pb::Job> job = parse_stored_job(result.status_);
   RETURN_IF_ERROR(job);
   result.job_.job = *std::move(job);
+  if (!result.job_.job.state_description().has_fingerprint())
+    result.job_.thread_variables = ThreadVariables::kInherited;
   // Any slices would belong to the job with which the run has started since, and to its bound.
   if (result.job_.job.awaits_predecessor()) return result;
   Result<std::vector<SavedSlice>> slices =

@@ -8,6 +8,7 @@
 #include "scheme/model/state_description.h"
 #include "scheme/output/interval.h"
 #include "scheme/problem/ocean_defaults.h"
+#include "scheme/problem/parameter_reader.h"
 
 namespace parareal {
 namespace {
@@ -129,7 +130,13 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   }
   std::set<std::string> added_keys(submission.defaulted_parameter_keys().begin(),
                                    submission.defaulted_parameter_keys().end());
+  std::set<std::string> omitted_keys;
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
+    // A default that release 8fb0f03 stored, and that the job lacks, is listed with its value.
+    if (added_keys.contains(format_assignment(parameter)) &&
+        !stored_job.state_description().has_fingerprint()) {
+      omitted_keys.insert(parameter.key());
+    }
     added_keys.erase(parameter.key());
   }
   std::set<std::string> ignored_input_names;
@@ -137,7 +144,8 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   if (submission.job().awaits_predecessor() || stored_job.awaits_predecessor()) {
     ignored_input_names.insert(kInitialStateInputName);
   }
-  const std::string stored_fields = serialize_submitted_fields(stored_job, {}, ignored_input_names);
+  const std::string stored_fields =
+      serialize_submitted_fields(stored_job, omitted_keys, ignored_input_names);
   ignored_input_names.merge(find_added_input_names(stored_job.problem()));
   return serialize_submitted_fields(apply_stored_defaults(submission.job(), stored_job), added_keys,
                                     ignored_input_names) == stored_fields;

@@ -7,6 +7,25 @@
 namespace parareal {
 namespace {
 
+TEST(JobIdentityTest, StoredDefaultOfKeyWithSeveralDefaultsIsIgnored) {
+  ParameterReader reader("model", {});
+  reader.get_number("rate", -1, 0, 10);
+  reader.get_number("rate", 2, 0, 10);
+  pb::ClientRequest::Submit submission;
+  for (const std::string& assignment : reader.list_omitted_defaults())
+    submission.add_defaulted_parameter_keys(assignment);
+
+  pb::Job stored_job;
+  pb::ModelParameter& rate = *stored_job.mutable_problem()->mutable_model()->add_parameters();
+  rate = make_number_parameter("rate", 3);
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+  rate.set_number(2);
+  EXPECT_TRUE(is_same_job(submission, stored_job));
+  // A job with a fingerprint has the key only if its client gave it.
+  stored_job.mutable_state_description()->mutable_fingerprint();
+  EXPECT_FALSE(is_same_job(submission, stored_job));
+}
+
 TEST(JobIdentityTest, AddedParameterIsIgnoredOnlyWithItsDefault) {
   pb::Job stored_job;
   pb::ClientRequest::Submit submission;

@@ -99,6 +99,7 @@ class ModelInstance {
   const PararealModel& get_model() const { return model_; }
   // The values in effect, defaults included, sorted by key.
   ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
+  std::vector<std::string> list_omitted_defaults() const { return reader_.list_omitted_defaults(); }
 
  private:
   ModelInstance(const PararealModel& model, const pb::Problem& problem);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
@@ -8,6 +11,7 @@ namespace parareal {
 struct CompletedProblem {
   pb::Problem problem;
   pb::StateDescription state_description{};
+  std::vector<std::string> omitted_defaults{};  // See ParameterReader::list_omitted_defaults.
 };
 
 }  // namespace parareal

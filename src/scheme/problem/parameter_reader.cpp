@@ -188,8 +188,18 @@ ParameterList ParameterReader::get_values_in_effect() const {
   return values;
 }
 
+std::vector<std::string> ParameterReader::list_omitted_defaults() const {
+  std::vector<std::string> assignments;
+  for (const auto& [key, parameter] : first_valid_defaults_) {
+    if (!parameters_.contains(key) && !defaults_.at(key))
+      assignments.push_back(format_assignment(parameter));
+  }
+  return assignments;
+}
+
 const pb::ModelParameter* ParameterReader::find_parameter(
     const std::string& key, const std::optional<pb::ModelParameter>& default_value) {
+  if (default_value) first_valid_defaults_.try_emplace(key, *default_value);
   std::optional<pb::ModelParameter>& common_default =
       defaults_.try_emplace(key, default_value).first->second;
   if (common_default && (!default_value || default_value->SerializeAsString() !=
@@ -204,6 +214,10 @@ void ParameterReader::reject_value(const pb::ModelParameter& parameter,
                                    const std::string& expectation) {
   report_error(fmt::format("{}.{}={} is invalid; expected {}", table_name_, parameter.key(),
                            format_value(parameter), expectation));
+}
+
+std::string format_assignment(const pb::ModelParameter& parameter) {
+  return fmt::format("{:?}={}", parameter.key(), format_value(parameter));
 }
 
 pb::ModelParameter make_number_parameter(const std::string& key, double value) {

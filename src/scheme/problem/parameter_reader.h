@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "scheme/scheme.pb.h"
@@ -42,6 +43,9 @@ class ParameterReader {
   // The given values and the defaults, sorted by key. A reader of this list returns the same
   // values, so an absent key is left out unless all of its getters had one valid default.
   ParameterList get_values_in_effect() const;
+  // The first valid default of each key that is left out, which release 8fb0f03 stored. Each is a
+  // result of format_assignment.
+  std::vector<std::string> list_omitted_defaults() const;
 
  private:
   // Marks `key` as read with `default_value`, if that is valid. Returns null for an absent key.
@@ -52,9 +56,13 @@ class ParameterReader {
   std::string table_name_;
   std::map<std::string, pb::ModelParameter> parameters_;
   std::map<std::string, std::optional<pb::ModelParameter>> defaults_;  // Of each key that was read.
+  std::map<std::string, pb::ModelParameter> first_valid_defaults_;
   std::set<std::string> default_texts_;
   std::optional<std::string> first_error_;
 };
+
+// Returns "KEY"=VALUE, which is valid UTF-8 and differs for different parameters.
+std::string format_assignment(const pb::ModelParameter& parameter);
 
 pb::ModelParameter make_number_parameter(const std::string& key, double value);
 pb::ModelParameter make_boolean_parameter(const std::string& key, bool value);

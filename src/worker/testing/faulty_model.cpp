@@ -4,6 +4,7 @@
 //                     "fork", which hangs together with a child process; "crash-on-create";
 //                     "wait", which creates pid_file and waits until it is removed;
 //                     "leak", which creates the file "leaked" in TMPDIR and hangs;
+//                     "exit-with-thread-count", whose exit code is OMP_NUM_THREADS;
 //                     "read", which fails unless two threads read 1 from "forcing.part1"
 //   pid_file = ""     where "fork" writes the child's process ID
 #include <parareal/model.h>
@@ -61,6 +62,9 @@ int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_ind
                      int64_t step_count) {
   if (fault == "crash") std::raise(SIGKILL);  // Other signals would leave core dumps.
   if (fault == "exit") std::_Exit(7);
+  if (const char* count = std::getenv("OMP_NUM_THREADS");
+      count != nullptr && fault == "exit-with-thread-count")
+    std::_Exit(std::stoi(count));
   if (fault == "print") dprintf(STDOUT_FILENO, "faulty model: a line on standard output\n");
   if (fault == "fork") start_child();
   if (fault == "wait") wait_for_pid_file_removal();
