@@ -20,3 +20,7 @@ plug-ins. The period grows from 2 to 60 heartbeat intervals. For the first 600 i
 
 **Tests.** In `tests/test_model_effects.py`: `test_run_survives_late_mount_of_linked_file`, `test_model_is_available_after_late_mount` and
 `test_solve_is_repeated_after_its_child_process_is_killed`.
+
+**Further forms.** An independent test of this fix, run by a model, found two. An empty mount point within `NAME.d/` now counts as missing files
+(`test_run_survives_late_mount_of_data_subdirectory`). A dangling link outside `NAME.d/` that only `__init__` reads leaves the model ID unchanged, so the
+node takes tasks and fails them. That stays open, in `tests/known_issues/test_model_digests.py`.

@@ -127,6 +127,22 @@ def test_run_survives_late_mount_of_linked_file(
     run.assert_completion()
 
 
+def test_run_survives_late_mount_of_data_subdirectory(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    path = model_directory / "slab.d/data/forcing.txt"
+    path.parent.mkdir(parents=True)
+    path.touch()
+    write_flux_model(model_directory, "1")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    path.unlink()
+    run.cluster.start_nodes()
+    time.sleep(7)  # Twice the delay after which a run without its model ID fails.
+    path.touch()
+    run.assert_completion()
+
+
 @pytest.mark.parametrize("variable", ["PARAREAL_PYTHON", "PARAREAL_MODEL_DIRECTORY"])
 def test_model_is_available_after_late_mount(
     start_model_cluster, model_directory, tmp_path, variable

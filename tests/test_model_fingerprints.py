@@ -3,7 +3,7 @@
 import netCDF4
 import numpy as np
 import pytest
-from model_builders import SLAB_JOB, compile_slab_plugin, write_script
+from model_builders import SLAB_JOB, compile_library, compile_slab_plugin, write_script
 from paused_run import PausedRun, write_flux_model
 
 
@@ -178,3 +178,32 @@ def test_bytecode_under_data_directory_keeps_the_model_id(start_paused_run, mode
     run.cluster.stop_nodes()
     run.assert_completion()
     run.cluster.wait_for_state(run.cluster.submit_by_http(SLAB_JOB), "complete")
+
+
+def test_source_of_refreshed_cache_is_covered(start_paused_run, model_directory):
+    header = """
+def read_cached_flux():
+    source_path, cache_path = DIRECTORY / "flux.f64", DIRECTORY / "cache.f64"
+    if cache_path.exists() and cache_path.stat().st_mtime >= source_path.stat().st_mtime:
+        return np.memmap(cache_path, float)[0]
+    flux = np.memmap(source_path, float)[0]
+    flux.tofile(temporary_path := f"{cache_path}.{os.getpid()}")
+    os.replace(temporary_path, cache_path)
+    return flux
+"""
+    np.array([1.0]).tofile(model_directory / "flux.f64")
+    write_flux_model(model_directory, header=header, init_body="self.flux = read_cached_flux()")
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    np.array([100.0]).tofile(model_directory / "flux.f64")
+    run.assert_failure("flux.f64 was edited")
+
+
+def test_library_that_constructor_loads_is_covered(start_paused_run, model_directory):
+    compile_library(model_directory / "libkernel.so", "int get_flux(void) { return 1; }")
+    init_body = 'self.flux = np.ctypeslib.load_library("libkernel", DIRECTORY).get_flux()'
+    write_flux_model(model_directory, init_body=init_body)
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    compile_library(model_directory / "libkernel.so", "int get_flux(void) { return 100; }")
+    run.assert_failure("libkernel.so was edited")

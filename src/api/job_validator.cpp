@@ -102,6 +102,11 @@ void JobValidator::start_validations() {
 void JobValidator::handle_result(const std::shared_ptr<Batch>& batch,
                                  Result<CompletedProblem> problem) {
   --running_count_;
+  // The models take turns, so that an ensemble of a slow one does not delay the others.
+  const std::string& model_name = batch->jobs[batch->completed_count].problem().model().name();
+  std::ranges::stable_partition(queue_, [&model_name](const std::shared_ptr<Batch>& queued_batch) {
+    return queued_batch->jobs[queued_batch->completed_count].problem().model().name() != model_name;
+  });
   if (!problem) {
     batch->callback(add_job_index(problem.error(), batch->completed_count, batch->jobs.size()));
   } else {

@@ -9,6 +9,7 @@
 #include "gang/step_chunker.h"
 #include "gang/tiling_description.h"
 #include "scheme/model/task_execution.h"
+#include "scheme/problem/problem.h"
 #include "scheme/problem/task.h"
 #include "scheme/tiling/tile_migration.h"
 #include "scheme/tiling/tile_task_execution.h"
@@ -211,9 +212,17 @@ class AttemptSolver final : private GangChannel {
   Result<void> solve_unsplit(const pb::GangControl::Command& command,
                              pb::GangControl::Report& report) {
     const std::span<const double> input = state_;
-    TaskOutput output =
-        execute_task(model_, get_problem(command), command.task(), std::span(&input, 1),
-                     std::bind_front(&AttemptSolver::advance_unsplit, this));
+    const StepRange steps = get_step_range(get_problem(command), command.task().slice_index());
+    const auto advance_fine = [&](std::span<double> state, int64_t step_index, int64_t step_count) {
+      Result<void> outcome = advance_unsplit(state, step_index, step_count);
+      // ModelInstance::check_solver follows, which is no part of the solve.
+      if (step_index + step_count == steps.first_step_index + steps.step_count &&
+          !meter_.is_overdue())
+        meter_.restart_timeout();
+      return outcome;
+    };
+    TaskOutput output = execute_task(model_, get_problem(command), command.task(),
+                                     std::span(&input, 1), advance_fine);
     if (output.arrays.empty()) return Error{ErrorCode::kModelFailure, output.result.failure()};
     state_ = std::move(output.arrays[0]);
     if (output.arrays.size() > 1) diagnostics_ = std::move(output.arrays[1]);

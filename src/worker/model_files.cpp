@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <deque>
 
 #include "worker/program_search.h"
 
@@ -18,6 +19,11 @@ constexpr size_t kMaxFileSizeBytes = size_t{2} << 30;
 constexpr int64_t kDataBlockSizeBytes = int64_t{64} << 10;
 // A constructor may read one record of an archive that would take minutes to hash.
 constexpr int64_t kMaxHashedDataSizeBytes = int64_t{1} << 30;
+// The files that are opened after this total get the smaller limit.
+constexpr int64_t kMaxTotalHashedSizeBytes = int64_t{2} << 30;
+constexpr int64_t kMaxSparselyHashedSizeBytes = int64_t{512} << 10;
+// The model directory may have a link to a whole file system.
+constexpr int kMaxSearchedEntryCount = 100'000;
 
 // Differs after any write or replacement. Empty for a missing file. See also open_tracer.c.
 std::string read_write_stamp(const fs::path& path) {
@@ -33,13 +39,14 @@ Result<Digest> compute_file_digest(const fs::path& path) {
   return compute_digest(*content);
 }
 
-// Covers the size and all blocks or, above kMaxHashedDataSizeBytes, evenly spaced ones.
-Result<Digest> compute_data_digest(const fs::path& path) {
+// Covers the size and all blocks or, above the size limit, evenly spaced ones.
+Result<Digest> compute_data_digest(const fs::path& path, bool is_sparsely_hashed) {
   const Result<FileDescriptor> file = open_file(path, O_RDONLY);
   RETURN_IF_ERROR(file);
   const int64_t size_bytes = lseek(file->get(), 0, SEEK_END);
-  const int64_t stride_bytes =
-      kDataBlockSizeBytes * (1 + (size_bytes - 1) / kMaxHashedDataSizeBytes);
+  const int64_t max_size_bytes =
+      is_sparsely_hashed ? kMaxSparselyHashedSizeBytes : kMaxHashedDataSizeBytes;
+  const int64_t stride_bytes = kDataBlockSizeBytes * (1 + (size_bytes - 1) / max_size_bytes);
   DigestBuilder builder;
   std::vector<std::byte> block;
   for (int64_t offset = 0; offset < size_bytes; offset += stride_bytes) {
@@ -148,7 +155,8 @@ Result<std::set<fs::path>> ModelFiles::list_data_directory() {
       (is_bytecode ? bytecode_paths_ : paths).insert(*entry);
     } else {
       const std::string& write_stamp = listing_stamps_[*entry] = read_write_stamp(*entry);
-      has_missing_files_ |= write_stamp.empty();
+      std::error_code ignored_error;
+      has_missing_files_ |= write_stamp.empty() || fs::is_empty(*entry, ignored_error);
     }
   }
   // A compiler's dependency file has the same name.
@@ -165,16 +173,53 @@ Result<void> ModelFiles::add_opened_files(const OpenedFiles& opened_files) {
   for (const OpenedFiles::ReadFile& file : opened_files.read_files) {
     const fs::path path = directory_ / file.relative_path;
     const std::string write_stamp = read_write_stamp(path);
+    if (write_stamp.empty()) continue;  // A temporary file, which a child process may have written.
     if (write_stamp != file.write_stamp && !file.write_stamp.empty()) {
       if (!file.is_writable) return make_change_error(path);
       has_written_files_ = true;
     } else if (!files_.contains(path)) {
-      Result<Digest> digest = compute_data_digest(path);
-      RETURN_IF_ERROR(digest);
-      files_[path] = {Role::kData, path, write_stamp, *std::move(digest), is_elf_file(path)};
+      std::error_code ignored_error;
+      hashed_data_size_bytes_ += static_cast<int64_t>(
+          std::min<uintmax_t>(fs::file_size(path, ignored_error), kMaxHashedDataSizeBytes));
+      Result<File> data_file =
+          read_data_file(path, hashed_data_size_bytes_ > kMaxTotalHashedSizeBytes);
+      RETURN_IF_ERROR(data_file);
+      data_file->write_stamp = write_stamp;
+      files_[path] = *std::move(data_file);
     }
   }
   return {};
+}
+
+Result<ModelFiles::File> ModelFiles::read_data_file(const fs::path& path, bool is_sparsely_hashed) {
+  Result<Digest> digest = compute_data_digest(path, is_sparsely_hashed);
+  RETURN_IF_ERROR(digest);
+  return File{Role::kData, path, "", *std::move(digest), is_elf_file(path), is_sparsely_hashed};
+}
+
+bool ModelFiles::has_content_hash(const File& file, uint64_t content_hash) const {
+  if (truncate_digest(get_portable_digest(file)) == content_hash) return true;
+  if (file.role != Role::kData) return false;
+  // The validation may have opened other files before this one.
+  const Result<File> rehashed_file = read_data_file(file.watched_path, !file.is_sparsely_hashed);
+  return rehashed_file && truncate_digest(get_portable_digest(*rehashed_file)) == content_hash;
+}
+
+std::optional<fs::path> ModelFiles::find_edited_file(
+    std::map<uint64_t, uint64_t> content_hashes) const {
+  int entry_count = 0;
+  std::error_code ignored_error;
+  for (std::deque directories{directory_}; !directories.empty(); directories.pop_front()) {
+    for (const auto& entry : fs::directory_iterator(directories.front(), ignored_error)) {
+      if (content_hashes.empty() || ++entry_count > kMaxSearchedEntryCount) return std::nullopt;
+      if (entry.is_directory(ignored_error)) directories.push_back(entry);
+      const auto expected = content_hashes.extract(truncate_digest(compute_path_digest(entry)));
+      if (!expected) continue;
+      const Result<File> file = read_data_file(entry, /*is_sparsely_hashed=*/true);
+      if (file && !has_content_hash(*file, expected.mapped())) return entry.path();
+    }
+  }
+  return std::nullopt;
 }
 
 Digest ModelFiles::compute_path_digest(const fs::path& path) const {
@@ -230,13 +275,17 @@ Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected)
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity) continue;
     data_file_count += file.role == Role::kData ? 1 : 0;
-    const auto entry = content_hashes.find(truncate_digest(compute_path_digest(path)));
-    if (entry == content_hashes.end()) {
+    const auto entry = content_hashes.extract(truncate_digest(compute_path_digest(path)));
+    if (!entry) {
       if (file.role == Role::kData && needs_same_paths) return refuse_file(path, "added");
-    } else if (entry->second != truncate_digest(get_portable_digest(file))) {
+    } else if (!has_content_hash(file, entry.mapped())) {
       return refuse_file(path, "edited");
     }
   }
+  // A cache hides its source from this constructor.
+  for (const auto& program : expected.programs()) content_hashes.erase(program.path_hash());
+  if (const auto path = find_edited_file(std::move(content_hashes)))
+    return refuse_file(*path, "edited");
   if (!needs_same_paths || data_file_count == expected.data_files_size()) return {};
   return refuse_file("a data file in " + directory_.string(), "removed");
 }
@@ -268,8 +317,9 @@ Result<void> ModelFiles::check_contents() {
   for (auto& [path, file] : files_) {
     std::string write_stamp = read_write_stamp(file.watched_path);
     if (write_stamp == file.write_stamp) continue;
-    const Result<Digest> digest = file.role == Role::kData ? compute_data_digest(file.watched_path)
-                                                           : compute_file_digest(file.watched_path);
+    const Result<Digest> digest =
+        file.role == Role::kData ? compute_data_digest(file.watched_path, file.is_sparsely_hashed)
+                                 : compute_file_digest(file.watched_path);
     if (!digest || *digest != file.digest) return make_change_error(path);
     file.write_stamp = std::move(write_stamp);
   }

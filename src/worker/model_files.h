@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,7 +22,7 @@ struct OpenedFiles {
     bool is_writable;
   };
   std::vector<ReadFile> read_files;
-  bool has_written_files = false;
+  bool has_written_files = false;  // In the constructor, or in the solver probe.
 };
 
 // Besides a model's own file, its ID covers these, all in its directory:
@@ -40,13 +41,14 @@ class ModelFiles {
                                                 const std::string& source_digest);
   // Fails if another process wrote one of them after the model had opened it.
   Result<void> add_opened_files(const OpenedFiles& opened_files);
+  void mark_written_files() { has_written_files_ = true; }
 
   // Independent of the directory's path. Release 8fb0f03 included the bytecode caches.
   Digest compute_combined_digest(bool includes_bytecode) const;
   // Without the probe_digest.
   pb::ModelFingerprint compute_fingerprint() const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
-  // A link has no target, or NAME.d/ is empty, as before a file system is mounted.
+  // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.
   bool has_missing_files() const { return has_missing_files_; }
 
   // Fails if a file was written since it was collected or last passed check_contents.
@@ -64,6 +66,7 @@ class ModelFiles {
     std::string write_stamp;
     Digest digest;
     bool is_elf;
+    bool is_sparsely_hashed = false;
   };
 
   ModelFiles(const std::string& name, const std::filesystem::path& directory)
@@ -74,6 +77,11 @@ class ModelFiles {
   Result<void> add_remaining_files(const std::string& name);
   Result<std::set<std::filesystem::path>> list_data_directory();
   Result<void> check_data_directory();
+  static Result<File> read_data_file(const std::filesystem::path& path, bool is_sparsely_hashed);
+  bool has_content_hash(const File& file, uint64_t content_hash) const;
+  // Searches the directory for the path hashes that are the keys of `content_hashes`.
+  std::optional<std::filesystem::path> find_edited_file(
+      std::map<uint64_t, uint64_t> content_hashes) const;
   Digest compute_path_digest(const std::filesystem::path& path) const;
   Digest get_portable_digest(const File& file) const;
 
@@ -87,6 +95,7 @@ class ModelFiles {
   std::string source_digest_;
   std::string build_id_;
   FileDescriptor library_;
+  int64_t hashed_data_size_bytes_ = 0;
   bool has_written_files_ = false;
   bool has_missing_files_ = false;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <functional>
 
@@ -36,11 +37,20 @@ bool contains_word(std::string_view text, std::string_view word) {
   return false;
 }
 
-bool contains_operands(std::string_view content, std::string_view name) {
+// An operand has an even size, so an odd remainder of a name shares one with the next character.
+bool contains_operand(std::string_view content, const std::string& part) {
+  if (part.size() % 2 == 0) return contains_text(content, part);
+  return std::ranges::any_of(std::array{'\0', ' ', '/', '\'', '"'}, [&](char delimiter) {
+    return contains_text(content, part + delimiter);
+  });
+}
+
+// A short part occurs in any library by chance, so the first counts only after a slash.
+bool contains_operands(std::string_view content, const std::string& name) {
   for (size_t offset = 0; offset < kOperandSizeBytes; ++offset) {
-    bool has_all = contains_text(content, name.substr(0, offset));
+    bool has_all = offset == 0 || contains_text(content, "/" + name.substr(0, offset));
     for (size_t index = offset; has_all && index < name.size(); index += kOperandSizeBytes)
-      has_all = contains_text(content, name.substr(index, kOperandSizeBytes));
+      has_all = contains_operand(content, name.substr(index, kOperandSizeBytes));
     if (has_all) return true;
   }
   return false;
@@ -102,9 +112,15 @@ std::set<fs::path> find_inlined_programs(std::string_view content, const fs::pat
                            std::bind_front(contains_text, content))) {
     return {};
   }
+  // The stored name of one program is no operand of a similar name.
+  std::string remaining_content(content);
+  for (const fs::path& path : find_named_programs(content, directory)) {
+    for (const char delimiter : {'\0', ' '})
+      boost::erase_all(remaining_content, path.filename().native() + delimiter);
+  }
   return find_programs(directory, [&](const fs::path& name) {
     const bool is_model = name.extension() == ".so" || name.native().ends_with(".model.py");
-    return !is_model && contains_operands(content, name.native());
+    return !is_model && contains_operands(remaining_content, name.native());
   });
 }
 

@@ -129,7 +129,7 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   return {};
 }
 
-// Waiting for an input is not the model's fault, and extends the timeout.
+// Waits for inputs and solver probes are no part of the solve, and extend the timeout.
 void TaskRunner::start_timeout(ActiveTask& task, Seconds duration) {
   task.timer.start(duration, [&task] {
     const Seconds wait_time = task.worker->take_input_wait_time();

@@ -22,6 +22,8 @@ namespace parareal {
 namespace {
 
 constexpr std::chrono::milliseconds kContinueInterval{250};
+// Validation ran two probes within 5 s. Beyond this duration, one counts toward solve_timeout_s.
+constexpr std::chrono::seconds kMaxProbeDuration{10};
 
 std::string describe_wait_status(int status) {
   if (WIFEXITED(status) && WEXITSTATUS(status) == kOutOfMemoryExitCode)
@@ -113,7 +115,11 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (error || !is_running()) co_return;
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
-    if (response.needed_input_digest().empty()) {
+    if (response.has_is_probing()) {
+      count_probe_time();
+      probe_deadline_ = probe_counted_until_;
+      if (response.is_probing()) probe_deadline_ += kMaxProbeDuration;
+    } else if (response.needed_input_digest().empty()) {
       dispatch_response(std::move(response));
     } else if (request_input_) {
       start_input_wait(response.needed_input_digest());
@@ -168,7 +174,14 @@ void WorkerProcess::provide_input(const BlobStore& store, const BlobHandle& blob
   write_message(message);
 }
 
+void WorkerProcess::count_probe_time() {
+  const auto start_time = std::exchange(probe_counted_until_, std::chrono::steady_clock::now());
+  if (start_time < probe_deadline_)
+    input_wait_time_ += std::min(probe_counted_until_, probe_deadline_) - start_time;
+}
+
 std::chrono::steady_clock::duration WorkerProcess::take_input_wait_time() {
+  count_probe_time();
   const auto now = std::chrono::steady_clock::now();
   if (input_wait_) input_wait_time_ += now - std::exchange(input_wait_->counted_until, now);
   return std::exchange(input_wait_time_, {});

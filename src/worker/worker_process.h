@@ -49,7 +49,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void provide_input(const BlobStore& store, const BlobHandle& blob);
   // The last input provided for the current request, or null. A worker exits if that is corrupt.
   const BlobHandle& get_provided_input() const { return provided_input_; }
-  // The time for which the worker has waited for inputs since the last call.
+  // The time for which the worker has waited for inputs or probed its solver since the last call.
   std::chrono::steady_clock::duration take_input_wait_time();
 
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
@@ -74,6 +74,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   int reap_process();
   void monitor_process(std::chrono::microseconds interval, int stopped_interval_count);
   void start_input_wait(const Digest& digest);
+  void count_probe_time();
   void renew_input_request();
   bool is_stopped() const;
   void continue_until_idle();
@@ -92,6 +93,9 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::function<void(const Digest&)> request_input_;
   std::optional<InputWait> input_wait_;
   std::chrono::steady_clock::duration input_wait_time_{};
+  // The part of the current probe that is not yet in `input_wait_time_`. Empty without a probe.
+  std::chrono::steady_clock::time_point probe_counted_until_;
+  std::chrono::steady_clock::time_point probe_deadline_;
   BlobHandle provided_input_;
   std::string termination_reason_;
   ErrorCode exit_error_code_ = ErrorCode::kModelFailure;

@@ -226,8 +226,18 @@ class WorkerServer {
     RETURN_IF_ERROR(model_);
     const Result<Digest> digest = compute_probe_digest(**model_, problem_);
     RETURN_IF_ERROR(digest);
-    response.mutable_state_description()->mutable_fingerprint()->set_probe_digest(*digest);
+    pb::ModelFingerprint& fingerprint =
+        *response.mutable_state_description()->mutable_fingerprint();
+    fingerprint.set_probe_digest(*digest);
+    fingerprint.set_has_written_files(
+        compute_file_fingerprint((*model_)->get_model()).has_written_files());
     return {};
+  }
+
+  void report_probing(bool is_probing) const {
+    pb::WorkerResponse notification;
+    notification.set_is_probing(is_probing);
+    channel_.write_response(notification);
   }
 
   // Replaces a model that differs by the error. The probe is a solve, so it waits for the first
@@ -236,12 +246,18 @@ class WorkerServer {
     const auto expected = std::exchange(unverified_fingerprint_, std::nullopt);
     if (!model_ || !expected) return;
     const auto check_probe = [this, digest = expected->probe_digest()] {
-      return check_probe_digest(**model_, problem_, digest);
+      if (digest.empty()) return Result<void>();
+      report_probing(true);
+      Result<void> outcome = check_probe_digest(**model_, problem_, digest);
+      report_probing(false);
+      return outcome;
     };
     // A solver may run or read a file that is not watched.
     (*model_)->set_solver_check([check_probe] { exit_on_failure(check_probe()); });
+    // The probe shows whether the solver writes a cache, but a file's error is more specific.
+    const Result<void> probe_outcome = check_probe();
     Result<void> outcome = check_file_fingerprint((*model_)->get_model(), *expected);
-    if (outcome) outcome = check_probe();
+    if (outcome) outcome = probe_outcome;
     if (!outcome) model_ = outcome.error();
   }
 

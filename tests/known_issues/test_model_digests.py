@@ -1,8 +1,10 @@
-"""A change during a run that neither the model's digest nor the job's fingerprint covers."""
+"""Changes that a model's digest and a job's fingerprint miss, or take for another model."""
+
+import time
 
 from paused_run import PausedRun, write_flux_model
 
-from .support import assert_promise, known_issue
+from .support import RECOVERY_TIMEOUT_S, assert_promise, known_issue
 
 
 @known_issue("wrong-10")
@@ -20,3 +22,92 @@ def test_installed_library_that_changes_only_later_steps_fails_the_run(
     library_path.write_text("FLUX = 100")
     _, values = run.finish_run()
     assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+@known_issue("wrong-10")
+def test_file_that_constructors_child_process_reads_is_covered(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    (model_directory / "flux.txt").write_text("1")
+    init_body = 'self.flux = float(subprocess.check_output(["cat", DIRECTORY / "flux.txt"]))'
+    write_flux_model(model_directory, init_body=init_body)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").write_text("100")
+    _, values = run.finish_run()
+    assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+@known_issue("wrong-10")
+def test_copies_of_a_cache_may_differ_in_their_timestamp(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    header = """
+import netCDF4
+
+def read_cached_flux():
+    if not (path := DIRECTORY / "cache.nc").exists():
+        with netCDF4.Dataset(temporary_path := f"{path}.{os.getpid()}", "w") as cache:
+            cache.flux, cache.history = 1, str(time.time())
+        os.replace(temporary_path, path)
+    with netCDF4.Dataset(path) as cache:
+        return cache.flux
+"""
+    write_flux_model(model_directory, header=header, init_body="self.flux = read_cached_flux()")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "cache.nc").unlink()  # As on a node with its own model directory.
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
+
+
+@known_issue("wrong-10")
+def test_solver_may_store_a_cache_after_the_probed_steps(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    write_flux_model(
+        model_directory,
+        '(CACHE_PATH.open("a").close() or 1)',
+        header='CACHE_PATH = DIRECTORY / "weights.bin"',
+        first_step_index=2,
+        # The condition on PAUSE_PATH lets the run reach its pause.
+        init_body='os.path.exists(os.environ["PAUSE_PATH"]) or CACHE_PATH.read_bytes()',
+    )
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
+
+
+@known_issue("wrong-10")
+def test_file_of_initial_state_may_change_after_the_first_slice(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    path = tmp_path / "analysis.txt"
+    path.write_text("0 0")
+    members = f'    def get_initial_state(self): return {{"heat": np.loadtxt("{path}")}}'
+    write_flux_model(model_directory, "1", members=members)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    path.write_text("5 5")
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
+
+
+@known_issue("hang-20", is_race=True)
+def test_run_survives_late_mount_of_constructors_file(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    path = tmp_path / "flux.txt"
+    path.write_text("1")
+    (model_directory / "flux.txt").symlink_to(path)
+    init_body = 'self.flux = np.loadtxt((DIRECTORY / "flux").with_suffix(".txt"))'
+    write_flux_model(model_directory, init_body=init_body)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    unmounted_path = path.rename(tmp_path / "unmounted")
+    run.cluster.start_nodes()
+    time.sleep(RECOVERY_TIMEOUT_S)
+    unmounted_path.rename(path)
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
