@@ -8,7 +8,7 @@
 **Cause.** The bytes went into protobuf `string` fields, which the receiver cannot parse.
 
 **Fix.** Text is checked where it enters. The loader escapes a plug-in's versions, `ModelInstance` its field names and units, and the worker its
-errors, which it also cuts to 8 KiB. A key or default text that is not UTF-8 is not stored. The router refuses such a path or query with 400.
+errors, which it also cuts to 8 KiB. A key or default text that is not UTF-8 is not stored. The router refuses such a query with 400, and such a path with 404.
 
 **Rejected.** Refusing the plug-in: it works with `serial`, and the text is only a label. Replacing the bytes by U+FFFD would make two versions equal.
 

@@ -75,7 +75,7 @@ def test_latin1_text_is_escaped(start_model_cluster, model_directory, make_job):
     response = cluster.post_job(SLAB_JOB | {"model": {"name": "slab", "fails": True}})
     assert r"ung\xfcltig" in response.body["error"]["message"]
     for path in ("/v1/runs?node=%ff", "/v1/nodes/%ed%a0%80/drain", "/v1/runs?node=%c0%80"):
-        assert cluster.send_request(0, "GET", path).status == 400
+        assert cluster.send_request(0, "GET", path).status == (400 if "?" in path else 404)
     assert "malformed" not in cluster.read_log(0) + cluster.read_log(1)
 
 

@@ -53,6 +53,10 @@ class EndpointsTest : public testing::Test {
       *response = result ? *std::move(result) : make_error_response(result.error());
     };
     Result<RoutedRequest> routed = router.route_request({method, target, "Bearer token"});
+    if (!routed) {
+      respond(routed.error());
+      return response;
+    }
     routed->request.body = body.dump();
     const Result<void> started = routed->endpoint(service, routed->request, respond);
     if (!started) respond(started.error());

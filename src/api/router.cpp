@@ -98,8 +98,10 @@ Result<RoutedRequest> Router::route_request(const RequestHeader& header) const {
                       header.method, header.target);
   }
   if (!is_valid_utf8(boost::urls::pct_string_view(header.target).decode())) {
-    return make_error(ErrorCode::kInvalidArgument, "the target {:.200} does not encode UTF-8 text",
-                      header.target);
+    const bool is_path_valid = is_valid_utf8(
+        boost::urls::pct_string_view(header.target.substr(0, header.target.find('?'))).decode());
+    return make_error(is_path_valid ? ErrorCode::kInvalidArgument : ErrorCode::kNotFound,
+                      "the target {:.200} does not encode UTF-8 text", header.target);
   }
   if (route->requires_ready_node && !backend_.is_ready()) {
     return make_error(ErrorCode::kUnavailable,
