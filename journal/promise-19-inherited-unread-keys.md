@@ -7,6 +7,8 @@
 
 **Fix.** The client drops an inherited key that the model refuses as unknown, and validates again. A key of the job file is still refused.
 
+A test of this fix found that a client with an older model dropped a key that the nodes read. Such a job now has `expected_model_id`.
+
 **Cost.** One more creation of the model for each dropped key. A later continuation that enables the option gets the defaults.
 
 **What remains.** A client that lacks the model cannot tell which keys it reads, so the node still refuses its job.

@@ -47,3 +47,18 @@ def test_continuation_drops_the_inherited_keys_of_a_disabled_option(
     cluster.complete_run(make_job(**job | {"model": {"restoring": False}}))
     job_path = make_job(**job | {"model": {"restoring": False, "rate": 1}})
     assert "unknown key model.rate" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_client_with_another_model_drops_no_key_that_the_nodes_read(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    init_body = 'config.get_integer("label", 0, 0, 9)'
+    write_slab_python_model(tmp_path / "old", init_body=init_body)
+    write_slab_python_model(
+        model_directory, init_body=f'{init_body}; config.get_number("rate", 1, 0, 9)'
+    )
+    cluster = start_cluster(2, environment=model_environment)
+    run_id = cluster.complete_run(make_job(**SLAB_JOB | {"model": {"name": "slab", "rate": 2}}))
+    cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "old"
+    job_path = make_job(**SLAB_JOB | {"continue_from": run_id, "model": {"label": 1}})
+    assert "expected_model_id" in cluster.run("submit", job_path, exit_code=2).stderr

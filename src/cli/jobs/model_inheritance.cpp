@@ -119,10 +119,10 @@ Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
 }
 
 // Whoever completes the job checks its clock and fields. Doing so here adds the changed keys to an
-// error.
-Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
-                               const LoadedJob& job) {
-  if (changed_keys.empty()) return {};
+// error. Returns the ID of this host's model, if a key has changed.
+Result<std::string> check_plugin_keys(const KeySet& changed_keys, const json& document,
+                                      const LoadedJob& job) {
+  if (changed_keys.empty()) return std::string();
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   LoadedJob later_job{fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model.")),
@@ -130,8 +130,9 @@ Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
                       job.arrays,
                       {}};
   later_job.part_source = job.part_source;
-  RETURN_IF_ERROR(describe_model(later_job));
-  return {};
+  const Result<ModelDescription> model = describe_model(later_job);
+  RETURN_IF_ERROR(model);
+  return model->model_id;
 }
 
 // Empty if `job` has no such input.
@@ -201,15 +202,20 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   if (!earlier_job.job.has_state_description())
     RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));
   // A changed key may disable an option, whose inherited keys the model then no longer reads.
-  while (true) {
-    Result<void> checked = check_plugin_keys(changed_keys, document, job);
+  for (bool has_dropped_key = false;; has_dropped_key = true) {
+    const Result<std::string> model_id = check_plugin_keys(changed_keys, document, job);
+    if (model_id) {
+      // Another version of the model may read the dropped keys.
+      if (has_dropped_key) document["expected_model_id"] = *model_id;
+      return {};
+    }
     const auto is_unread = [&](const auto& entry) {
       return !given_table.contains(entry.first) &&
-             checked.error().message.find(fmt::format("unknown key model.{}=", entry.first)) !=
+             model_id.error().message.find(fmt::format("unknown key model.{}=", entry.first)) !=
                  std::string::npos;
     };
-    if (checked || std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0)
-      return checked;
+    if (std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0)
+      return model_id.error();
   }
 }
 
