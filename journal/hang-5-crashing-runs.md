@@ -19,6 +19,9 @@ node can solve the job.
 A test of this fix found that a node with lasting local failures counted as untried forever. It no longer does once it has
 declined the slice twice and has a model fault.
 
+Another test found that two faulty nodes then failed a healthy run while its only healthy node restarted. Faulty nodes alone now
+fail no run while another equipped node is absent, and beside them a healthy node must have declined the slice three times.
+
 **Cost.** A node with a model fault can get a slice that has failed elsewhere.
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.

@@ -32,5 +32,24 @@ TEST(SmallNodeTest, GetsNoSolveThatNeedsMoreSlotsThanItHas) {
   }
 }
 
+TEST(SmallNodeTest, FaultyLargeNodesDoNotFailARunWhileTheHealthyOneIsAbsent) {
+  Scenario scenario(
+      {.node_count = 3,
+       .problem = {.step_count = 4800, .slice_count = 48, .tolerance = 0, .slots_per_solve = 2},
+       .solve_duration = 10s});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const int healthy_index = cluster.add_node({.solve_slot_count = 2}).get_index();
+  for (int count = 0; count < 2; ++count)
+    cluster.add_node({.solve_slot_count = 2}).set_worker_defect(WorkerDefect::kDies);
+  scenario.get_loop().run_for(10s);
+  scenario.submit_job();
+  scenario.wait_until_accepted(9);
+  isolate_node(cluster, healthy_index);
+  scenario.get_loop().run_for(1min);
+  cluster.get_network().unblock_all();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -8,6 +8,9 @@ namespace {
 
 // A run fails once its workers have died on this many nodes, or on all that are left.
 constexpr size_t kMaxFailedNodeCount = 4;
+// With fewer nodes, some of which are faulty, each other one must have declined the slice this
+// often.
+constexpr uint32_t kMinHealthyDeclineCount = 3;
 
 // Whether the node keeps failing to start the slice's solve. A merely long solve gives no fault.
 bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* decline,
@@ -26,6 +29,11 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
   std::vector<std::string> failed_names;
   bool has_untried_node = false;
   bool has_live_untried_node = false;
+  bool has_absent_node = false;
+  // Of the nodes whose workers have died.
+  bool has_faulty_node = false;
+  bool has_healthy_node = false;
+  bool must_retry_healthy_node = false;
   const Members roster = membership.get_roster();
   const bool has_live_majority =
       2 * std::ranges::count_if(
@@ -35,13 +43,28 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
     if (member == &membership.get_self() || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
+      if (!membership.is_eligible(member->name())) {
+        has_absent_node = true;
+      } else if (!membership.can_compute(member->name(), get_model_id(problem))) {
+        has_faulty_node = true;
+      } else {
+        must_retry_healthy_node |= !other || other->decline_count() < kMinHealthyDeclineCount;
+        has_healthy_node = true;
+      }
     } else if (is_equipped(*member, problem)) {
       has_untried_node = true;
       if (keeps_failing_locally(*member, other, problem)) continue;
+      has_absent_node |= !membership.is_eligible(member->name());
       // Within a minority, and just after it, the nodes beyond the partition only seem dead.
       has_live_untried_node |= membership.is_eligible(member->name()) || !has_live_majority ||
                                membership.is_expected_to_return(member->name());
     }
+  }
+  // Workers die on a node with a model fault whatever the run.
+  if (has_faulty_node &&
+      (has_healthy_node ? must_retry_healthy_node && failed_names.size() < kMaxFailedNodeCount
+                        : has_absent_node && !has_live_untried_node)) {
+    return std::nullopt;
   }
   // A faulty node that is cut off from the others must not fail the run alone.
   if (failed_names.size() < kMaxFailedNodeCount &&
