@@ -45,7 +45,7 @@ def test_solver_may_store_a_cache_for_constructors(complete_job, model_directory
 def test_constructor_may_remove_a_file_that_its_child_wrote(complete_job, model_directory):
     init_body = (
         'path = DIRECTORY / str(os.getpid()); os.system(f"echo 1 > {path}");'
-        " np.memmap(path); path.unlink()"
+        " import ctypes; ctypes.CDLL(None).open(bytes(path), os.O_RDONLY); path.unlink()"
     )
     write_slab_python_model(model_directory, init_body=init_body)
     complete_job()
@@ -63,9 +63,9 @@ def test_constructor_may_open_a_large_archive(complete_job, model_directory):
 
 def test_probes_do_not_count_toward_the_solve_timeout(complete_job, model_directory):
     # Only a probe has 3 steps.
-    fine_body = "usleep(step_count == 3 ? 1200000 : 0); state[0] += step_count;"
+    fine_body = "usleep(step_count == 3 ? 2000000 : 1000000); state[0] += step_count;"
     compile_slab_plugin(model_directory, fine_body)
-    complete_job(slices=1, solve_timeout_s=2, splitting=False)
+    complete_job(slices=1, solve_timeout_s=2.8, splitting=False)
 
 
 def test_ensemble_of_slow_model_does_not_delay_other_submissions(
