@@ -17,3 +17,7 @@ earlier release still replaces a version 3 file whose SQLite structure is damage
 
 **Tests.** `MetadataDatabaseTest.Version2IsMigratedWholeAfterAKillAtAnyWrite` sends SIGKILL before each write and fsync of
 the migration. Also `DamagedVersion2KeepsItsIntactRows` and `tests/upgrade/test_format_upgrade.py`.
+
+**A regression.** An independent test of this fix, run by a model, found that a node with a full disk no longer started:
+the migration ran before the space reserve was open. The start now releases the reserve in steps and retries, also for a
+repair. Metadata that exceeds the reserve still needs free space. `test_node_with_full_disk_is_upgraded` shows it.

@@ -120,16 +120,25 @@ class Daemon {
     const std::filesystem::path& directory = config_.data_directory;
     RETURN_IF_ERROR(store_result(lock_data_directory(directory, kLockTimeout), directory_lock_));
     // The database comes first, since it holds the format version.
-    auto database = MetadataDatabase::open(directory / "metadata.sqlite");
+    const std::filesystem::path database_path = directory / "metadata.sqlite";
+    auto database = MetadataDatabase::open(database_path);
+    const auto is_disk_full = [&] {
+      return !database && database.error().code == ErrorCode::kResourceExhausted;
+    };
+    if (!is_disk_full()) RETURN_IF_ERROR(database);
+    const auto share_bytes = static_cast<int64_t>(config_.disk_share * kMinFreeBytes);
+    auto reserve =
+        SpaceReserve::open(directory / "reserve", std::max(kMinReserveSizeBytes, share_bytes));
+    RETURN_IF_ERROR(reserve);
+    // A migration or a repair rewrites every row.
+    while (is_disk_full() && reserve->release_space()) {
+      database = MetadataDatabase::open(database_path);
+    }
     RETURN_IF_ERROR(database);
     if (const std::optional<Error>& damage = (*database)->get_initial_damage()) {
       logger_.write_log(LogLevel::kError, damage->message);
     }
     stored_state.metadata = (*database)->take_initial_values();
-    const auto share_bytes = static_cast<int64_t>(config_.disk_share * kMinFreeBytes);
-    auto reserve =
-        SpaceReserve::open(directory / "reserve", std::max(kMinReserveSizeBytes, share_bytes));
-    RETURN_IF_ERROR(reserve);
     const auto log_failure = [this](const Error& error) {
       logger_.write_log(LogLevel::kWarning, "retrying a metadata commit: " + error.message);
     };

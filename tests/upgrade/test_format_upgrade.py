@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import sqlite3
 
+import faults
 import pytest
 from harness import wait_until
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
@@ -49,4 +50,20 @@ def test_directories_of_two_earlier_clusters_do_not_merge(tmp_path):
             lambda: "different clusters" in str(cluster.send_request(2, "GET", "/v1/cluster"))
         )
         restart_with_directory(own_directory)
+        cluster.wait_until_connected()
+
+
+def test_node_with_full_disk_is_upgraded(tmp_path):
+    for directory in (tmp_path, tmp_path / "stored"):
+        extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", directory)
+    with start_stored_cluster(tmp_path) as cluster, cluster.exit_stack:
+        faults.mount_small_disks(cluster, 2)
+        cluster.kill_node(2)
+        data_directory = cluster.get_data_directory(2)
+        for path in data_directory.glob("metadata.sqlite*"):
+            path.unlink()
+        for path in tmp_path.glob("stored/cluster/node-2/data/metadata.sqlite*"):
+            shutil.copy(path, data_directory)
+        faults.fill_disk(cluster, 2, free_mib=0)
+        cluster.start_node(2)
         cluster.wait_until_connected()
