@@ -15,3 +15,11 @@ nodes that form such a quorum suffice to attempt the list.
 **Limits.** Above 17 nodes a list still asks only the node's neighbours, as the guarantees say.
 
 **Tests.** `tests/test_run_lists.py`.
+
+**Regressions.** An independent test of this fix, run by a model, found that `plan` and `/metrics/cluster` failed with the
+list, so the alert for unavailable runs never fired. They promise no complete list, and again need only a majority of the nodes
+(`test_metrics_and_plan_need_only_a_majority_of_the_nodes`).
+
+**Open.** `list` and the drain status fail although every stored run answers, if the absent nodes are half of a possible
+group, or fewer after a restart of the others. If those nodes are only partitioned, they may have acknowledged a run. Undoing the fix
+would omit that run silently, which is worse than an error that names the nodes. `tests/known_issues/test_run_lists.py` shows it.

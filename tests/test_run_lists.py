@@ -3,6 +3,7 @@
 import signal
 
 import faults
+from harness import wait_until, write_job
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
@@ -53,3 +54,18 @@ def test_list_of_minority_omits_no_acknowledged_run(start_cluster):
     run_id = submit_to_node(cluster, 3, SLEEPING_JOB)
     response = cluster.send_request(0, "GET", "/v1/runs")
     assert response.status != 200 or run_id in str(response.body), response
+
+
+def test_metrics_and_plan_need_only_a_majority_of_the_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, [*3 * ["rack-a"], "rack-b", "rack-c"])
+    submit_to_node(cluster, 0, SLEEPING_JOB)
+    kill_nodes(cluster, 3, 4)
+    cluster.wait_until_connected([0, 1, 2])
+    sample = 'parareal_cluster_runs{state="unavailable"} 1'
+    wait_until(lambda: sample in str(cluster.send_request(0, "GET", "/metrics/cluster").body))
+    cluster.make_client(0).run("plan", write_job(tmp_path / "job.toml"))
+    for path in ("/v1/runs", "/v1/nodes/node-1/drain"):
+        response = cluster.send_request(0, "GET", path)
+        assert response.status == 503
+        assert "node-3, node-4" in response.body["error"]["message"]

@@ -41,6 +41,8 @@ Endpoint submit_run, plan_jobs;
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 // node_endpoints.cpp
 Endpoint get_health, get_cluster, set_node_mode, get_drain_status, get_trace;
+// Fails with kUnavailable if nodes that did not contribute to `list` may have created a run.
+Result<void> check_list_quorum(const pb::ClientResponse& list);
 // metrics_endpoints.cpp
 Endpoint get_node_metrics, get_cluster_metrics;
 // page_endpoints.cpp

@@ -1,5 +1,8 @@
 // Health, membership and the task trace.
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 #include "api/endpoints.h"
 #include "api/status_json.h"
@@ -81,6 +84,9 @@ void decide_drain(Service& service, DrainQuery query, const pb::ClientResponse& 
 // Reads the modes after the listing, which can take seconds.
 void check_drain(Service& service, const DrainQuery& query) {
   const auto handle_list = [&service, query](pb::ClientResponse list) {
+    if (const Result<void> quorum = check_list_quorum(list); !quorum) {
+      return query.respond(make_error_response(quorum.error()));
+    }
     get_cluster_status(service.backend,
                        forward_errors<pb::ClusterStatus>(
                            query.respond, std::bind_front(decide_drain, std::ref(service), query,
@@ -93,6 +99,17 @@ void check_drain(Service& service, const DrainQuery& query) {
 }
 
 }  // namespace
+
+Result<void> check_list_quorum(const pb::ClientResponse& list) {
+  if (!list.has_cluster()) return {};
+  std::set<std::string> names;
+  for (const pb::MemberStatus& member : list.cluster().members()) names.insert(member.name());
+  return make_error(ErrorCode::kUnavailable,
+                    "the list may omit runs without an answer from {}; expected a majority of "
+                    "every run's holders. Restart or reconnect these nodes, or `cluster remove` "
+                    "those that are permanently lost",
+                    fmt::join(names, ", "));
+}
 
 Result<void> get_health(Service& service, const Request& request, const Responder& respond) {
   json health{{"status", "ready"}};

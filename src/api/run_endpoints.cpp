@@ -184,6 +184,9 @@ Result<void> list_runs(Service& service, const Request& request, const Responder
   RETURN_IF_ERROR(query.get_result());
 
   const auto handle_list = [&service, node_name, respond](pb::ClientResponse answer) {
+    if (const Result<void> quorum = check_list_quorum(answer); !quorum) {
+      return respond(make_error_response(quorum.error()));
+    }
     const auto list = std::make_shared<pb::ClientResponse>(std::move(answer));
     add_inherited_errors(service, list, /*run_index=*/0, [&service, list, node_name, respond] {
       respond(make_json_response(

@@ -26,6 +26,7 @@ bool are_live_nodes_a_quorum(const NodeContext& context) {
 }
 
 // Merges the neighbours' catalogs, then collects every run's status, a bounded number at a time.
+// If the nodes that did not answer may have created a run, the response's `cluster` names them.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
   Listing(NodeContext& context, const pb::ClientRequest::ListRuns& request,
@@ -70,14 +71,15 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void start_queries() {
     // A node that was just cut off or paused still believes that the others are alive.
     quorum_.add_answer(context_.membership.get_self_reference(), context_.is_caught_up);
-    if (is_full_mesh(context_) ? !quorum_.is_met()
-                               : 2 * (answered_count_ + 1) <= asked_count_ + 1) {
+    const bool has_quorum = is_full_mesh(context_) && quorum_.is_met();
+    if (!has_quorum && 2 * (answered_count_ + 1) <= asked_count_ + 1) {
       handler_(make_error_response(make_error(
           ErrorCode::kUnavailable,
           "node {} reaches only {} other nodes; expected a majority of every run's holders",
           context_.runtime.get_name(), answered_count_)));
       return;
     }
+    if (!has_quorum && is_full_mesh(context_)) add_missing_voters();
     response_.set_is_list_exhaustive(!omits_ended_runs_ && have_equal_rosters_ &&
                                      answered_count_ + 1 ==
                                          context_.membership.get_roster().size());
@@ -91,6 +93,14 @@ class Listing : public std::enable_shared_from_this<Listing> {
       }
     }
     advance_queries();
+  }
+
+  void add_missing_voters() {
+    pb::ClusterStatus& cluster = *response_.mutable_cluster();
+    for (const Quorum::Voter& voter : quorum_.get_voters()) {
+      if (voter.has_answered || context_.membership.is_retired(voter.node)) continue;
+      cluster.add_members()->set_name(voter.node.name());
+    }
   }
 
   void advance_queries() {
