@@ -29,3 +29,11 @@ by hand beside its original is not detected.
 
 **Tests.** `tests/test_cluster_identity.py`, `tests/test_backup.py`, which runs the runbook's text, and
 `tests/upgrade/test_format_upgrade.py`.
+
+**Further forms,** found by an independent test of this fix, run by a model, and tested in the same files:
+
+- After a log rotation, `cluster up` missed the running original. It now also accepts a suffix of the log's name, and reads `--config`.
+- An empty node joined a foreign seed that answered first. A node that reports a conflict now admits no empty node, which also
+  delays the joins of a cluster without runs. A foreign seed that has met no other node yet still admits one
+  (`tests/known_issues/test_cluster_identity.py`): the empty node has nothing to compare its identity with.
+- The runbook's second backup overwrote the first, and its commands included `lost+found`, which only root can read.

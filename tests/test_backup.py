@@ -41,12 +41,17 @@ def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
         )
 
     deleted_id = complete_on_node(cluster, 0)
+    recovery_directory = cluster.get_data_directory(0) / "lost+found"
+    recovery_directory.mkdir(mode=0)
     try:
         run_script(backup_script)
         cluster.run("delete", deleted_id)
         later_id = complete_on_node(cluster, 0, request_id="later")
+        run_script(backup_script)  # It must not overwrite the first backup.
+        assert b"lost+found" not in (tmp_path / "backup/node-0.tar").read_bytes()
         run_script("".join(restore_scripts))
     finally:
+        recovery_directory.rmdir()
         for path in tmp_path.glob("*/*.tar"):
             path.unlink()
     assert cluster.read_json("verify", deleted_id, "--serial")["verified"]

@@ -51,7 +51,8 @@ def test_intact_disk_is_not_retired_after_start_with_empty_directories(start_clu
     assert cluster.read_json("verify", run_id)["verified"]
 
 
-def test_backup_starts_only_while_its_original_is_stopped(start_cluster, tmp_path):
+@pytest.mark.parametrize("log_name", ["node.log", "node.log.1", "../archived.log"])
+def test_backup_starts_only_while_its_original_is_stopped(start_cluster, tmp_path, log_name):
     original = start_cluster(3, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(original, 0)
     original.stop_nodes()
@@ -60,6 +61,9 @@ def test_backup_starts_only_while_its_original_is_stopped(start_cluster, tmp_pat
     original.exit_stack.callback(backup.stop_nodes)
     original.start_nodes()
     original.run("delete", run_id)
+    for directory in map(original.get_node_directory, range(3)):
+        (directory / "node.log").rename(directory / log_name)
+        (directory / "node.log").touch()
     process = backup.run("cluster", "up", "--directory", backup.directory, exit_code=2)
     assert "copies of one cluster" in process.stderr
     original.stop_nodes()
@@ -119,3 +123,39 @@ def test_down_stops_the_nodes_of_a_renamed_directory(start_cluster):
         assert not any(is_process_running(node["pid"]) for node in cluster.nodes)
     finally:
         renamed_directory.rename(cluster.directory)
+
+
+@pytest.mark.parametrize("seed_count", [1, 5])
+def test_reinstalled_only_seed_founds_no_cluster_with_an_empty_node(start_cluster, seed_count):
+    cluster = start_cluster(5)
+    run_id = complete_on_node(cluster, 0)
+    addresses = [cluster.read_node_config(index)["listen_address"] for index in range(5)]
+    kill_nodes(cluster, 0, 1)
+    cluster.wait_until_connected([2, 3, 4])
+    (cluster.get_node_directory(0) / "node.toml.members").unlink()
+    for index, count in [(0, 1), (1, seed_count)]:
+        cluster.configure_node(index, seed_addresses=addresses[:count])
+        faults.wipe_disk(cluster, index)
+        cluster.start_node(index)
+
+    def is_run_served():
+        statuses = {cluster.send_request(i, "GET", f"/v1/runs/{run_id}").status for i in (0, 1)}
+        assert 404 not in statuses
+        return statuses == {200}
+
+    wait_until(is_run_served)
+
+
+def test_foreign_seed_admits_no_node_with_an_empty_disk(start_cluster):
+    trial, production = (start_cluster(5, *HEARTBEAT_OPTIONS) for _ in range(2))
+    complete_on_node(trial, 0, request_id="trial")
+    trial.stop_nodes()
+    run_id = complete_on_node(production, 0)
+    kill_nodes(production, 0, 3)
+    faults.restore_disk(production, 0, trial.get_data_directory(0))
+    production.start_node(0)
+    wait_until(lambda: CONFLICT_TEXT in production.read_log(0))
+    faults.wipe_disk(production, 3)
+    production.configure_node(3, seed_addresses=[production.read_node_config(0)["listen_address"]])
+    production.start_node(3)
+    production.wait_for_state(run_id, "complete", node_index=3)

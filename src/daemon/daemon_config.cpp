@@ -60,7 +60,6 @@ std::vector<std::string> read_seed_addresses(JsonReader& reader, const std::stri
     reader.refuse_value("seed_addresses", fmt::format("a list of at most {} strings, each {}",
                                                       kMaxNodeCount, kAddressExpectation));
   }
-  if (addresses.empty()) addresses.push_back(own_address);
   return addresses;
 }
 

@@ -88,3 +88,20 @@ def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
     faults.restore_disk(production, 3, trial.get_data_directory(3))
     production.start_node(3)
     assert_promise(not is_run_forgotten(production, run_id), "the complete run is unknown")
+
+
+@known_issue("loss-12")
+def test_empty_node_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster):
+    trial, production = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
+    for cluster in (trial, production):
+        complete_on_node(cluster, 0)
+        cluster.stop_nodes()
+    faults.restore_disk(production, 0, trial.get_data_directory(0))
+    faults.wipe_disk(production, 2)
+    for index in (0, 2):
+        production.start_node(index)
+    has_joined = poll_until(
+        lambda: production.send_request(2, "GET", "/v1/health").status == 200,
+        2 * RECOVERY_TIMEOUT_S,
+    )
+    assert_promise(not has_joined, "node-2 has joined the foreign seed")

@@ -96,6 +96,8 @@ Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSetti
       seed_addresses.push_back(nodes_[index].get_address());
     }
   }
+  // A first seed would wait for the heartbeats of former members.
+  if (is_founding && node_index == 0 && seed_addresses.size() == 1) seed_addresses.clear();
   nlohmann::json config = {
       {"name", node.name},
       {"failure_domain", node.name},

@@ -56,7 +56,7 @@ class ClusterDirectory {
   // Gives the node that has `port` a free one instead, in every file of the cluster.
   Result<int> replace_port(int port);
 
-  // With `is_founding`, the node has no seed but itself, so it founds a cluster at once.
+  // With `is_founding`, the node has no seed, so it founds a cluster at once.
   Result<void> write_node_config(int node_index, const NodeSettings& settings,
                                  bool is_founding) const;
 

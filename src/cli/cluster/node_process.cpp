@@ -67,9 +67,9 @@ std::optional<pid_t> NodeProcess::find_pid() const {
   }
   // Unlike the arguments, this link follows a rename of the cluster's directory.
   std::error_code ignored_error;
-  if (fs::read_symlink(fmt::format("/proc/{}/fd/2", pid), ignored_error) == get_log_path()) {
-    return pid;
-  }
+  const fs::path log_path = fs::read_symlink(fmt::format("/proc/{}/fd/2", pid), ignored_error);
+  // The name of a rotated or deleted log has a suffix.
+  if (log_path.native().starts_with(get_log_path().native())) return pid;
   std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument == config_path_.native()) return pid;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -46,24 +47,41 @@ std::map<int, std::string> find_occupied_ports(const std::vector<LocalNode>& nod
   return node_names;
 }
 
+// Returns the cluster directories that the process may be a node of. Its standard error,
+// DIRECTORY/NAME/node.log, follows a rename of the directory, and its arguments survive a log
+// rotation.
+std::vector<std::filesystem::path> find_cluster_paths(const std::filesystem::path& process_path) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code ignored_error;
+  const auto log_path = std::filesystem::read_symlink(process_path / "fd/2", ignored_error);
+  if (log_path.filename().string().starts_with("node.log")) paths.push_back(log_path);
+  std::ifstream arguments(process_path / "cmdline");
+  for (std::string argument, option; std::getline(arguments, argument, '\0'); option = argument) {
+    if (option == "--config" && argument.starts_with('/') && argument.ends_with("/node.toml")) {
+      paths.push_back(std::filesystem::weakly_canonical(argument, ignored_error));
+    }
+  }
+  for (std::filesystem::path& path : paths) path = path.parent_path().parent_path();
+  return paths;
+}
+
 // A copy has the original's identity, and its roster has the original's ports, so the two would
-// merge. The standard error of a local node is DIRECTORY/NAME/node.log.
+// merge.
 Result<void> refuse_running_copy(const std::filesystem::path& path) {
   namespace fs = std::filesystem;
   constexpr size_t kMaxCertificateSizeBytes = size_t{1} << 20;
   const auto certificate = read_file(path / kCertificateFileName, kMaxCertificateSizeBytes);
   RETURN_IF_ERROR(certificate);
   for (const fs::directory_entry& process : fs::directory_iterator("/proc")) {
-    std::error_code ignored_error;
-    const fs::path log_path = fs::read_symlink(process.path() / "fd/2", ignored_error);
-    const fs::path other_path = log_path.parent_path().parent_path();
-    if (log_path.filename() != "node.log" || other_path == path) continue;
-    const auto other = read_file(other_path / kCertificateFileName, kMaxCertificateSizeBytes);
-    if (!other || *other != *certificate) continue;
-    return make_error(ErrorCode::kConflict,
-                      "{0} and {1} are copies of one cluster, which would merge; first run "
-                      "`parareal cluster down --directory {1}`",
-                      path.string(), other_path.string());
+    for (const fs::path& other_path : find_cluster_paths(process.path())) {
+      if (other_path == path) continue;
+      const auto other = read_file(other_path / kCertificateFileName, kMaxCertificateSizeBytes);
+      if (!other || *other != *certificate) continue;
+      return make_error(ErrorCode::kConflict,
+                        "{0} and {1} are copies of one cluster, which would merge; first run "
+                        "`parareal cluster down --directory {1}`",
+                        path.string(), other_path.string());
+    }
   }
   return {};
 }

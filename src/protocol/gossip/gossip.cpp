@@ -143,8 +143,13 @@ void Gossip::try_start_alone() {
   std::erase_if(unanswered_seed_addresses_, is_removed);
   std::erase_if(unanswered_member_addresses_, is_removed);
   // Members that this node has forgotten get the time to send it a heartbeat.
-  const bool has_peers = is_sole_survivor_ || runtime.get_config().seed_addresses.size() > 1;
-  if (has_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
+  // Only the founder of a new local cluster has neither seeds nor an address for other hosts.
+  const NodeConfig& config = runtime.get_config();
+  const bool is_local_founder =
+      config.seed_addresses.empty() && config.address.starts_with("127.0.0.1:");
+  const bool may_have_peers = is_sole_survivor_ || config.seed_addresses.size() > 1 ||
+                              (!has_stored_join_ && !is_local_founder);
+  if (may_have_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
   if (!unanswered_member_addresses_.empty()) return contact_former_members();
   if (is_sole_survivor_ || unanswered_seed_addresses_.empty()) return become_ready();
   if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
@@ -296,6 +301,8 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
   if (identity_.accept_request(message)) {
+    // A caller in no cluster takes the identity of the first reply, and this one is in doubt.
+    if (message.cluster_identity().disk_ids().empty() && !identity_.check_conflict()) return;
     context_.membership.merge(request.sender(), /*is_rumor=*/true);
     store_member_addresses();
   }
