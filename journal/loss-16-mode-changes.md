@@ -30,3 +30,16 @@ ignored the client, whose own probe refutes it for a partition between nodes onl
 
 **Tests.** `tests/test_node_modes.py` and `RegressionTest.LaterModeChangeWinsOnANodeThatMissedTheEarlierOne`.
 `tests/known_issues/test_node_modes.py` shows the remainder.
+
+**Independent check.** An independent test, run by a model, checked the argument above (J4), and found three cases outside it.
+`tests/test_node_modes.py` has a test of each.
+
+| Case | Fix |
+|---|---|
+| A domain with most nodes, but no quorum, removed the others one at a time. | `cluster remove` refuses a node that answers the client but counts as dead. A node that counts as alive must confirm its removal, unless a quorum does. |
+| A node that answered the probe with 401 or 503 counted as lost. | Such a node counts as running. |
+| A partitioned node with an outdated roster removed two stopped nodes alone. | The command reads the roster of every node in `api_urls`, and skips a node whose roster lacks members. |
+
+A cut-off node that still runs must now be stopped before its removal, and the command waits for the timeout of any silent
+node in `api_urls`. Open: a client that reaches only nodes with the outdated roster has no evidence of the later members, and a
+program that uses the HTTP API must make these checks itself.

@@ -3,6 +3,7 @@
 import resource
 
 import faults
+import pytest
 from harness import poll_until, wait_until
 from known_issues.support import (
     HEARTBEAT_INTERVAL_S,
@@ -11,6 +12,7 @@ from known_issues.support import (
     get_member,
     kill_nodes,
 )
+from outdated_roster import grow_without_first_node
 
 
 def set_mode(cluster, node_index, member_index, mode, **keys):
@@ -109,3 +111,45 @@ def test_node_with_failed_disk_answers_mode_change(start_cluster):
     response = set_mode(cluster, 1, 1, "draining")
     cluster.kill_node(1)
     assert response.status in (200, 503), response
+
+
+@pytest.mark.parametrize("is_partition_detected", [False, True])
+def test_largest_domain_cannot_remove_the_other_domains(start_cluster, is_partition_detected):
+    cluster = start_cluster(5)
+    faults.install_link_proxies(cluster)
+    faults.assign_failure_domains(cluster, [*3 * ["rack-a"], "rack-b", "rack-c"])
+    complete_on_node(cluster, 0)
+    faults.isolate_nodes(cluster, 3, 4)
+    if is_partition_detected:
+        cluster.wait_until_connected([0, 1, 2])
+    arguments = ["cluster", "remove", "node-3", "node-4", "--retry-timeout", 2]
+    cluster.make_client(0).run(*arguments, exit_code=3)
+    assert get_member(cluster, 3)["mode"] == "active"
+
+
+def test_node_that_refuses_the_token_does_not_count_as_lost(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0)
+    (cluster.directory / "new_token").write_text(cluster.get_token()[::-1])
+    for index in (1, 2):
+        cluster.kill_node(index)
+        cluster.configure_node(index, token_file="../new_token")
+        cluster.start_node(index)
+    wait_until(
+        lambda: all(cluster.send_request(i, "GET", "/v1/cluster").status == 401 for i in (1, 2))
+    )
+    cluster.wait_until_connected([0])
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "answers this client" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
+
+
+def test_node_with_outdated_roster_acknowledges_no_removal(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    # Node 3 then has no majority, so only node 0 could acknowledge the removal.
+    kill_nodes(cluster, 1, 2, 4, 5)
+    cluster.make_client(0, 3).run(
+        "cluster", "remove", "node-1", "node-2", "--retry-timeout", 5, exit_code=3
+    )
+    assert get_member(cluster, 1)["mode"] == "active"

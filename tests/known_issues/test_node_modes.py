@@ -5,6 +5,7 @@ import signal
 import faults
 from harness import poll_until
 from model_builders import SLAB_JOB
+from outdated_roster import grow_without_first_node
 
 from .support import (
     FINAL_STATES,
@@ -12,6 +13,7 @@ from .support import (
     RECOVERY_TIMEOUT_S,
     assert_promise,
     compile_waiting_plugin,
+    kill_nodes,
     known_issue,
     submit_to_node,
 )
@@ -44,3 +46,14 @@ def test_removal_during_partition_gives_no_second_outcome(
         not poll_until(has_other_outcome, RECOVERY_TIMEOUT_S),
         "the complete run has another outcome",
     )
+
+
+@known_issue("loss-16")
+def test_client_that_knows_only_a_node_with_outdated_roster_removes_no_node(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2)
+    process = cluster.make_client(0).run(
+        "cluster", "remove", "node-1", "node-2", "--retry-timeout", 5, exit_code=None
+    )
+    assert_promise(process.returncode != 0, "1 of 4 remaining nodes acknowledged the removal")

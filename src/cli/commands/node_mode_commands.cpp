@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "cli/client/connection.h"
 #include "cli/commands/commands.h"
@@ -44,30 +46,104 @@ Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& n
   }
 }
 
-// Returns those of `names` that do not answer this client. Another node's view cannot tell a lost
-// node from one behind a partition.
-Result<std::vector<std::string>> find_unreachable_nodes(ClusterClient& client,
-                                                        std::vector<std::string> names) {
-  constexpr int kProbeThreadCount = 64;
-  const Result<nlohmann::json> cluster = client.call("GET", "/v1/cluster");
-  RETURN_IF_ERROR(cluster);
-  const auto clear_if_reachable = [&](int index) -> Result<void> {
-    for (const nlohmann::json& node : cluster->at("nodes")) {
-      if (node.at("name") != names[index]) continue;
-      const auto view = client.call_node(node.at("api_url"), "GET", "/v1/cluster");
-      if (view && view->contains("answering_node") && view->at("answering_node") == names[index]) {
-        names[index].clear();
-      }
-      break;
-    }
-    return {};
-  };
-  const int name_count = static_cast<int>(names.size());
-  RETURN_IF_ERROR(
-      run_in_parallel(name_count, std::min(name_count, kProbeThreadCount), clear_if_reachable));
-  std::erase(names, "");
+std::string format_mode_path(const std::string& name) {
+  return fmt::format("/v1/nodes/{}/mode", escape_url_component(name));
+}
+
+std::set<std::string> get_member_names(const nlohmann::json& view) {
+  std::set<std::string> names;
+  for (const nlohmann::json& node : view.at("nodes"))
+    names.insert(node.at("name").get<std::string>());
   return names;
 }
+
+// What the nodes tell this client directly. One node's view cannot distinguish a lost node from a
+// partitioned one, and may lack the nodes that joined during a partition.
+class ClusterProbe {
+ public:
+  // Asks the configured nodes, and then those of `names`.
+  Result<void> probe_nodes(ClusterClient& client, const std::vector<std::string>& names) {
+    const Result<nlohmann::json> view = client.call("GET", "/v1/cluster");
+    RETURN_IF_ERROR(view);
+    add_view(*view);
+    RETURN_IF_ERROR(probe_urls(client, client.get_node_urls()));
+    std::vector<std::string> urls;
+    for (const std::string& name : names) {
+      for (const std::string& url : urls_by_name_[name]) {
+        if (std::ranges::count(client.get_node_urls(), url) == 0) urls.push_back(url);
+      }
+    }
+    return probe_urls(client, urls);
+  }
+
+  bool is_running(const std::string& name) const {
+    return std::ranges::any_of(urls_by_name_.at(name), [&](const std::string& url) {
+      const auto entry = names_by_url_.find(url);
+      return entry != names_by_url_.end() && (entry->second.empty() || entry->second == name);
+    });
+  }
+
+  // Fails with kUnavailable unless the node whose view this is may remove the node `name`.
+  Result<void> check_view(const nlohmann::json& view, const std::string& name) const {
+    const std::string answering_name = view.value("answering_node", "");
+    const std::set<std::string> names = get_member_names(view);
+    for (const std::set<std::string>& roster : rosters_) {
+      if (roster.size() == names.size() || !std::ranges::includes(roster, names)) continue;
+      return make_error(ErrorCode::kUnavailable,
+                        "node {} has an outdated roster of {} nodes; expected {}", answering_name,
+                        names.size(), roster.size());
+    }
+    for (const nlohmann::json& node : view.at("nodes")) {
+      if (node.at("name") != name || node.at("mode") == "removed") continue;
+      if (node.at("alive") == true || !is_running(name)) break;
+      return make_error(ErrorCode::kUnavailable,
+                        "{} answers this client but not {}; expected a majority that reaches it. "
+                        "Reconnect it, or stop it before its removal",
+                        name, answering_name);
+    }
+    return {};
+  }
+
+ private:
+  void add_view(const nlohmann::json& view) {
+    rosters_.insert(get_member_names(view));
+    for (const nlohmann::json& node : view.at("nodes")) {
+      urls_by_name_[node.at("name").get<std::string>()].insert(
+          node.at("api_url").get<std::string>());
+    }
+  }
+
+  Result<void> probe_urls(const ClusterClient& client, const std::vector<std::string>& urls) {
+    constexpr int kProbeThreadCount = 64;
+    std::mutex mutex;
+    const auto probe_url = [&](int index) -> Result<void> {
+      const auto view = client.call_node(urls[index], "GET", "/v1/cluster");
+      const std::lock_guard lock(mutex);
+      if (view && view->contains("answering_node")) {
+        names_by_url_[urls[index]] = view->at("answering_node").get<std::string>();
+        add_view(*view);
+      } else if (!view && is_node_response(view.error())) {
+        names_by_url_[urls[index]] = "";
+      }
+      return {};
+    };
+    const int url_count = static_cast<int>(urls.size());
+    return run_in_parallel(url_count, std::clamp(url_count, 1, kProbeThreadCount), probe_url);
+  }
+
+  // A proxy before a lost node answers too, but not with a node's error document.
+  static bool is_node_response(const Error& error) {
+    return error.code == ErrorCode::kUnauthenticated ||
+           (error.code == ErrorCode::kUnavailable &&
+            (error.message.starts_with("node ") ||
+             error.message.find("this node") != std::string::npos));
+  }
+
+  std::set<std::set<std::string>> rosters_;
+  std::map<std::string, std::set<std::string>> urls_by_name_;
+  // The name is empty if the node answered with an error.
+  std::map<std::string, std::string> names_by_url_;
+};
 
 struct NodeModeCommand {
   Connection connection;
@@ -78,12 +154,10 @@ struct NodeModeCommand {
     connection.add_cluster_options(command);
   }
 
-  Result<nlohmann::json> set_mode(const std::string& mode, nlohmann::json body = {}) {
-    body["mode"] = mode;
+  Result<nlohmann::json> set_mode(const std::string& mode) {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    return (*client)->call("PUT", fmt::format("/v1/nodes/{}/mode", escape_url_component(node_name)),
-                           body);
+    return (*client)->call("PUT", format_mode_path(node_name), {{"mode", mode}});
   }
 
   Result<ExitCode> set_and_print_mode(const std::string& mode) {
@@ -133,21 +207,31 @@ struct RemoveCommand : NodeModeCommand {
   Result<ExitCode> execute() {
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    const auto lost_names = find_unreachable_nodes(**client, node_names);
-    RETURN_IF_ERROR(lost_names);
-    if (!lost_names->empty()) {
-      node_name = lost_names->front();
-      RETURN_IF_ERROR(set_mode("removed", {{"additional_node_names", *lost_names}}));
-    }
-    for (const std::string& name : *lost_names) {
-      print_result({{"name", name}, {"mode", "removed"}}, name + " is removed");
-      std::erase(node_names, name);
-    }
+    ClusterProbe probe;
+    RETURN_IF_ERROR(probe.probe_nodes(**client, node_names));
+    std::vector<std::string> lost_names = node_names;
+    std::erase_if(lost_names, [&](const std::string& name) { return probe.is_running(name); });
+    if (!lost_names.empty()) RETURN_IF_ERROR(remove_nodes(**client, probe, lost_names));
     for (const std::string& name : node_names) {
-      node_name = name;
-      RETURN_IF_ERROR(set_and_print_mode("removed"));
+      if (probe.is_running(name)) RETURN_IF_ERROR(remove_nodes(**client, probe, {name}));
     }
     return ExitCode::kSuccess;
+  }
+
+  static Result<void> remove_nodes(ClusterClient& client, const ClusterProbe& probe,
+                                   const std::vector<std::string>& names) {
+    RETURN_IF_ERROR(client.retry_on_nodes([&](const std::string& url) -> Result<void> {
+      const Result<nlohmann::json> view = client.call_node(url, "GET", "/v1/cluster");
+      RETURN_IF_ERROR(view);
+      RETURN_IF_ERROR(probe.check_view(*view, names[0]));
+      RETURN_IF_ERROR(client.call_node(url, "PUT", format_mode_path(names[0]),
+                                       {{"mode", "removed"}, {"additional_node_names", names}}));
+      return {};
+    }));
+    for (const std::string& name : names) {
+      print_result({{"name", name}, {"mode", "removed"}}, name + " is removed");
+    }
+    return {};
   }
 };
 

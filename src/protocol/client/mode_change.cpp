@@ -33,6 +33,13 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
         message_(make_mode_exchange(context.membership, names)),
         handler_(std::move(handler)) {}
 
+  // Those of `names` that count as alive now must answer, unless the others include a quorum.
+  void require_answers(const std::set<std::string>& names) {
+    for (const std::string& name : names) {
+      if (context_.membership.is_alive(name)) required_names_.insert(name);
+    }
+  }
+
   void start_calls(const std::function<bool(const std::string& name)>& is_voter) {
     for (const pb::Member* member : context_.membership.get_roster()) {
       const bool is_alive = context_.membership.is_alive(*member);
@@ -46,7 +53,9 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
 
  private:
   void advance_calls() {
-    if (2 * answer_count_ > voter_count_) return std::exchange(handler_, nullptr)({});
+    if (2 * answer_count_ > voter_count_ && (required_names_.empty() || quorum_.is_met())) {
+      return std::exchange(handler_, nullptr)({});
+    }
     for (; !unasked_names_.empty() && pending_count_ < kMaxPendingCallCount; ++pending_count_) {
       const std::string name = std::move(unasked_names_.back());
       unasked_names_.pop_back();
@@ -64,6 +73,8 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
       for (const pb::Member& member : exchange.members()) {
         context_.membership.merge(member, /*is_rumor=*/true);
       }
+      required_names_.erase(name);
+      quorum_.add_answer(reply->sender(), /*is_caught_up=*/true);
       // A majority of an outdated roster need not be one of the present roster.
       answer_count_ +=
           exchange.roster_change_count() <= message_.mode_exchange().roster_change_count();
@@ -72,6 +83,12 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   }
 
   Error describe_failure() const {
+    if (2 * answer_count_ > voter_count_) {
+      return make_error(ErrorCode::kUnavailable,
+                        "node {} counts as alive but did not confirm its removal; without it, "
+                        "expected a majority of every run's holders",
+                        *required_names_.begin());
+    }
     return make_error(
         ErrorCode::kUnavailable,
         "only {} of {} nodes confirmed the mode change to node {}; expected a majority{}",
@@ -88,6 +105,8 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   OutcomeHandler handler_;
   std::vector<std::string> unasked_names_;
   std::vector<std::string> dead_names_;
+  std::set<std::string> required_names_;
+  Quorum quorum_ = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
   size_t voter_count_ = 0;
   size_t pending_count_ = 0;
   size_t answer_count_ = 0;
@@ -108,11 +127,12 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   // one.
   void read_modes() {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
-    std::make_shared<ModeRound>(context_, names_,
-                                std::bind_front(&ModeChange::write_modes, shared_from_this()))
-        ->start_calls([&](const std::string& name) {
-          return !is_leaving(name) || context_.membership.is_alive(name);
-        });
+    const auto round = std::make_shared<ModeRound>(
+        context_, names_, std::bind_front(&ModeChange::write_modes, shared_from_this()));
+    if (mode_ == pb::NODE_MODE_REMOVED) round->require_answers(names_);
+    round->start_calls([&](const std::string& name) {
+      return !is_leaving(name) || context_.membership.is_alive(name);
+    });
   }
 
  private:
