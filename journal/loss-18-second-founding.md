@@ -33,3 +33,6 @@ members reached it. An only seed now waits too, which costs 3.5 s at its first s
 `seed_addresses = []`, as `cluster up` configures the founder of a new local cluster. Letting any cluster without runs give up its
 identity was rejected: nodes that start without their mounts would retire their intact disks.
 `test_reinstalled_only_seed_founds_no_cluster_with_an_empty_node` shows it.
+
+The simulator's founder starts as that of `cluster up` does, so every test keeps its schedule. With the wait,
+`NodeLinkDefectTest` got another schedule, in which a node with low bandwidth delayed a run by 63 s; the limit is 60 s.

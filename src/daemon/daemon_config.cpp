@@ -60,6 +60,8 @@ std::vector<std::string> read_seed_addresses(JsonReader& reader, const std::stri
     reader.refuse_value("seed_addresses", fmt::format("a list of at most {} strings, each {}",
                                                       kMaxNodeCount, kAddressExpectation));
   }
+  // A node without seeds founds a cluster at once, which only a new local cluster may do.
+  if (addresses.empty() && !own_address.starts_with("127.0.0.1:")) addresses.push_back(own_address);
   return addresses;
 }
 

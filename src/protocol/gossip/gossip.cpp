@@ -143,12 +143,9 @@ void Gossip::try_start_alone() {
   std::erase_if(unanswered_seed_addresses_, is_removed);
   std::erase_if(unanswered_member_addresses_, is_removed);
   // Members that this node has forgotten get the time to send it a heartbeat.
-  // Only the founder of a new local cluster has neither seeds nor an address for other hosts.
-  const NodeConfig& config = runtime.get_config();
-  const bool is_local_founder =
-      config.seed_addresses.empty() && config.address.starts_with("127.0.0.1:");
-  const bool may_have_peers = is_sole_survivor_ || config.seed_addresses.size() > 1 ||
-                              (!has_stored_join_ && !is_local_founder);
+  const size_t seed_count = runtime.get_config().seed_addresses.size();
+  const bool may_have_peers =
+      is_sole_survivor_ || seed_count > 1 || (seed_count == 1 && !has_stored_join_);
   if (may_have_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
   if (!unanswered_member_addresses_.empty()) return contact_former_members();
   if (is_sole_survivor_ || unanswered_seed_addresses_.empty()) return become_ready();
