@@ -30,7 +30,8 @@ A, which loses the decision too. This is a trade-off, not the absence of a fix: 
 availability, and list the limit in `run-record.md`.
 
 The mark first ended at the node's next restart, and an independent test, run by a model, lost the run by restarting the restored
-nodes once more. It now lasts until the node has caught up with all its records.
+nodes once more. It now lasts until the node has caught up with all its records. A simulator seed then marked an intact disk: a rumor
+had announced a start that a power cut undid. A node now sends no rumors until its start is fsynced.
 
 **Cost.** After a restart of all nodes, 16 holders tolerate 2 dead ones in 3 domains and 4 in 4, instead of 7. With one holder per
 domain nothing changes. With one of three domains down, a simultaneous restart of 2 of 9 or 3 of 16 nodes in another blocks everything.

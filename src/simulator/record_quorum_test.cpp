@@ -140,6 +140,25 @@ TEST_F(RecordQuorumTest, DisksThatHaveCaughtUpNoLongerCountAsOld) {
   EXPECT_TRUE(get_run(1).has_run());
 }
 
+// A start that is announced and then lost with the power would mark an intact disk as old.
+TEST_F(RecordQuorumTest, StartIsNotAnnouncedBeforeItIsDurable) {
+  form_cluster(3, 3);
+  scenario_.submit_job();
+  crash_nodes({2});
+  run_for(100ms);
+  scenario_.get_node(2).get_disk().set_full(true);  // No metadata becomes durable.
+  start_nodes({2});
+  run_for(500ms);
+  int announcement_count = 0;
+  cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+    if (message.source_index == 2)
+      announcement_count += parse_envelope(message).rumors().members_size();
+  });
+  ASSERT_EQ(cancel_run(0).run().state(), pb::RUN_STATE_CANCELLED);
+  run_for(1s);
+  EXPECT_EQ(announcement_count, 0);
+}
+
 TEST_F(RecordQuorumTest, VoteThatARollbackUndidDecidesNoCreation) {
   form_cluster(5, 5);
   take_snapshots({1});

@@ -216,6 +216,8 @@ void Gossip::contact_next_dead_member() {
 }
 
 void Gossip::send_rumors() {
+  // A start number that is announced and then lost would mark the disk as old.
+  if (!context_.metadata.is_durable(1)) return;
   std::vector<std::string> names = neighbours_.get_live_names();
   if (names.empty()) return;
   pb::Envelope message;
