@@ -25,10 +25,27 @@ exactly the nodes that the urgent gang needs, so the grants carry a limit for ea
 
 **Tests.** `SlotPoolsTest`, `DemandEstimateTest` and `tests/test_slot_pools.py`.
 
-**Open.**
+**First regression: a low run took slots from an urgent gang.** An independent test of this fix, run by a model, found
+this and the next one. An urgent gang fell from 4 slots to 2 when a low run with an overlapping pool arrived, because
+an oversubscribed pool went entirely to its own runs. Now `compute_retained_slots` first lets all runs claim slots, by priority
+and then by share, and the pool loses those that other runs cannot find elsewhere. This costs one claim per slot for each
+oversubscribed pool (not timed). `SlotPoolsTest.UrgentGrantIsIndependentOfLowerPrioritiesForAllPools` checks all pools of three
+runs on four nodes; it and the two tests before it fail without the change.
+
+**Second regression: an urgent gang did not preempt a low one.** It still lacked slots after 60 s while a run of another model
+was active, because `has_unmet_grant_above` counted idle slots outside its pool as free. That function now also compares the missing
+slots with the free ones of each waiting run's pool. It assumes that these pools overlap, so a gang above its grant can lose its
+current part without need. `SlotLedgerTest.FreeSlotsOutsideItsPoolDoNotMeetAnUrgentGrant` and
+`test_urgent_gang_preempts_its_pool_while_other_slots_are_idle` fail without the change.
+All seven nights of the table print the same output with and without both corrections.
+
+**Open.** The first two have expected-failure tests in `tests/known_issues/test_scheduling.py`.
 
 - The demand of an unsplit chain is still a prediction. An urgent `cooling` run with `rate = 1e-3` and `tolerance = 1e-9`
   has a wide window, uses few slots and reserves all. Limiting the demand by the window's growth did not change that.
 - A tiny run waits for the end of a part of a gang of its own priority. Shrinking at once would lose that part for each tiny run,
   so a sequence of them would stop the gang.
 - Gangs leave a pool only if it is oversubscribed. Otherwise they may hold the slots that a restricted gang has been granted.
+- The claims are greedy. Of three priorities with overlapping pools, the highest can claim a slot that the second needs
+  in place of one that only the lowest can use.
+- A slot limit applies to each gang, so several gangs together can exceed it.

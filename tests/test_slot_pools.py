@@ -86,3 +86,27 @@ def test_gang_moves_to_the_nodes_that_lack_the_model_of_an_urgent_gang(start_clu
     urgent_job = job | {"priority": "urgent", "model": {"name": "lorenz96"}}
     urgent_run_id = submit_to_node(cluster, 0, urgent_job, "urgent")
     wait_until(lambda: get_gang_size(urgent_run_id) == get_gang_size(normal_run_id) == 2)
+
+
+def wait_for_gang_size(cluster, run_id, size):
+    wait_until(lambda: cluster.get_status(run_id).get("gang_size") == size, ALLOCATION_TIMEOUT_S)
+
+
+def test_urgent_gang_preempts_its_pool_while_other_slots_are_idle(start_cluster, model_directory):
+    cluster = start_cluster(5, "--solve-slots", 2)
+    for index in (2, 3, 4):
+        cluster.kill_node(index)
+        cluster.configure_node(index, model_directory=str(model_directory))
+    cluster.start_nodes()
+    # One part of the low gang lasts 400 s.
+    job = SPLIT_JOB | {
+        "slices": 100,
+        "priority": "low",
+        "model": {"name": "lorenz96"},
+        "cost": {"mode": "sleep", "step_cost_us": 1e8},
+    }
+    wait_for_gang_size(cluster, submit_to_node(cluster, 0, job), 4)
+    other_job = SPLIT_JOB | {"priority": "low", "max_gang_size": 1}
+    cluster.wait_for_slices(submit_to_node(cluster, 2, other_job, "other"), 5)
+    urgent_run_id = submit_to_node(cluster, 0, job | {"priority": "urgent"}, "urgent")
+    wait_for_gang_size(cluster, urgent_run_id, 4)

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import wait_until
+from harness import poll_until, wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import (
@@ -67,3 +67,23 @@ def test_tiny_run_does_not_wait_for_the_part_of_a_gang(start_cluster):
     wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
     time.sleep(5)  # A task that has just started is restarted at once.
     assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))
+
+
+@known_issue("hang-17")
+def test_unsplit_urgent_run_leaves_its_idle_slots_to_other_runs(start_cluster):
+    """The urgent run demands the tasks that its scheme predicts, but has few open ones."""
+    cluster = start_cluster(5, "--solve-slots", 2)
+    urgent_job = {
+        "steps": 256000,
+        "slices": 256,
+        "tolerance": 1e-9,
+        "priority": "urgent",
+        "model": {"name": "cooling", "rate": 1e-3},
+        "cost": {"mode": "sleep", "step_cost_us": 10000},
+    }
+    cluster.wait_for_slices(submit_to_node(cluster, 0, urgent_job, "urgent"), 1)
+    cost = {"mode": "sleep", "step_cost_us": 5000}
+    job = {"steps": 800, "slices": 8, "tolerance": 0, "model": {"grid": [32, 24, 6]}, "cost": cost}
+    run_id = submit_to_node(cluster, 0, job)
+    has_progress = poll_until(lambda: cluster.get_status(run_id).get("accepted_count"), 15)
+    assert_promise(has_progress, "the run of normal priority has no slice")

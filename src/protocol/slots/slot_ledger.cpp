@@ -179,16 +179,40 @@ bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
   if (!has_priority_above(priority)) return false;
   refresh_view();
   double used_count = 0;
+  double total_missing_count = 0;
+  int min_free_count = std::numeric_limits<int>::max();
   for (const auto& [run_id, run] : runs_) {
     const SlotShare& share = run.grants.share;
+    const double previous_used_count = used_count;
+    int held_count = 0;
     run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
       const bool is_above = get_priority_rank(demand.priority()) < get_priority_rank(priority);
       used_count += is_above ? grant : demand.member_node_hashes_size();
       if (is_above && is_chain(demand))
         used_count += share.task_slot_count + demand.is_chain_unsplit() * share.chain_slot_count;
+      held_count += demand.member_node_hashes_size();
     });
+    const double missing_count = used_count - previous_used_count - held_count;
+    total_missing_count += missing_count;
+    if (missing_count > kShareTolerance &&
+        (run.grants.slot_limits || (run.requests && is_restricted(*run.requests))))
+      min_free_count = std::min(min_free_count, count_free_pool_slots(run));
   }
-  return used_count > get_view().slot_count;
+  // Pools can overlap, so all missing slots may be taken from the pool with the fewest free ones.
+  return used_count > get_view().slot_count ||
+         total_missing_count - kShareTolerance > min_free_count;
+}
+
+int SlotLedger::count_free_pool_slots(const RunEntries& run) const {
+  const std::string& run_id = run.entries.begin()->second.demand.run_id();
+  int free_count = 0;
+  for (const pb::Member* member : list_free_nodes()) {
+    const uint32_t hash = compute_short_hash(member->name());
+    if (context_.membership.is_eligible(member->name()) && run.requests &&
+        !is_node_excluded(*run.requests, hash))
+      free_count += std::min(count_free_slots(*member), get_slot_limit(run_id, hash));
+  }
+  return free_count;
 }
 
 std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {

@@ -101,6 +101,8 @@ class SlotLedger {
   void refresh_view();
   // Updates the allocation if this run has changed. Returns nullptr if it has no entry.
   const RunEntries* find_allocated_run(const std::string& run_id);
+  // The slots within the run's pool and slot limits that no gang holds.
+  int count_free_pool_slots(const RunEntries& run) const;
   void mark_changed(RunEntries& run);
   void count_entry(const pb::SlotDemand& demand, int increment);
   Entries::iterator remove_entry(RunEntries& run, Entries::iterator entry);

@@ -57,6 +57,25 @@ TEST_F(SlotLedgerTest, GrantFollowsItsOwnRunAtOnceAndOtherRunsWithinAHeartbeat) 
   EXPECT_EQ(ledger.get_grant(key_), 2);
 }
 
+TEST_F(SlotLedgerTest, FreeSlotsOutsideItsPoolDoNotMeetAnUrgentGrant) {
+  pb::SlotDemand unrestricted_demand = make_chain_demand('b');
+  unrestricted_demand.set_max_gang_size(1);
+  ledger.merge(unrestricted_demand, /*is_urgent=*/true);
+  pb::SlotDemand urgent_demand = make_chain_demand('c');
+  urgent_demand.set_priority(pb::PRIORITY_URGENT);
+  for (const pb::Member* member : cluster.context.membership.get_roster()) {
+    if (member->name() == "node1") continue;
+    demand_.add_excluded_node_hashes(compute_short_hash(member->name()));
+    urgent_demand.add_excluded_node_hashes(compute_short_hash(member->name()));
+  }
+  ledger.merge(urgent_demand, /*is_urgent=*/true);
+  EXPECT_FALSE(ledger.has_unmet_grant_above(demand_.priority()));
+  demand_.add_member_node_hashes(compute_short_hash("node1"));
+  ledger.merge(demand_, /*is_urgent=*/true);
+  EXPECT_EQ(ledger.get_grant(key_), 0);
+  EXPECT_TRUE(ledger.has_unmet_grant_above(demand_.priority()));
+}
+
 TEST_F(SlotLedgerTest, HeartbeatsCarryTheLatestDemandOnce) {
   ledger.merge(demand_, /*is_urgent=*/true);
   ledger.merge(make_chain_demand('b'), /*is_urgent=*/true);

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <set>
+#include <tuple>
+
+#include "protocol/core/task_properties.h"
 
 namespace parareal {
 namespace {
-
-// Exceeds the rounding error of a sum of shares.
-constexpr double kShareTolerance = 1e-3;
 
 struct Pool {
   NodeSlotCounts nodes;  // Has the same keys in all pools.
@@ -20,6 +21,11 @@ int count_slots(const NodeSlotCounts& nodes) {
   int slot_count = 0;
   for (const auto& [hash, count] : nodes) slot_count += count;
   return slot_count;
+}
+
+NodeSlotCounts subtract_slots(NodeSlotCounts nodes, const NodeSlotCounts& removed_counts) {
+  for (const auto& [hash, count] : removed_counts) nodes[hash] -= count;
+  return nodes;
 }
 
 // The largest pool is the first.
@@ -43,6 +49,74 @@ bool is_subset(const Pool& inner, const Pool& outer) {
   return std::ranges::equal(inner.nodes, outer.nodes, std::less_equal());
 }
 
+int64_t count_requested_slots(const RunRequests& run) {
+  int64_t slot_count = (int64_t{run.chain.max_count} + run.tasks.max_count) * run.slots_per_solve;
+  for (const SlotRequest& segment : run.segments) slot_count += segment.max_count;
+  return slot_count;
+}
+
+// The hashes of `nodes`, in ascending order of the number of pools that contain the node.
+std::vector<uint32_t> sort_nodes_by_contention(const NodeSlotCounts& nodes,
+                                               std::span<const Pool> pools) {
+  std::vector<uint32_t> hashes;
+  for (const auto& [hash, count] : nodes) hashes.push_back(hash);
+  std::ranges::stable_sort(hashes, {}, [&](uint32_t hash) {
+    return std::ranges::count_if(pools, [&](const Pool& pool) { return pool.nodes.at(hash) > 0; });
+  });
+  return hashes;
+}
+
+// The slots of the oversubscribed `pool` that remain for its own runs. All runs claim slots in
+// order of priority, and within one priority in proportion to their shares in `grants`. A run of
+// another pool claims a slot of `pool` only if no other slot that it can use is left.
+NodeSlotCounts compute_retained_slots(std::span<const RunRequests> runs,
+                                      std::span<const RunGrants> grants,
+                                      const NodeSlotCounts& nodes, std::span<const Pool> pools,
+                                      const Pool& pool) {
+  const std::vector<uint32_t> hashes = sort_nodes_by_contention(nodes, pools);
+  struct Claimant {
+    bool is_inner = false;
+    int claimed_count = 0;
+    size_t scan_index = 0;  // Counts two passes over `hashes`. The first omits the slots of `pool`.
+  };
+  std::vector<Claimant> claimants(runs.size());
+  std::set<std::tuple<int, double, size_t>> claims;
+  for (const Pool& other : pools) {
+    const bool is_inner = is_subset(other, pool);
+    for (const size_t index : other.run_indexes) {
+      claimants[index] = {is_inner, 0, is_inner ? hashes.size() : 0};
+      claims.emplace(get_priority_rank(runs[index].priority), 0, index);
+    }
+  }
+  NodeSlotCounts retained_counts = pool.nodes;
+  NodeSlotCounts free_inner_counts = pool.nodes;
+  NodeSlotCounts free_outer_counts = subtract_slots(nodes, pool.nodes);
+  while (!claims.empty()) {
+    const auto [rank, claimed_ratio, index] = *claims.begin();
+    const RunRequests& run = runs[index];
+    auto& [is_inner, claimed_count, scan_index] = claimants[index];
+    if (scan_index == 2 * hashes.size() || claimed_count >= count_requested_slots(run)) {
+      claims.erase(claims.begin());
+      continue;
+    }
+    const uint32_t hash = hashes[scan_index % hashes.size()];
+    const int outer_count = is_inner ? 0 : std::min(free_outer_counts[hash], run.slots_per_solve);
+    const int inner_count = run.slots_per_solve - outer_count;
+    if (is_node_excluded(run, hash) ||
+        inner_count > (scan_index < hashes.size() ? 0 : free_inner_counts[hash])) {
+      ++scan_index;
+      continue;
+    }
+    free_outer_counts[hash] -= outer_count;
+    free_inner_counts[hash] -= inner_count;
+    if (!is_inner) retained_counts[hash] -= inner_count;
+    claimed_count += run.slots_per_solve;
+    claims.erase(claims.begin());
+    claims.emplace(rank, claimed_count / std::max(grants[index].share.get_total(), 1.0), index);
+  }
+  return retained_counts;
+}
+
 // Replaces the grants of the runs at `run_indexes` with a division of `nodes`.
 void confine_runs(std::span<const RunRequests> runs, const std::vector<size_t>& run_indexes,
                   const NodeSlotCounts& nodes, std::vector<RunGrants>& grants) {
@@ -62,7 +136,7 @@ int count_excluded_slots(std::span<const RunRequests> runs, const NodeSlotCounts
   int slot_count = 0;
   for (const auto& node : nodes) {
     const auto excludes_node = [&](const RunRequests& run) {
-      return std::ranges::binary_search(run.excluded_node_hashes, node.first);
+      return is_node_excluded(run, node.first);
     };
     if (std::ranges::all_of(runs, excludes_node)) slot_count += node.second;
   }
@@ -95,10 +169,9 @@ std::vector<RunGrants> allocate_pool_slots(std::span<const RunRequests> runs,
       grants[index].idle_slot_count = std::min(grants[index].idle_slot_count, idle_count);
     if (idle_count > -kShareTolerance && gang_slot_count <= pool.slot_count) continue;
 
-    NodeSlotCounts remaining_nodes = nodes;
-    for (const auto& [hash, count] : pool.nodes) remaining_nodes[hash] -= count;
-    confine_runs(runs, inner_indexes, pool.nodes, grants);
-    confine_runs(runs, outer_indexes, remaining_nodes, grants);
+    const NodeSlotCounts inner_nodes = compute_retained_slots(runs, grants, nodes, pools, pool);
+    confine_runs(runs, inner_indexes, inner_nodes, grants);
+    confine_runs(runs, outer_indexes, subtract_slots(nodes, inner_nodes), grants);
     break;
   }
   return grants;
