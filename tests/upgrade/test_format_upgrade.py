@@ -61,9 +61,12 @@ def test_node_with_full_disk_is_upgraded(tmp_path):
         cluster.kill_node(2)
         data_directory = cluster.get_data_directory(2)
         for path in data_directory.glob("metadata.sqlite*"):
-            path.unlink()
+            path.write_bytes(b"")  # Frees the blocks even while the killed process has it open.
         for path in tmp_path.glob("stored/cluster/node-2/data/metadata.sqlite*"):
             shutil.copy(path, data_directory)
+        # The migration could otherwise reuse the blocks of the log.
+        with contextlib.closing(sqlite3.connect(data_directory / "metadata.sqlite")) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         faults.fill_disk(cluster, 2, free_mib=0)
         cluster.start_node(2)
         cluster.wait_until_connected()
