@@ -21,3 +21,10 @@ An independent test of this fix, run by a model, found two more forms, which the
   hour now need `period_s` if cdo's history is incomplete. That includes true daily sums, whose metadata is the same.
 - Hourly sunlight of a four-hour day was refused, because its sunset resembled a restart. A running total stays at its maximum until it
   restarts, so a series that declines before each night is now accepted. So is one with at most two lit hours a day, which could be either.
+
+A further independent test, run by a model, found three more. The same test file shows the first two.
+
+- Running totals with lead times of 0, 1 and 2 h passed as sunlight, since each 0 counted as a night. Sunsets three hours apart now rule out sunlight.
+- `ncks -A` moves cdo's mean to `history_of_appended_files`, which is now read too. True daily sums beside such an appended mean need `period_s`.
+- Open: `cdo --no_history daymean` after another cdo command leaves the metadata of true daily sums. A refusal would include every such file of cdo.
+  `tests/known_issues/test_netcdf_input.py` shows it.

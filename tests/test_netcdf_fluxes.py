@@ -93,6 +93,8 @@ def test_cdo_mean_of_sums_needs_the_key_period_s(solver, tmp_path, commands):
         ("J m-2", -5 * np.arange(40, 44)),
         ("J m-2", np.cumsum(10 + 40 * np.sin(np.arange(72) * np.pi / 12))),
         ("J m-2", 50 * (1 + np.arange(48) % 3)),
+        ("J m-2", 50 * (np.arange(1, 49) % 3)),
+        ("J m-2", 50 * (np.arange(1, 49) % 3) * (np.arange(1, 49) % 24 < 12)),
         ("J m**-2", 50 * (1 + np.arange(6, 54) % 12)),
         ("J m**-2", 100 * np.arange(1, 19)),
         ("J m**-2", 20 * np.arange(1, 49)),
@@ -121,3 +123,16 @@ def test_running_totals_of_short_days_are_refused(solver, period_hours):
     totals = fluxes.reshape(-1, period_hours).cumsum(axis=1)
     dataset = make_records(HOURS[1:73], 3600 * totals, units="J m**-2", positive="down")
     assert "subtract from each record" in solver.read_refusal(write_flux(solver, dataset))
+
+
+@pytest.mark.parametrize("operator", ["daymean", "daysum"])
+def test_appended_mean_of_sums_needs_the_key_period_s(solver, operator):
+    """`ncks -A` writes this attribute."""
+    bounds = [HOURS[:-1:24], HOURS[24::24]]
+    dataset = make_records(HOURS[12::24], [864000] * 4, bounds, cell_methods="time: sum", **ENERGY)
+    dataset.attrs["history_of_appended_files"] = f"cdo {operator} hourly.nc daily.nc"
+    if operator == "daysum":
+        assert read_flux(solver, write_flux(solver, dataset))[0] == 10
+    else:
+        assert "period_s" in solver.read_refusal(write_flux(solver, dataset))
+        assert read_flux(solver, write_flux(solver, dataset, period_s=3600))[0] == 240

@@ -75,8 +75,9 @@ std::string find_time_cell_method(const Variable& variable, const Variable& time
 
 // Whether a word of the history is one of cdo's operators for a mean, such as "-monmean" for the
 // prefix "mon".
-bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes) {
-  std::istringstream words(variable.get_global_attribute("history"));
+bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
+                  const char* attribute_name = "history") {
+  std::istringstream words(variable.get_global_attribute(attribute_name));
   for (std::string word; words >> word;) {
     word = word.substr(0, word.find(','));
     if (word.starts_with('-')) word.erase(0, 1);
@@ -87,6 +88,13 @@ bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_vi
     }
   }
   return false;
+}
+
+bool has_cdo_time_mean(const Variable& variable, const char* attribute_name) {
+  return has_cdo_mean(variable,
+                      {"tim", "timsel", "run", "hour", "day", "mon", "seas", "year", "yearmon",
+                       "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"},
+                      attribute_name);
 }
 
 // cfgrib gives a forecast this dimension. Its accumulations run from the start of the forecast.
@@ -125,8 +133,7 @@ bool is_ecmwf_flux(const Variable& variable, const InputOptions& options) {
 }
 
 bool may_have_stale_cell_methods(const Variable& variable) {
-  return has_cdo_mean(variable, {"tim", "timsel", "run", "hour", "day", "mon", "seas", "year",
-                                 "yearmon", "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"});
+  return has_cdo_time_mean(variable, "history");
 }
 
 bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
@@ -217,8 +224,11 @@ Result<double> find_accumulation_period_s(const Variable& variable, const InputO
   if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && sum_count == 0) {
     return kSecondsPerDay;
   }
-  const bool may_be_mean = may_have_stale_cell_methods(variable) ||
-                           (record_period_s > 1.01 * 3600 && has_incomplete_cdo_history(variable));
+  // `ncks -A` moves the history of its source to another attribute.
+  const bool may_hide_mean = has_incomplete_cdo_history(variable) ||
+                             has_cdo_time_mean(variable, "history_of_appended_files");
+  const bool may_be_mean =
+      may_have_stale_cell_methods(variable) || (record_period_s > 1.01 * 3600 && may_hide_mean);
   if (record_period_s > 0 && sum_count == methods.size() && !has_forecast_steps(variable) &&
       variable.get_normalized_attribute("GRIB_stepType") != "avgad" &&
       (!may_be_mean || options.uses_earlier_rules)) {

@@ -66,18 +66,21 @@ bool has_periodic_restarts(std::span<const double> magnitudes) {
 }
 
 // Sunlight declines before each night, unless its day has at most two records. A running total
-// stays at its maximum until it restarts.
+// stays at its maximum until it restarts. Lead times of 0, 1 and 2 hours resemble such a day every
+// three hours.
 bool is_hourly_sunlight(std::span<const double> magnitudes) {
   const double max_night_magnitude = 1e-3 * std::ranges::max(magnitudes);
   const auto is_night = [&](double magnitude) { return magnitude <= max_night_magnitude; };
-  bool has_sunset = false;
+  size_t sunset_index = 0;
   for (size_t index = 2; index + 1 < magnitudes.size(); ++index) {
     if (is_night(magnitudes[index]) || !is_night(magnitudes[index + 1])) continue;
     if (magnitudes[index] > 0.99 * magnitudes[index - 1] && !is_night(magnitudes[index - 2]))
       return false;
-    has_sunset = true;
+    if (sunset_index > 0 && index == sunset_index + 3) return false;
+    sunset_index = index;
   }
-  return has_sunset && 3 * std::ranges::count_if(magnitudes, is_night) >= std::ssize(magnitudes);
+  return sunset_index > 0 &&
+         3 * std::ranges::count_if(magnitudes, is_night) >= std::ssize(magnitudes);
 }
 
 // Compares whole days if there are any, because sunlight grows every morning.
