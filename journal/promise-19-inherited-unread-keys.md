@@ -14,3 +14,6 @@ A test of this fix found that a client with an older model dropped a key that th
 **What remains.** A client that lacks the model cannot tell which keys it reads, so the node still refuses its job.
 
 **Test.** `tests/test_model_defaults.py`.
+
+**A later form.** An independent test of the fixes, run by a model, could not disable an option with an input of its own. The client now drops
+unread inherited inputs too. The same test file shows it.

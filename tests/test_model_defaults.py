@@ -6,6 +6,7 @@ import hashlib
 import pytest
 from harness import SMALL_JOB, read_state
 from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from netcdf_files import make_dataset, make_input
 
 
 @pytest.mark.parametrize(
@@ -62,3 +63,18 @@ def test_client_with_another_model_drops_no_key_that_the_nodes_read(
     cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "old"
     job_path = make_job(**SLAB_JOB | {"continue_from": run_id, "model": {"label": 1}})
     assert "expected_model_id" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_continuation_may_disable_option_with_its_own_input(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    init_body = 'config.get_boolean("restoring", True) and config.get_input("target")'
+    write_slab_python_model(model_directory, init_body=init_body)
+    cluster = start_cluster(2, environment=model_environment)
+    make_dataset(1).to_netcdf(tmp_path / "input.nc")
+    inputs = {"inputs": {"target": make_input()}}
+    first_id = cluster.complete_run(make_job(**SLAB_JOB | {"model": SLAB_JOB["model"] | inputs}))
+    job = SLAB_JOB | {"continue_from": first_id, "model": {"restoring": False}}
+    cluster.complete_run(make_job(**job))
+    job["model"] |= inputs
+    assert "unknown input" in cluster.run("submit", make_job(**job), exit_code=2).stderr

@@ -214,7 +214,14 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
              model_id.error().message.find(fmt::format("unknown key model.{}=", entry.first)) !=
                  std::string::npos;
     };
-    if (std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0)
+    const auto is_unread_input = [&](const auto& entry) {
+      return !given_table.contains(json::json_pointer("/inputs") / entry.first) &&
+             model_id.error().message.find(
+                 fmt::format("unknown input model.inputs.{};", remove_part_suffix(entry.first))) !=
+                 std::string::npos;
+    };
+    if (std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0 &&
+        std::erase_if(document["model"]["inputs"].get_ref<json::object_t&>(), is_unread_input) == 0)
       return model_id.error();
   }
 }
