@@ -24,3 +24,9 @@ was rejected, because rounding would again choose the regridding of new jobs. `t
 
 Cost: with `--request-id`, one lookup for each job file that has input files or is refused. A new job or continuation at a ratio of 1.5 has other bits
 than in 8fb0f03. Misread files, MOM's nominal axes north of 65° N, deep first levels and jobs that fail `check_new_ocean_job` on the node still lose their IDs.
+
+An independent test of the fixes, run by a model, found two regressions, which the same test file shows.
+
+- A paused node cost 5 s per job file, because every lookup tried it. A batch now skips a node that has sent no response.
+- A continuation of a run of 8fb0f03 could not repeat its `[model]` at a ratio of 1.5, because the margin changed `initial_temperature`. The client
+  now reads such a table with the earlier rules too, and keeps the stored grid if they reproduce it. If any forcing is new, all given forcing has the margin.

@@ -18,3 +18,7 @@ file name become U+FFFD. The request ID is printed after an interrupt, and after
 its later jobs; the printed request ID then completes it.
 
 **Test.** `tests/test_batch_submission.py`.
+
+**An open form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,
+but its last job got a second run. Only a submission compares a job with a stored one, so a fix needs a lookup per job.
+`tests/known_issues/test_submission.py` shows it.

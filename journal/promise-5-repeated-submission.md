@@ -22,3 +22,7 @@ message that gives the existing run's ID.
 **A later form.** A history checker of an independent test, run by a model, saw a queued continuation refused as another job. The client had read
 the predecessor's final state, but the run was deleted before the node could confirm that state. The node now accepts the state and bound if the
 digest of the job file equals that of the queued run. The same test file shows it.
+
+**A regression.** An independent test of the fixes, run by a model, removed `edges` from a continuation after deleting its predecessor, and got
+the stored run. The omitted edges were inherited from that run before the digest was computed. The digest now records whether the file gives `edges`.
+The same test file shows it.

@@ -5,6 +5,7 @@ import uuid
 import numpy as np
 import pytest
 from harness import SLOW_JOB, SMALL_JOB
+from netcdf_files import make_dataset, make_input
 
 JOB = SMALL_JOB | {"steps": 100, "slices": 2}
 
@@ -108,3 +109,58 @@ def test_queued_job_is_repeatable_while_its_predecessor_is_deleted(cluster, make
         body = {"request_id": request_id, "job": job, "overrides_sha256": digest}
         response = cluster.send_request(0, "POST", "/v1/runs", body)
         assert response.status == expected_status, response
+
+
+@pytest.mark.parametrize("edges", [["west"], ["south", "north", "west", "east"], None])
+def test_edges_identify_a_job_without_its_predecessor(cluster, make_job, tmp_path, edges):
+    dataset = make_dataset(10, lat=np.arange(40.0, 46), lon=np.arange(10.0, 16))
+    dataset.to_netcdf(tmp_path / "input.nc")
+    inputs = {
+        "initial_temperature": make_input(),
+        "boundary_temperature": make_input(edges=["east"]),
+    }
+    first_id = cluster.complete_run(make_job(**JOB | {"model": {"inputs": inputs}}))
+
+    def submit_continuation(edge_names, exit_code=0):
+        entry = make_input(edges=edge_names) if edge_names else make_input()
+        job = JOB | {"name": "next", "model": {"inputs": {"boundary_temperature": entry}}}
+        job_path = make_job(**job, continue_from=first_id)
+        return cluster.run("submit", job_path, "--request-id", first_id, exit_code=exit_code)
+
+    run_id = submit_continuation(edges).stdout.strip()
+    cluster.run("wait", run_id)
+    cluster.run("delete", first_id)
+    assert submit_continuation(edges).stdout.strip() == run_id
+    process = submit_continuation(None if edges else ["west"], exit_code=2)
+    assert "not known to be this job" in process.stderr
+
+
+@pytest.mark.parametrize("chain_length", [1, 2])
+def test_queued_job_with_its_own_state_is_refused(cluster, chain_length):
+    base_job = {"steps": 100, "slices": 2, "model": {"name": "cooling"}}
+    details = cluster.send_request(0, "GET", f"/v1/runs/{cluster.submit_by_http(base_job)}?job=1")
+
+    def add_state(job, temperature):
+        state = cluster.upload_array([temperature] * (details.body["state_size_bytes"] // 8))
+        return job | {"model": job["model"] | {"inputs": {"initial_state": state}}}
+
+    job = base_job
+    for index in range(chain_length):
+        run_id = cluster.submit_by_http(add_state(job, 10))  # The second state is a placeholder.
+        cluster.run("wait", run_id)
+        job = base_job | {"predecessor_run_id": run_id, "awaits_predecessor": True}
+        job["first_step"] = (index + 1) * job["steps"]
+    response = cluster.post_job(add_state(job, 20), request_id=run_id)
+    assert response.status == 400
+    assert "awaits_predecessor" in response.body["error"]["message"]
+    cluster.submit_by_http(job, run_id)
+    if chain_length == 1:
+        assert cluster.post_job(add_state(job, 20), request_id=run_id).status == 409
+    # The request of a client that read the predecessor before it started.
+    body = {
+        "request_id": f"late-{run_id}",
+        "job": add_state(job, 10),
+        "overrides_sha256": "ab" * 32,
+    }
+    for _ in range(2):
+        assert cluster.send_request(0, "POST", "/v1/runs", body).status == 200

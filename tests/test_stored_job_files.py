@@ -1,10 +1,13 @@
 """A job file that a new job would refuse or read differently still returns its stored run."""
 
 import json
+import socketserver
+import threading
+import tomllib
 
 import numpy as np
 import pytest
-from harness import write_job
+from harness import Client, format_toml, write_job
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, solve_job
 
 JOB = {"steps": 4, "slices": 1, "tolerance": 0}
@@ -61,3 +64,61 @@ def test_width_ratio_without_a_margin_returns_its_stored_run(cluster, tmp_path):
     process = cluster.run("submit", job_path, "--request-id", "width-ratio")
     assert run_id in process.stdout
     assert "other input values" in process.stderr
+
+
+def test_continuation_may_repeat_inputs_that_were_regridded_without_a_margin(cluster, tmp_path):
+    """The first run has the cell means that release 8fb0f03 computed from `input.nc`."""
+    width = 1.5 + 1 / 1024
+    dataset = make_dataset([8, 8, 8, 16, 8, 8, 8], lat=[-width / 2, width / 2], lon=np.arange(7.0))
+    dataset["sst"] = dataset.thetao.copy(data=np.full(dataset.thetao.shape, 4.0))
+    dataset.to_netcdf(tmp_path / "input.nc")
+    region = {
+        "longitude": [3 - 1.5 * width, 3 + 1.5 * width],
+        "latitude": [-width, width],
+        "resolution_degrees": width,
+    }
+    inputs = {"initial_temperature": make_input(), "surface_temperature": make_input()}
+    result, _ = solve_job(tmp_path, {"region": region, "inputs": inputs}, **JOB)
+    job_path, job = tmp_path / "job.toml", json.loads(result.job)
+    cluster.make_client(0).run("plan", job_path)  # Uploads the inputs.
+    means = cluster.upload_array([8, (8 * width + 8) / width, 8] * 2)
+    for name in inputs:
+        assert job["model"]["inputs"][name]["sha256"] != means["sha256"]
+        job["model"]["inputs"][name]["sha256"] = means["sha256"]
+    run_id = cluster.submit_by_http(job)
+
+    def compute_final_digest(**model):
+        write_job(job_path, **JOB, continue_from=run_id, model=model)
+        return cluster.get_accepted_events(cluster.complete_run(job_path))[-1]["sha256"]
+
+    assert compute_final_digest(region=region, inputs=inputs) == compute_final_digest()
+    forcing = {"surface_temperature": make_input("sst")}
+    expected_digest = compute_final_digest(inputs=forcing)
+    assert compute_final_digest(region=region, inputs=inputs | forcing) == expected_digest
+    model = {"region": region, "inputs": {"initial_temperature": make_input("sst")}}
+    write_job(job_path, **JOB, continue_from=run_id, model=model)
+    assert "would change the coast" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_lookups_of_a_batch_skip_an_unreachable_node(start_cluster, tmp_path):
+    """The other nodes cannot confirm that an ID is unused, so each lookup tries all nodes."""
+    cluster = start_cluster(3)
+    cluster.kill_node(0)
+    make_dataset(10).to_netcdf(tmp_path / "input.nc")
+    model = {"inputs": {"initial_temperature": make_input()}}
+    job_paths = [write_job(tmp_path / "job.toml", **JOB, model=model)] * 10
+    connections = []
+    with socketserver.TCPServer(
+        ("127.0.0.1", 0), lambda *arguments: connections.append(arguments)
+    ) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config = tomllib.loads(cluster.config_path.read_text())
+        config["api_urls"][0] = f"http://127.0.0.1:{server.server_address[1]}"
+        config_path = cluster.config_path.with_name("unreachable.toml")
+        config_path.write_text(format_toml(config))
+        # The missing file ends the command after the lookups.
+        arguments = [*job_paths, tmp_path / "missing.toml", "--request-id", "night"]
+        process = Client(config_path).run("submit", *arguments, exit_code=None)
+        server.shutdown()
+    assert "missing.toml" in process.stderr
+    assert len(connections) == 1

@@ -39,6 +39,21 @@ bool starts_from_saved_state(const pb::Job& job, const pb::RunStatus& predecesso
   return state != nullptr && saved_state != nullptr && state->digest() == saved_state->digest();
 }
 
+// Whether a queued job gives a state that is neither the predecessor's final state, which replaces
+// it, nor the predecessor's initial state, which a client inherits as a placeholder.
+bool has_unexpected_placeholder(const pb::Job& job, const pb::RunStatus& predecessor) {
+  const pb::Blob* state = find_initial_state(job.problem());
+  const pb::Blob* placeholder = find_initial_state(predecessor.job().problem());
+  return job.awaits_predecessor() && state != nullptr &&
+         !starts_from_saved_state(job, predecessor) &&
+         (placeholder == nullptr || state->digest() != placeholder->digest());
+}
+
+// A continuation's placeholder is replaced when it starts, possibly after a client has read it.
+bool may_have_replaced_placeholder(const pb::RunStatus& run) {
+  return !run.job().predecessor_run_id().empty() && !run.job().awaits_predecessor();
+}
+
 // A modified state is valid with a given bound, but the state of another step is not.
 Result<void> check_state_step(const pb::Job& job, const pb::RunStatus& predecessor) {
   const int64_t step_index = job.problem().first_step_index();
@@ -100,6 +115,8 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   // The bound of a queued job is provisional.
   if (job.awaits_predecessor()) job.set_inherited_error_bound(job.inherited_error_bound());
   if (!predecessor) return;
+  if (has_unexpected_placeholder(job, *predecessor) && !may_have_replaced_placeholder(*predecessor))
+    job.set_has_other_initial_state(true);
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
   const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
@@ -116,6 +133,14 @@ Result<void> check_initial_state(const pb::Job& job,
                       job.predecessor_run_id());
   }
   if (predecessor) RETURN_IF_ERROR(check_continuity(job, *predecessor));
+  // Only a job file has an overrides_digest, and it cannot give a state beside continue_from.
+  if (predecessor && has_unexpected_placeholder(job, *predecessor) &&
+      (job.overrides_digest().empty() || !may_have_replaced_placeholder(*predecessor))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "awaits_predecessor would replace model.inputs.initial_state by the final "
+                      "state of run {}; expected only one of the two keys",
+                      job.predecessor_run_id());
+  }
   return require_inherited_error_bound(job);
 }
 

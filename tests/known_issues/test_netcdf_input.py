@@ -90,6 +90,27 @@ def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
         assert_promise(abs(applied_flux_w_m2 - flux_w_m2) < 0.1, f"flux_w_m2={applied_flux_w_m2}")
 
 
+@known_issue("input-4")
+def test_unrecorded_mean_of_hourly_sums_is_not_read_as_daily_sum(solve_input):
+    """`cdo --no_history daymean` writes such a file after another cdo command."""
+    hours = np.datetime64("2019-01-01T00") + np.arange(97)
+    attributes = {"units": "J m-2", "positive": "down", "cell_methods": "time: sum"}
+    dataset = make_records(
+        hours[12::24], [100 * 3600] * 4, [hours[:-1:24], hours[24::24]], **attributes
+    )
+    dataset = dataset.squeeze("depth", drop=True).assign_attrs(
+        CDO="Climate Data Operators", history="cdo selname,thetao all.nc hourly.nc"
+    )
+    model = STILL_LAYER | {"start_date": "2019-01-02 12:00:00", "dt_s": 600}
+    start, end = (
+        solve_input(dataset, {"surface_heat_flux": make_input()}, count, **model)
+        for count in (0, 1)
+    )
+    if end is not None:
+        applied_flux_w_m2 = np.nanmean(end - start) * 10 * 4.1e6 / 600
+        assert_promise(abs(applied_flux_w_m2 - 100) < 1, f"flux_w_m2={applied_flux_w_m2}")
+
+
 @known_issue("input-5")
 @pytest.mark.parametrize(
     "missing_cells", [np.s_[:, 3:6, 1:3], np.s_[1, 4:7, 5:8]], ids=["at-coast", "below-surface"]

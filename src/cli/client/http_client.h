@@ -35,6 +35,7 @@ struct HttpResponse {
 // Thread-safe; each thread reuses its connections. While a node is silent its health endpoint is
 // probed, so that a paused node fails within seconds and a slow answer or long poll does not.
 // Fails with kIo if there is no connection, and with kUnavailable if there is no complete response.
+// The messages of these errors start with `node_url`.
 Result<HttpResponse> send_http_request(const std::string& node_url,
                                        const HttpCredentials& credentials,
                                        const HttpRequest& request);

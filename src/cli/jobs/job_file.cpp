@@ -48,6 +48,7 @@ struct BatchCaches {
   std::string request_id;                  // Of the batch; may be empty.
   size_t job_count = 0;                    // Of the earlier files.
   bool uses_earlier_rules = false;         // See load_resubmitted_file.
+  std::set<std::string> unreachable_urls;  // See find_stored_problem.
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -65,6 +66,46 @@ json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
     });
   });
   return table;
+}
+
+// The inputs of the [model] `table`, which has their digests, that differ in `earlier_job`.
+std::set<std::string> find_changed_inputs(const json& table, const LoadedJob& earlier_job) {
+  std::set<std::string> names;
+  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
+    const json::json_pointer digest = json::json_pointer("/inputs") / input.name() / "sha256";
+    if (table.contains(digest) && table[digest] != format_hex(input.blob().digest()))
+      names.insert(input.name());
+  }
+  return names;
+}
+
+bool changes_grid(const json& table, const LoadedJob& earlier_job) {
+  return std::ranges::any_of(find_changed_inputs(table, earlier_job), [](const std::string& name) {
+    return name == "initial_temperature" || name == "bathymetry" || name == "longitude" ||
+           name == "latitude" || name == "depth";
+  });
+}
+
+// Reads the inputs of a continuation that may repeat the files from which an earlier release
+// regridded the grid of `earlier_job`. For any other grid, inherit_model refuses the result.
+Result<netcdf::ModelInputs> read_on_earlier_grid(json& table, const fs::path& job_directory,
+                                                 const LoadedJob& earlier_job, BatchCaches& caches,
+                                                 LoadedJob& job) {
+  const netcdf::InputArrays grid = get_inherited_grid(earlier_job);
+  const json unread_table = table;
+  Result<netcdf::ModelInputs> inputs =
+      caches.inputs.read_inputs(table, job_directory, job, grid, /*uses_earlier_rules=*/true);
+  if (!inputs || changes_grid(table, earlier_job)) return inputs;
+  json added_inputs = unread_table.value("inputs", json::object());
+  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs())
+    added_inputs.erase(input.name());
+  if (added_inputs.empty() && find_changed_inputs(table, earlier_job).empty()) return inputs;
+
+  // New forcing is read with the current rules, on the inherited grid.
+  table = unread_table;
+  table.erase("region");
+  for (const auto& [name, array] : grid) table["inputs"].erase(name);
+  return caches.inputs.read_inputs(table, job_directory, job, grid, caches.uses_earlier_rules);
 }
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
@@ -87,16 +128,24 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       document["model"].emplace("name", earlier_job.get_problem().model().name());
       grid = get_inherited_grid(earlier_job);
     }
-    const Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
+    const json unread_table = document["model"];
+    Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
         document["model"], path.parent_path(), job, grid, caches.uses_earlier_rules);
     RETURN_IF_ERROR(inputs);
     if (continuation && continuation->earlier_job)
-      job.overrides_digest = compute_overrides_digest(document);
+      job.overrides_digest = compute_overrides_digest(document, given_document);
     if (continuation && continuation->predecessor_error) {
       job.predecessor_error = continuation->predecessor_error;
       job.job.set_predecessor_run_id(continuation->run_id);
       if (document["name"].is_string()) job.job.set_name(document["name"].get<std::string>());
       return {};
+    }
+    if (continuation && continuation->earlier_job && !grid.empty() &&
+        changes_grid(document["model"], *continuation->earlier_job)) {
+      document["model"] = unread_table;
+      inputs = read_on_earlier_grid(document["model"], path.parent_path(),
+                                    *continuation->earlier_job, caches, job);
+      RETURN_IF_ERROR(inputs);
     }
     RETURN_IF_ERROR(continuation && !continuation->earlier_job
                         ? apply_state_file_clock(*inputs, continuation->step_index,
@@ -238,7 +287,7 @@ Result<std::vector<LoadedJob>> load_resubmitted_file(const fs::path& path,
   if (jobs ? jobs->front().input_paths.empty() : jobs.error().code != ErrorCode::kInvalidArgument)
     return jobs;
   std::optional<pb::Problem> stored_problem =
-      find_stored_problem(connection, caches.get_request_id(0));
+      find_stored_problem(connection, caches.get_request_id(0), caches.unreachable_urls);
   if (!stored_problem ||
       (jobs && jobs->size() == 1 && has_stored_inputs(jobs->front(), *stored_problem)))
     return jobs;
@@ -250,7 +299,10 @@ Result<std::vector<LoadedJob>> load_resubmitted_file(const fs::path& path,
   for (size_t index = 0; index < earlier_jobs->size(); ++index) {
     LoadedJob& job = (*earlier_jobs)[index];
     if (!jobs || !has_stored_inputs((*jobs)[index], job.get_problem())) {
-      if (index > 0) stored_problem = find_stored_problem(connection, caches.get_request_id(index));
+      if (index > 0) {
+        stored_problem =
+            find_stored_problem(connection, caches.get_request_id(index), caches.unreachable_urls);
+      }
       if (stored_problem && has_stored_inputs(job, *stored_problem)) {
         print_warnings(
             job.source,

@@ -10,8 +10,11 @@ namespace parareal::cli {
 
 using nlohmann::json;
 
-Digest compute_overrides_digest(json document) {
+Digest compute_overrides_digest(json document, const json& given_document) {
   document.erase("inherits_edges");
+  // Without the predecessor, omitted edges are those of the submitted run, which may have set them.
+  if (given_document.contains(json::json_pointer("/model/inputs/boundary_temperature/edges")))
+    document["overrides_edges"] = true;
   return compute_digest(format_json(document));
 }
 
@@ -54,15 +57,21 @@ Result<void> match_submitted_run(Connection& connection, const std::string& requ
 }
 
 std::optional<pb::Problem> find_stored_problem(Connection& connection,
-                                               const std::string& request_id) {
+                                               const std::string& request_id,
+                                               std::set<std::string>& unreachable_urls) {
   const Result<ClusterClient*> client = connection.get_client();
   if (!client) return std::nullopt;
   const std::string target = fmt::format("/v1/runs/{}?job=1", compute_run_id(request_id));
+  if (unreachable_urls.size() == (*client)->get_node_urls().size()) unreachable_urls.clear();
   constexpr int kMaxUnavailableCount = 3;
   int unavailable_count = 0;
   for (const std::string& url : (*client)->get_node_urls()) {
+    if (unreachable_urls.contains(url)) continue;
     const Result<json> status = (*client)->call_node(url, "GET", target);
-    if (!status && status.error().code == ErrorCode::kIo) continue;
+    if (!status && status.error().message.starts_with(url)) {  // See send_http_request.
+      unreachable_urls.insert(url);
+      continue;
+    }
     if (!status && status.error().code == ErrorCode::kUnavailable &&
         ++unavailable_count < kMaxUnavailableCount)
       continue;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/client/connection.h"
@@ -13,7 +14,8 @@
 namespace parareal::cli {
 
 // `document` has the digests of its inputs, and has inherited nothing but the inputs' options.
-Digest compute_overrides_digest(nlohmann::json document);
+// `given_document` is the same job as its file gives it.
+Digest compute_overrides_digest(nlohmann::json document, const nlohmann::json& given_document);
 Digest add_perturbation_digest(const Digest& overrides_digest, const Perturbation& perturbation);
 
 // The status with the job of the run of `request_id`. Fails with kNotFound unless that run exists
@@ -28,9 +30,11 @@ Result<void> match_submitted_run(Connection& connection, const std::string& requ
                                  LoadedJob& job);
 
 // The problem of the run of `request_id`. Returns nothing if there is no such run or no node can
-// tell, because a lookup may need more nodes than a submission.
+// tell, because a lookup may need more nodes than a submission. Skips the nodes in
+// `unreachable_urls`, and adds those that send no HTTP response.
 std::optional<pb::Problem> find_stored_problem(Connection& connection,
-                                               const std::string& request_id);
+                                               const std::string& request_id,
+                                               std::set<std::string>& unreachable_urls);
 
 // Whether `job` has every input of `stored_problem`, except for initial_state, which a queued
 // continuation lacks.

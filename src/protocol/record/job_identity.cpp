@@ -105,6 +105,9 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
 // A queued job starts from its predecessor's final state, and from no other.
 bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
   const bool has_same_id = job.predecessor_run_id() == stored_job.predecessor_run_id();
+  // Release 8fb0f03 accepted any initial state as the placeholder of a queued job.
+  if (job.awaits_predecessor() && !stored_job.state_description().has_fingerprint())
+    return has_same_id && !stored_job.has_other_initial_state();
   if (job.awaits_predecessor() || stored_job.awaits_predecessor())
     return has_same_id && !job.has_other_initial_state() && !stored_job.has_other_initial_state();
   // Release 0dc9f34 stored no predecessor.
