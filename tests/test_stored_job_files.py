@@ -68,12 +68,14 @@ def test_width_ratio_without_a_margin_returns_its_stored_run(cluster, tmp_path):
 
 def test_continuation_may_repeat_inputs_that_were_regridded_without_a_margin(cluster, tmp_path):
     """The first run has the cell means that release 8fb0f03 computed from `input.nc`."""
-    width = 1.5 + 1 / 1024
-    dataset = make_dataset([8, 8, 8, 16, 8, 8, 8], lat=[-width / 2, width / 2], lon=np.arange(7.0))
+    width = 24 + 1 / 64
+    dataset = make_dataset(
+        [8, 8, 8, 16, 8, 8, 8], lat=[-width / 2, width / 2], lon=16 * np.arange(7.0)
+    )
     dataset["sst"] = dataset.thetao.copy(data=np.full(dataset.thetao.shape, 4.0))
     dataset.to_netcdf(tmp_path / "input.nc")
     region = {
-        "longitude": [3 - 1.5 * width, 3 + 1.5 * width],
+        "longitude": [48 - 1.5 * width, 48 + 1.5 * width],
         "latitude": [-width, width],
         "resolution_degrees": width,
     }
@@ -81,7 +83,7 @@ def test_continuation_may_repeat_inputs_that_were_regridded_without_a_margin(clu
     result, _ = solve_job(tmp_path, {"region": region, "inputs": inputs}, **JOB)
     job_path, job = tmp_path / "job.toml", json.loads(result.job)
     cluster.make_client(0).run("plan", job_path)  # Uploads the inputs.
-    means = cluster.upload_array([8, (8 * width + 8) / width, 8] * 2)
+    means = cluster.upload_array([8, (8 * width + 8 * 16) / width, 8] * 2)
     for name in inputs:
         assert job["model"]["inputs"][name]["sha256"] != means["sha256"]
         job["model"]["inputs"][name]["sha256"] = means["sha256"]
