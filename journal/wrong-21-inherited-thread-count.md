@@ -17,3 +17,8 @@ libraries, are removed.
 `OMP_NUM_THREADS=2`, and that complete runs no longer verified. Workers and clients now inherit the variables for a run without a fingerprint, which
 only earlier releases stored. A run that they queued gets no fingerprint when it starts. Such runs still need one environment on all hosts.
 Test: `TaskRunnerTest.OnlyJobWithoutFingerprintInheritsThreadCount`.
+
+**Continuations.** A further independent test, run by a model, found that a new continuation of such a run got one thread, so that the chain equalled no
+serial solve. A job whose predecessor has no fingerprint now gets none either, and its local solves inherit the variables too. The cost is that
+such a chain has only the file checks of 8fb0f03. A continuation from a state file is a new job, with one thread and a fingerprint.
+Test: `JobConditionsTest.ContinuationOfRunWithoutFingerprintHasNone`.

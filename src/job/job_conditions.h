@@ -10,7 +10,7 @@ namespace parareal {
 pb::StateDescription get_state_description(const pb::Job& job);
 
 // Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
-// gives the job the output periods of the run that it continues.
+// gives the job the output periods and the thread variables of the run that it continues.
 Result<void> consume_job_conditions(pb::Job& job);
 
 }  // namespace parareal

@@ -130,6 +130,7 @@ Result<std::string> check_plugin_keys(const KeySet& changed_keys, const json& do
                       job.arrays,
                       {}};
   later_job.part_source = job.part_source;
+  later_job.thread_variables = job.thread_variables;
   const Result<ModelDescription> model = describe_model(later_job);
   RETURN_IF_ERROR(model);
   return model->model_id;
@@ -192,6 +193,7 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
     return refuse_keys({"name"}, earlier_job, "model");
   job.arrays.insert(earlier_job.arrays.begin(), earlier_job.arrays.end());
   job.part_source = earlier_job.part_source;
+  job.thread_variables = earlier_job.thread_variables;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
   const bool gives_data_digest = document["model"].contains(kDataDigestKey);
   const json given_table = document["model"];

@@ -177,7 +177,8 @@ Result<nlohmann::json> solve_in_model_process(
     // The output comes first, because the model may change the working directory.
     const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(options, source);
     RETURN_IF_ERROR(output);
-    RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory()));
+    RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory(),
+                                        job.thread_variables));
     return write_result(job, **output);
   });
 }

@@ -130,6 +130,7 @@ Result<pb::StateDescription> describe_state(ModelInstance& model) {
 
 pb::StateDescription describe_stored_state(const pb::Problem& problem,
                                            pb::StateDescription description) {
+  description.clear_fingerprint();
   if (problem.has_output_plan()) *description.mutable_clock() = problem.output_plan().clock();
   if (!problem.state_shape().empty())
     description.set_shape_digest(compute_short_digest(format_shape(problem.state_shape())));
