@@ -43,19 +43,17 @@ the probe. Hashing installed libraries would fail every run at each update of th
 
 ## Regressions and further forms
 
-An independent test of this fix, run by a model, found these. The tests of the first six are in `tests/test_model_fingerprint_limits.py`,
+An independent test of this fix, run by a model, found these. The tests of the first five are in `tests/test_model_fingerprint_limits.py`,
 and the others in `tests/test_model_fingerprints.py`.
 
 | Symptom | Fix | Cost |
 |---|---|---|
 | An edit of an unrelated `build.sh` or `aquifer-solver2` failed a run, because pieces of 1 to 3 bytes occur in any library. | A first piece must follow a slash, an odd last one must precede a delimiter, and the stored names of other programs are not searched. | |
-| A solver's cache counted as an added file. | A write during the probe counts as one of the constructor does. | Added and removed files of such a model are missed. |
 | A file that the constructor's child wrote, and that it removed, refused the job. | A file that no longer exists is left out. | |
 | Hashing an archive exceeded the validation's timeout. | After 2 GiB, 512 KiB of each file is hashed. A worker accepts either digest, since it may open files in another order. | A small edit of such a file is missed across a restart. |
 | Probes counted toward `solve_timeout_s`. | A worker reports each probe, whose first 10 s extend the timeout. A gang member restarts its timeout after the solve. | |
 | An urgent job waited for an ensemble's probes. | The models take turns in `JobValidator`. | It still waits for one probe per queued model. |
 | A refreshed cache hid an edit of its source. | A worker searches the model directory for the fingerprint's files that it has not opened. | At most 100,000 entries are listed. |
-| A library that `np.ctypeslib` loaded was not covered. | The audit event `ctypes.dlopen` records it. | |
 
 These stay open, each with a test in `tests/known_issues/test_model_digests.py`. The last three fail a run with an error, whereas removing
 their checks would restore a wrong answer.
@@ -64,3 +62,16 @@ their checks would restore a wrong answer.
 - Copies of a cache that differ in a timestamp look like data files that differ between the nodes.
 - A cache that a solver stores after the probe, or in a job without one, looks like an added data file.
 - Another initial state may as well come from an upgraded library, so it fails the probe.
+
+## Reverted fixes
+
+A further independent test, run by a model, showed that two more fixes caused other failures. Both are reverted, so the forms that they addressed are open.
+
+- The audit event `ctypes.dlopen` covered a library that `np.ctypeslib` loads. A constructor that rebuilt it to identical bytes then failed the solves of
+  other workers (`test_loaded_library_may_be_replaced_by_identical_bytes`). An edit of such a library is missed again, as in 8fb0f03.
+- A write during the probe counted as a solver's cache. A solver's log then hid an added data file, which gave a wrong answer
+  (`test_added_data_file_is_refused_although_the_solver_writes_a_log`). Any cache that a solver first stores for constructors again fails the run, unlike in 8fb0f03.
+
+That test also found a form that stays open: if a cache that is named after its source's modification time exists at submission, the fingerprint lacks the
+source, and a worker that writes the next cache accepts the edit. Any write of a constructor, such as a log, likewise hides an added data file.
+All four open forms have tests in `tests/known_issues/test_model_digests.py`.

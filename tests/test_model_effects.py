@@ -127,22 +127,6 @@ def test_run_survives_late_mount_of_linked_file(
     run.assert_completion()
 
 
-def test_run_survives_late_mount_of_data_subdirectory(
-    start_cluster, model_environment, model_directory, tmp_path
-):
-    path = model_directory / "slab.d/data/forcing.txt"
-    path.parent.mkdir(parents=True)
-    path.touch()
-    write_flux_model(model_directory, "1")
-    run = PausedRun(start_cluster, model_environment, tmp_path)
-    run.cluster.stop_nodes()
-    path.unlink()
-    run.cluster.start_nodes()
-    time.sleep(7)  # Twice the delay after which a run without its model ID fails.
-    path.touch()
-    run.assert_completion()
-
-
 @pytest.mark.parametrize("variable", ["PARAREAL_PYTHON", "PARAREAL_MODEL_DIRECTORY"])
 def test_model_is_available_after_late_mount(
     start_model_cluster, model_directory, tmp_path, variable
@@ -202,3 +186,16 @@ def run_child():
     write_slab_python_model(model_directory, "heat += run_child()", header="import signal" + header)
     client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw")
     assert list(read_state(tmp_path / "raw/slice_00003.f64")) == [24, 24]
+
+
+def test_temporary_file_in_empty_data_subdirectory_keeps_the_model_id(
+    start_model_cluster, model_directory
+):
+    temporary_path = model_directory / "slab.d/work/temporary"
+    temporary_path.parent.mkdir(parents=True)
+    write_slab_python_model(model_directory)
+    cluster = start_model_cluster()
+    temporary_path.touch()
+    time.sleep(4)  # Several retry periods of a model with missing files.
+    temporary_path.unlink()
+    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete")

@@ -1,11 +1,18 @@
 """The fingerprint and its probe neither refuse, fail nor delay the jobs of unchanged models."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin, write_script, write_slab_python_model
-from paused_run import HEARTBEAT_OPTIONS, PausedRun
+from model_builders import (
+    SLAB_JOB,
+    compile_library,
+    compile_slab_plugin,
+    write_script,
+    write_slab_python_model,
+)
+from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
 
 
 @pytest.fixture
@@ -30,16 +37,6 @@ def test_unrelated_script_may_change(start_cluster, model_environment, model_dir
     run = PausedRun(start_cluster, model_environment, tmp_path)
     write_script(model_directory / "build.sh", "make all")
     run.assert_completion()
-
-
-def test_solver_may_store_a_cache_for_constructors(complete_job, model_directory):
-    write_slab_python_model(
-        model_directory,
-        'heat += 1; CACHE_PATH.exists() or CACHE_PATH.open("a").close()',
-        init_body="CACHE_PATH.exists() and CACHE_PATH.read_bytes()",
-        header='CACHE_PATH = DIRECTORY / "weights.bin"',
-    )
-    complete_job()
 
 
 def test_constructor_may_remove_a_file_that_its_child_wrote(complete_job, model_directory):
@@ -78,3 +75,16 @@ def test_ensemble_of_slow_model_does_not_delay_other_submissions(
         wait_until(lambda: any(future.done() for future in futures))
         cluster.submit_by_http(SLAB_JOB | {"model": {"grid": [16, 12, 6]}})
         assert sum(future.done() for future in futures) <= 12
+
+
+def test_loaded_library_may_be_replaced_by_identical_bytes(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    library_path = model_directory / "libkernel.so"
+    compile_library(library_path, "int get_flux(void) { return 1; }")
+    init_body = 'self.flux = np.ctypeslib.load_library("libkernel", DIRECTORY).get_flux()'
+    write_flux_model(model_directory, init_body=init_body)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    shutil.copy(library_path, tmp_path / "rebuilt.so")
+    (tmp_path / "rebuilt.so").replace(library_path)
+    run.assert_completion()

@@ -3,7 +3,7 @@
 import netCDF4
 import numpy as np
 import pytest
-from model_builders import SLAB_JOB, compile_library, compile_slab_plugin, write_script
+from model_builders import SLAB_JOB, compile_slab_plugin, write_script
 from paused_run import PausedRun, write_flux_model
 
 
@@ -199,11 +199,17 @@ def read_cached_flux():
     run.assert_failure("flux.f64 was edited")
 
 
-def test_library_that_constructor_loads_is_covered(start_paused_run, model_directory):
-    compile_library(model_directory / "libkernel.so", "int get_flux(void) { return 1; }")
-    init_body = 'self.flux = np.ctypeslib.load_library("libkernel", DIRECTORY).get_flux()'
-    write_flux_model(model_directory, init_body=init_body)
+def test_added_data_file_is_refused_although_the_solver_writes_a_log(
+    start_paused_run, model_directory
+):
+    np.array([1.0]).tofile(model_directory / "flux_1.f64")
+    write_flux_model(
+        model_directory,
+        '((DIRECTORY / "solver.log").open("a").close() or (self.flux if step_index >= 4 else 1))',
+        first_step_index=0,
+        init_body='self.flux = np.memmap(max(DIRECTORY.glob("flux_*.f64")), float)[0]',
+    )
     run = start_paused_run()
     run.cluster.stop_nodes()
-    compile_library(model_directory / "libkernel.so", "int get_flux(void) { return 100; }")
-    run.assert_failure("libkernel.so was edited")
+    np.array([100.0]).tofile(model_directory / "flux_2.f64")
+    run.assert_failure("flux_2.f64 was added")

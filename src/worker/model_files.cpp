@@ -155,8 +155,7 @@ Result<std::set<fs::path>> ModelFiles::list_data_directory() {
       (is_bytecode ? bytecode_paths_ : paths).insert(*entry);
     } else {
       const std::string& write_stamp = listing_stamps_[*entry] = read_write_stamp(*entry);
-      std::error_code ignored_error;
-      has_missing_files_ |= write_stamp.empty() || fs::is_empty(*entry, ignored_error);
+      has_missing_files_ |= write_stamp.empty();
     }
   }
   // A compiler's dependency file has the same name.

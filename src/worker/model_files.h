@@ -22,7 +22,7 @@ struct OpenedFiles {
     bool is_writable;
   };
   std::vector<ReadFile> read_files;
-  bool has_written_files = false;  // In the constructor, or in the solver probe.
+  bool has_written_files = false;
 };
 
 // Besides a model's own file, its ID covers these, all in its directory:
@@ -41,14 +41,13 @@ class ModelFiles {
                                                 const std::string& source_digest);
   // Fails if another process wrote one of them after the model had opened it.
   Result<void> add_opened_files(const OpenedFiles& opened_files);
-  void mark_written_files() { has_written_files_ = true; }
 
   // Independent of the directory's path. Release 8fb0f03 included the bytecode caches.
   Digest compute_combined_digest(bool includes_bytecode) const;
   // Without the probe_digest.
   pb::ModelFingerprint compute_fingerprint() const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
-  // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.
+  // A link has no target, or NAME.d/ is empty, as before a file system is mounted.
   bool has_missing_files() const { return has_missing_files_; }
 
   // Fails if a file was written since it was collected or last passed check_contents.

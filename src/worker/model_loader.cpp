@@ -131,8 +131,6 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   model->floating_point_environment = exchange_floating_point_environment(&service_environment);
   if (kind == ModelCallKind::kCreation && model->opened_files != nullptr)
     exit_on_failure(model->files.add_opened_files(*model->opened_files));
-  if (model->opened_files != nullptr && model->opened_files->has_written_files)
-    model->files.mark_written_files();
   if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_unwritten());
   return status;
 }

@@ -3,7 +3,6 @@
 import ast
 import contextlib
 import fcntl
-import functools
 import hashlib
 import importlib.util
 import itertools
@@ -35,7 +34,6 @@ Values = NDArray[np.float64]
 State = dict[str, Values]
 
 MAX_RANK = 4
-MAX_PROBE_STEP_COUNT = 3  # As in solver_probe.cpp.
 # The size of a message's JSON header in bytes, and the count of the doubles that follow it.
 MESSAGE_SIZES = struct.Struct("QQ")
 DATA_DIGEST_KEY = "data_files_digest"
@@ -288,13 +286,6 @@ class OpenTracer:
             if relative_path := self._find_relative_path(Path(base_directory, path)):
                 self._record_open(relative_path, int(flags), write_stamp)
 
-    def record_loaded_library(self, event: str, arguments: tuple[Any, ...]) -> None:
-        """An audit hook, because the dynamic loader does not call `open`."""
-        if event == "ctypes.dlopen" and "/" in os.fsdecode(arguments[0] or ""):
-            path = Path(os.path.abspath(os.fsdecode(arguments[0])))
-            if path.is_file() and (relative_path := self._find_relative_path(path)):
-                self.read_files.setdefault(relative_path, ("", False))
-
     def _find_relative_path(self, path: Path) -> Path | None:
         real_path, real_directory = Path(os.path.realpath(path)), self._directory.resolve()
         scratch_directory = Path(os.environ.get("TMPDIR", "/")).resolve()
@@ -434,13 +425,11 @@ class ModelServer:
         self._channel = channel
         self._directory = path.parent
         self._tracer = OpenTracer(path.parent)
-        sys.addaudithook(self._tracer.record_loaded_library)
         self._importer = ModelImporter(path.parent)
         with self._tracer.trace_opens():
             self._model_class = self._importer.import_model_class(name, path)
         self._instances: dict[int, Instance] = {}
         self._handles = itertools.count()
-        self._unprobed_method_names = {"get_initial_state", "advance_fine"}
 
     def describe_model(self) -> dict[str, object]:
         for attribute in ("version", "get_initial_state", "advance_fine"):
@@ -493,17 +482,7 @@ class ModelServer:
         instance = self._instances[request["handle"]]
         if method_name == "describe_fields":
             return {"fields": instance.config.fields}, instance.config.coordinate_values
-        solve = functools.partial(getattr(instance, method_name), values, *request["arguments"])
-        if method_name not in self._unprobed_method_names:
-            return {}, solve()
-        self._unprobed_method_names.remove(method_name)
-        if method_name == "advance_fine" and request["arguments"][1] > MAX_PROBE_STEP_COUNT:
-            return {}, solve()
-        # A solver may store a cache that later constructors read.
-        tracer = OpenTracer(self._directory)
-        with tracer.trace_opens():
-            output = solve()
-        return {"has_written_files": bool(tracer.written_paths)}, output
+        return {}, getattr(instance, method_name)(values, *request["arguments"])
 
     def _create_instance(self, config: Config) -> Instance:
         try:

@@ -34,11 +34,8 @@ struct Instance {
   PythonMessage call_method(const char* method, const json& arguments = json::array(),
                             std::span<const double> values = {}) const {
     const std::lock_guard lock(model_class.mutex);
-    PythonMessage reply = model_class.process.exchange_messages(
+    return model_class.process.exchange_messages(
         {{"method", method}, {"handle", handle}, {"arguments", arguments}}, values);
-    if (reply.header.value("has_written_files", false))
-      model_class.opened_files.has_written_files = true;
-    return reply;
   }
 };
 

@@ -226,11 +226,7 @@ class WorkerServer {
     RETURN_IF_ERROR(model_);
     const Result<Digest> digest = compute_probe_digest(**model_, problem_);
     RETURN_IF_ERROR(digest);
-    pb::ModelFingerprint& fingerprint =
-        *response.mutable_state_description()->mutable_fingerprint();
-    fingerprint.set_probe_digest(*digest);
-    fingerprint.set_has_written_files(
-        compute_file_fingerprint((*model_)->get_model()).has_written_files());
+    response.mutable_state_description()->mutable_fingerprint()->set_probe_digest(*digest);
     return {};
   }
 
@@ -254,10 +250,8 @@ class WorkerServer {
     };
     // A solver may run or read a file that is not watched.
     (*model_)->set_solver_check([check_probe] { exit_on_failure(check_probe()); });
-    // The probe shows whether the solver writes a cache, but a file's error is more specific.
-    const Result<void> probe_outcome = check_probe();
     Result<void> outcome = check_file_fingerprint((*model_)->get_model(), *expected);
-    if (outcome) outcome = probe_outcome;
+    if (outcome) outcome = check_probe();
     if (!outcome) model_ = outcome.error();
   }
 
