@@ -1,6 +1,5 @@
 """The fingerprint and its probe neither refuse, fail nor delay the jobs of unchanged models."""
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +11,7 @@ from model_builders import (
     write_script,
     write_slab_python_model,
 )
-from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+from paused_run import HEARTBEAT_OPTIONS, PausedRun
 
 
 @pytest.fixture
@@ -77,14 +76,20 @@ def test_ensemble_of_slow_model_does_not_delay_other_submissions(
         assert sum(future.done() for future in futures) <= 12
 
 
-def test_loaded_library_may_be_replaced_by_identical_bytes(
-    start_cluster, model_environment, model_directory, tmp_path
-):
-    library_path = model_directory / "libkernel.so"
-    compile_library(library_path, "int get_flux(void) { return 1; }")
-    init_body = 'self.flux = np.ctypeslib.load_library("libkernel", DIRECTORY).get_flux()'
-    write_flux_model(model_directory, init_body=init_body)
-    run = PausedRun(start_cluster, model_environment, tmp_path)
-    shutil.copy(library_path, tmp_path / "rebuilt.so")
-    (tmp_path / "rebuilt.so").replace(library_path)
-    run.assert_completion()
+def test_loaded_library_may_be_replaced_by_identical_bytes(complete_job, model_directory):
+    compile_library(model_directory / "libkernel.so", "int get_flux(void) { return 1; }")
+    # Each step replaces the library, as the constructor of another worker would during the solve.
+    header = """
+def replace_library():
+    path = (DIRECTORY / "libkernel").with_suffix(".so")
+    temporary_path = DIRECTORY / str(os.getpid())
+    temporary_path.write_bytes(path.read_bytes())
+    temporary_path.replace(path)
+"""
+    write_slab_python_model(
+        model_directory,
+        "heat += self.kernel.get_flux(); replace_library()",
+        init_body='self.kernel = np.ctypeslib.load_library("libkernel", DIRECTORY)',
+        header=header,
+    )
+    complete_job()
