@@ -36,6 +36,7 @@ class EndpointsTest : public testing::Test {
       *response.mutable_cluster() = cluster;
       *response.mutable_run() = run;
       if (request.has_list_runs()) {
+        response.clear_cluster();  // In a list, it names the nodes that did not answer.
         *response.add_runs() = run;
         response.mutable_runs(0)->clear_job();
       }
