@@ -8,6 +8,10 @@
 
 **Fix.** A dead holder stays until it is replaced, drained or removed.
 
+A test of this fix found that a node that had just started added long-dead nodes, which then stayed. Suspected nodes are no
+longer added. That alone left 4 of 20 records with dead holders, so a group also does not grow while a holder is only suspected.
+`ReconfigurationTest` has a case for each.
+
 **Cost.** A cluster without spare nodes that gradually loses half of them now needs `cluster remove` for its stored runs, as it
 did for new ones. If it loses more than half before that, its active runs fail.
 

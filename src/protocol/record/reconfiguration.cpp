@@ -22,6 +22,8 @@ Members list_candidates(const pb::RunSummary& summary, const Membership& members
   Members others;
   std::set<std::string_view> usable_domains;
   for (const std::string& name : rank_eligible_nodes(membership, summary.run_id(), {})) {
+    // A node that has just started counts one that died long ago as only suspected.
+    if (membership.find(name)->process().is_suspected()) continue;
     others.push_back(membership.find(name));
     usable_domains.insert(membership.get_failure_domain(name));
   }
@@ -135,6 +137,12 @@ bool reconfigure_replicas(pb::Register& value, const Membership& membership) {
     if (removed_index == leaving_indexes.end()) return false;
     holders.erase(holders.begin() + *removed_index);
   } else if (leaving_indexes.empty()) {
+    // The spare nodes may be needed to replace a suspected holder, which a larger group would keep.
+    const auto is_in_doubt = [&](const pb::NodeReference& holder) {
+      return membership.find(holder.name())->process().is_suspected() &&
+             !membership.needs_replacement(holder);
+    };
+    if (std::ranges::any_of(holders, is_in_doubt)) return false;
     added_members.resize(
         std::min<int64_t>({std::ssize(added_members), kMaxAddedHolderCount, holders.size() - 1}));
     for (const pb::Member* member : added_members) *holders.Add() = make_reference(*member);

@@ -32,6 +32,23 @@ int reconfigure_fully(pb::Register& value, const Membership& membership) {
   return step_count;
 }
 
+TEST(ReconfigurationTest, SuspectedNodesAreNotAdded) {
+  TestCluster test(7, 7);
+  pb::Register value = make_register(test, 5);
+  for (const char* name : {"node5", "node6"}) test.context.membership.suspect(name);
+  EXPECT_FALSE(reconfigure_replicas(value, test.context.membership));
+}
+
+TEST(ReconfigurationTest, SpareNodeReplacesASuspectedHolderInsteadOfJoiningIt) {
+  TestCluster test(6, 6);
+  pb::Register value = make_register(test, 5);
+  test.context.membership.suspect("node4");
+  EXPECT_FALSE(reconfigure_replicas(value, test.context.membership));
+  test.kill_node("node4");
+  EXPECT_EQ(reconfigure_fully(value, test.context.membership), 1);
+  EXPECT_EQ(value.summary().holders(4).name(), "node5");
+}
+
 TEST(ReconfigurationTest, DeadHoldersAreReplacedOneAtATime) {
   TestCluster test(20, 20);
   pb::Register value = make_register(test, kMaxRecordHolderCount);
