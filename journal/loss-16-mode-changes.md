@@ -43,3 +43,6 @@ ignored the client, whose own probe refutes it for a partition between nodes onl
 A cut-off node that still runs must now be stopped before its removal, and the command waits for the timeout of any silent
 node in `api_urls`. Open: a client that reaches only nodes with the outdated roster has no evidence of the later members, and a
 program that uses the HTTP API must make these checks itself.
+
+A later test found that `cluster remove` ignored answers at URLs that a node does not advertise, as through a tunnel. Any answer
+under the node's name now counts (`test_removal_counts_answers_at_the_clients_own_urls`).

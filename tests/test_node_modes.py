@@ -1,6 +1,7 @@
 """Drains and removals during partitions, and after the loss of most nodes."""
 
 import resource
+import socket
 
 import faults
 import pytest
@@ -65,6 +66,23 @@ def test_minority_cannot_remove_nodes_that_the_client_reaches(start_cluster):
     assert "expected a majority" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
     faults.restore_links(cluster)
     cluster.wait_until_connected()
+
+
+def test_removal_counts_answers_at_the_clients_own_urls(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        for index in (1, 2):
+            cluster.kill_node(index)
+            cluster.configure_node(
+                index, api_url=f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
+            )
+            cluster.start_node(index)
+        cluster.wait_until_connected()
+        faults.isolate_nodes(cluster, 0)
+        cluster.wait_until_connected([0])
+        cluster.run("cluster", "remove", "node-1", "node-2", "--retry-timeout", 2, exit_code=3)
 
 
 def test_survivor_of_removal_serves_runs_after_restart(start_cluster):

@@ -77,9 +77,9 @@ class ClusterProbe {
   }
 
   bool is_running(const std::string& name) const {
-    return std::ranges::any_of(urls_by_name_.at(name), [&](const std::string& url) {
-      const auto entry = names_by_url_.find(url);
-      return entry != names_by_url_.end() && (entry->second.empty() || entry->second == name);
+    return std::ranges::any_of(names_by_url_, [&](const auto& entry) {
+      return entry.second.empty() ? std::ranges::count(urls_by_name_.at(name), entry.first) > 0
+                                  : entry.second == name;
     });
   }
 
