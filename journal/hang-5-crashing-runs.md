@@ -25,3 +25,6 @@ fail no run while another equipped node is absent, and beside them a healthy nod
 **Cost.** A node with a model fault can get a slice that has failed elsewhere.
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.
+
+**Open.** If crashing runs have themselves made every live node with enough slots faulty, they stall until an absent one
+returns or is removed. A node cannot tell that from faulty hosts, and a stall is the safer error.
