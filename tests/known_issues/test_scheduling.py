@@ -95,7 +95,7 @@ def test_unsplit_urgent_run_leaves_its_idle_slots_to_other_runs(start_cluster):
 def test_crashing_wide_runs_fail_while_a_large_node_is_down(
     start_cluster, model_directory, model_environment
 ):
-    compile_slab_plugin(model_directory, "if (first_step_index > 0) abort();")
+    compile_slab_plugin(model_directory, "abort();")
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
     cluster.stop_nodes()
     for index in range(3):
