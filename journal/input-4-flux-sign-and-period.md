@@ -28,3 +28,6 @@ A further independent test, run by a model, found three more. The same test file
 - `ncks -A` moves cdo's mean to `history_of_appended_files`, which is now read too. True daily sums beside such an appended mean need `period_s`.
 - Open: `cdo --no_history daymean` after another cdo command leaves the metadata of true daily sums. A refusal would include every such file of cdo.
   `tests/known_issues/test_netcdf_input.py` shows it.
+
+A further independent test, run by a model, found an open form: `has_incomplete_cdo_history` ignores a `cdo merge` in
+`history_of_appended_files`. No fix has been tried. The same expected-failure test shows it.

@@ -17,3 +17,6 @@ A test of this fix found that a client with an older model dropped a key that th
 
 **A later form.** An independent test of the fixes, run by a model, could not disable an option with an input of its own. The client now drops
 unread inherited inputs too. The same test file shows it.
+
+A further independent test, run by a model, found an open form: nothing reports a dropped input, so enabling the option again gave 101
+instead of 200. No fix has been tried. `tests/known_issues/test_continuation_inputs.py` shows it.

@@ -75,3 +75,7 @@ A further independent test, run by a model, showed that two more fixes caused ot
 That test also found a form that stays open: if a cache that is named after its source's modification time exists at submission, the fingerprint lacks the
 source, and a worker that writes the next cache accepts the edit. Any write of a constructor, such as a log, likewise hides an added data file.
 All four open forms have tests in `tests/known_issues/test_model_digests.py`.
+
+A further independent test, run by a model, found an open form: every continuation of a run of 8fb0f03 lacks a fingerprint, because
+`inherit_thread_variables` clears it to mark inherited thread variables. A separate field for that mark has not been tried.
+`tests/known_issues/test_stored_runs.py` shows it.

@@ -91,16 +91,25 @@ def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
 
 
 @known_issue("input-4")
-def test_unrecorded_mean_of_hourly_sums_is_not_read_as_daily_sum(solve_input):
-    """`cdo --no_history daymean` writes such a file after another cdo command."""
+@pytest.mark.parametrize(
+    "global_attributes",
+    [
+        {"CDO": "Climate Data Operators", "history": "cdo selname,thetao all.nc hourly.nc"},
+        {
+            "history": "ncks -A merged.nc input.nc",
+            "history_of_appended_files": "cdo merge sst.nc daily.nc merged.nc",
+        },
+    ],
+    ids=["no-history", "merged-and-appended"],
+)
+def test_unrecorded_mean_of_hourly_sums_is_not_read_as_daily_sum(solve_input, global_attributes):
+    """`cdo --no_history daymean` hides the mean. So does `cdo merge`, followed by `ncks -A`."""
     hours = np.datetime64("2019-01-01T00") + np.arange(97)
     attributes = {"units": "J m-2", "positive": "down", "cell_methods": "time: sum"}
     dataset = make_records(
         hours[12::24], [100 * 3600] * 4, [hours[:-1:24], hours[24::24]], **attributes
     )
-    dataset = dataset.squeeze("depth", drop=True).assign_attrs(
-        CDO="Climate Data Operators", history="cdo selname,thetao all.nc hourly.nc"
-    )
+    dataset = dataset.squeeze("depth", drop=True).assign_attrs(global_attributes)
     model = STILL_LAYER | {"start_date": "2019-01-02 12:00:00", "dt_s": 600}
     start, end = (
         solve_input(dataset, {"surface_heat_flux": make_input()}, count, **model)
