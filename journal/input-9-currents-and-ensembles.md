@@ -12,6 +12,8 @@ Adjusting uploaded currents on the node was rejected: the potential is an input,
 change of over 90% without a key was tried, and refused 14 existing tests with small closed basins, as it would such jobs of users.
 
 A smaller change still gives only a warning. A plausible jet between walls changes by 70%, and keeping it needs a vertical velocity.
-A job with `first_step` is not checked for divergence, because it may continue an older run.
+
+The first fix skipped every job with a `first_step`, which may continue an older run. Now only a job with its predecessor's
+currents, potential and boundary is exempt. The worker does not know the predecessor, so it reports the divergence and the endpoint decides.
 
 Cost: the admitting node reads every record of uploaded currents once. `tests/test_ocean_job_checks.py` shows each case.

@@ -14,6 +14,20 @@ from netcdf_files import (
 AXES = {"lat": [40.0, 41.0, 42.0], "lon": [10.0, 11.0, 12.0]}
 
 
+def upload_currents(cluster, speeds, other_arrays):
+    arrays = other_arrays | {
+        "longitude": AXES["lon"],
+        "latitude": AXES["lat"],
+        "depth": [5],
+        "initial_temperature": np.full((1, 3, 3), 10),
+        "eastward_velocity": np.multiply.outer(speeds, np.ones((1, 3, 3))),
+    }
+    return {
+        name: cluster.upload_array(np.ravel(values)) | {"shape": np.shape(values)}
+        for name, values in arrays.items()
+    }
+
+
 def test_start_date_with_a_clock_time_without_a_colon_is_refused(cluster, tmp_path):
     model = {"grid": [4, 4, 2], "start_date": "2021-07-16 1200"}
     assert "model.start_date=" in solve_job(tmp_path, model, exit_code=2)[1]
@@ -48,20 +62,24 @@ def test_gap_does_not_extend_the_outermost_records(tmp_path):
 def test_uploaded_currents_with_divergence_need_a_potential(
     cluster, speeds, other_arrays, is_accepted
 ):
-    arrays = other_arrays | {
-        "longitude": AXES["lon"],
-        "latitude": AXES["lat"],
-        "depth": [5],
-        "initial_temperature": np.full((1, 3, 3), 10),
-        "eastward_velocity": np.multiply.outer(speeds, np.ones((1, 3, 3))),
-    }
-    inputs = {
-        name: cluster.upload_array(np.ravel(values)) | {"shape": np.shape(values)}
-        for name, values in arrays.items()
-    }
+    inputs = upload_currents(cluster, speeds, other_arrays)
     response = cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
     assert response.status == (200 if is_accepted else 400), response
     assert ("divergence" in str(response.body)) != is_accepted
+
+
+@pytest.mark.parametrize("names_predecessor", [False, True])
+@pytest.mark.parametrize(("speed", "status"), [(0, 200), (0.1, 400)])
+def test_new_currents_after_step_zero_are_checked(cluster, names_predecessor, speed, status):
+    job = {"steps": 2, "slices": 1, "model": {"inputs": upload_currents(cluster, [0], {})}}
+    if names_predecessor:
+        job["predecessor_run_id"] = cluster.post_job(job).body["run_id"]
+    inputs = upload_currents(cluster, [speed] * 2, {"initial_state": [10] * 9})
+    response = cluster.post_job(
+        job | {"first_step": 2, "inherited_error_bound": 0, "model": {"inputs": inputs}}
+    )
+    assert response.status == status, response
+    assert ("divergence" in str(response.body)) == (status == 400)
 
 
 def test_current_that_the_walls_remove_needs_the_key_allow_adjustment(tmp_path):

@@ -1,11 +1,13 @@
 // Submission and planning.
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "api/endpoints.h"
 #include "api/limits.h"
 #include "api/plan.h"
 #include "api/predecessor.h"
+#include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/run_id.h"
 #include "job/job_conditions.h"
@@ -22,11 +24,27 @@ struct Submission {
   std::string request_id;
   pb::ModelSpecification submitted_model;
   std::optional<double> predecessor_error_bound;
+  bool inherits_currents;
   Responder respond;
   // That of the CompletedProblem, once the job is validated.
   std::shared_ptr<std::vector<std::string>> omitted_defaults =
       std::make_shared<std::vector<std::string>>();
 };
+
+// An earlier release may have admitted the predecessor with divergent currents.
+bool inherits_currents(const pb::Job& job, const pb::Job& predecessor) {
+  const auto list_current_inputs = [](const pb::Job& source) {
+    std::map<std::string, Digest> digests;
+    for (const pb::ModelInput& input : source.problem().model().inputs()) {
+      for (const char* name : {"eastward_velocity", "northward_velocity", "velocity_potential",
+                               "boundary_temperature"}) {
+        if (remove_part_suffix(input.name()) == name) digests[input.name()] = input.blob().digest();
+      }
+    }
+    return digests;
+  };
+  return list_current_inputs(job) == list_current_inputs(predecessor);
+}
 
 // Calls `proceed` if `checked` is a success, or if the request ID has a run: its predecessor or the
 // model may have changed since, and is_same_job decides.
@@ -67,15 +85,19 @@ void submit_complete_job(Service& service, const Submission& submission, const p
 }
 
 void validate_and_submit_job(Service& service, const Submission& submission, const pb::Job& job) {
-  const auto handle_jobs = [&service, submission](std::vector<pb::Job> jobs) {
-    const Result<void> checked = consume_job_conditions(jobs.front());
+  const auto divergence_error = std::make_shared<std::string>();
+  const auto handle_jobs = [&service, submission, divergence_error](std::vector<pb::Job> jobs) {
+    Result<void> checked = consume_job_conditions(jobs.front());
+    if (checked && !divergence_error->empty() && !submission.inherits_currents)
+      checked = make_error(ErrorCode::kInvalidArgument, "{}", *divergence_error);
     refuse_new_run(service, submission, checked, [&service, submission, jobs] {
       submit_complete_job(service, submission, jobs.front());
     });
   };
   service.validator.complete_jobs(
       {job}, forward_errors<std::vector<pb::Job>>(submission.respond, handle_jobs),
-      [defaults = submission.omitted_defaults](const CompletedProblem& problem) {
+      [defaults = submission.omitted_defaults, divergence_error](const CompletedProblem& problem) {
+        *divergence_error = problem.divergence_error;
         *defaults = problem.omitted_defaults;
       });
 }
@@ -154,7 +176,8 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
     apply_predecessor(predecessor, bounded_job);
     const Submission submission{
         request_id, given_job.problem().model(),
-        predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt, respond};
+        predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
+        predecessor && inherits_currents(given_job, predecessor->job()), respond};
     refuse_new_run(service, submission, check_initial_state(bounded_job, predecessor),
                    [&service, submission, bounded_job] {
                      validate_and_submit_job(service, submission, bounded_job);

@@ -82,8 +82,10 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
 Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {
   if (response) {
     const auto& defaults = response->omitted_defaults();
-    return CompletedProblem{
-        response->problem(), response->state_description(), {defaults.begin(), defaults.end()}};
+    return CompletedProblem{response->problem(),
+                            response->state_description(),
+                            {defaults.begin(), defaults.end()},
+                            response->divergence_error()};
   }
   const Error& error = response.error();
   if (error.message.ends_with(kOutOfMemoryDescription))

@@ -202,13 +202,19 @@ class WorkerServer {
   Result<void> complete_and_describe_problem(pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
     std::vector<MappedInputs> inputs;
-    RETURN_IF_ERROR(
-        check_new_ocean_job(problem_, [&](int index) -> Result<std::span<const double>> {
-          Result<MappedInputs> input =
-              map_inputs({model_inputs_.begin() + index, model_inputs_.begin() + index + 1});
-          RETURN_IF_ERROR(input);
-          return inputs.emplace_back(*std::move(input)).arrays.front();
-        }));
+    const auto load_input = [&](int index) -> Result<std::span<const double>> {
+      Result<MappedInputs> input =
+          map_inputs({model_inputs_.begin() + index, model_inputs_.begin() + index + 1});
+      RETURN_IF_ERROR(input);
+      return inputs.emplace_back(*std::move(input)).arrays.front();
+    };
+    RETURN_IF_ERROR(check_new_ocean_job(problem_, load_input));
+    if (problem_.first_step_index() > 0) {
+      if (Result<void> checked = check_ocean_currents(problem_, load_input); !checked) {
+        if (checked.error().code != ErrorCode::kInvalidArgument) return checked;
+        response.set_divergence_error(checked.error().message);
+      }
+    }
     *response.mutable_problem() = problem_;
     RETURN_IF_ERROR(complete_problem(**model_, *response.mutable_problem()));
     Result<pb::StateDescription> description = describe_state(**model_);

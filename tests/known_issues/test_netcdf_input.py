@@ -6,7 +6,6 @@ import xarray
 from harness import format_toml
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records
 
-from .basin import upload_basin
 from .support import assert_promise, known_issue
 
 AXES = {"lat": np.arange(30.0, 40), "lon": np.arange(-40.0, -28)}
@@ -160,13 +159,3 @@ def test_given_currents_are_not_changed_by_over_half(solve_input):
             applied_m_s > velocity_m_s[0, 5, 6] / 2,
             f"velocity_m_s={applied_m_s}; expected {velocity_m_s[0, 5, 6]}",
         )
-
-
-@known_issue("input-9")
-def test_uploaded_divergent_currents_are_refused_after_step_zero(cluster):
-    """Jobs with a first_step skip the check, so that stored runs can be continued."""
-    inputs = upload_basin(cluster, eastward_velocity=np.full((1, 3, 3), 0.1))
-    inputs["initial_state"] = cluster.upload_array([10] * 9)
-    job = {"steps": 2, "slices": 1, "first_step": 2, "inherited_error_bound": 0}
-    response = cluster.post_job(job | {"model": {"inputs": inputs}})
-    assert_promise(response.status != 200, "currents that change the heat content are accepted")

@@ -12,6 +12,8 @@ struct CompletedProblem {
   pb::Problem problem;
   pb::StateDescription state_description{};
   std::vector<std::string> omitted_defaults{};  // See ParameterReader::list_omitted_defaults.
+  // Unless empty, the refusal of a job that does not inherit its currents from its predecessor.
+  std::string divergence_error{};
 };
 
 }  // namespace parareal
