@@ -76,6 +76,8 @@ That test also found a form that stays open: if a cache that is named after its 
 source, and a worker that writes the next cache accepts the edit. Any write of a constructor, such as a log, likewise hides an added data file.
 All four open forms have tests in `tests/known_issues/test_model_digests.py`.
 
-A further independent test, run by a model, found an open form: every continuation of a run of 8fb0f03 lacks a fingerprint, because
-`inherit_thread_variables` clears it to mark inherited thread variables. A separate field for that mark has not been tried.
-`tests/known_issues/test_stored_runs.py` shows it.
+A further independent test, run by a model, found that every continuation of a run of 8fb0f03 lacked a fingerprint, because
+its absence marked inherited thread variables. The mark is now `Problem.inherits_thread_variables`, which the validating worker gets too, so
+the probe has the run's threads. Such a continuation has another `problem_sha256` than in 8fb0f03. A continuation and a state file no longer
+copy their predecessor's fingerprint, which could exceed the 4096 bytes of a job's key.
+`tests/upgrade/test_stored_plugins.py` shows it.

@@ -15,10 +15,13 @@ libraries, are removed.
 
 **Regression.** An independent test of this fix, run by a model, found that an upgrade changed the bits of an unfinished run of 8fb0f03 whose nodes had
 `OMP_NUM_THREADS=2`, and that complete runs no longer verified. Workers and clients now inherit the variables for a run without a fingerprint, which
-only earlier releases stored. A run that they queued gets no fingerprint when it starts. Such runs still need one environment on all hosts.
+only earlier releases stored. Such runs still need one environment on all hosts.
 Test: `TaskRunnerTest.OnlyJobWithoutFingerprintInheritsThreadCount`.
 
 **Continuations.** A further independent test, run by a model, found that a new continuation of such a run got one thread, so that the chain equalled no
-serial solve. A job whose predecessor has no fingerprint now gets none either, and its local solves inherit the variables too. The cost is that
-such a chain has only the file checks of 8fb0f03. A continuation from a state file is a new job, with one thread and a fingerprint.
-Test: `JobConditionsTest.ContinuationOfRunWithoutFingerprintHasNone`.
+serial solve. A job whose predecessor inherits the variables now has `Problem.inherits_thread_variables`, and its local solves inherit them too.
+A continuation from a state file is a new job, with one thread. Test: `test_chain_inherits_thread_variables`.
+
+**Queued continuations.** A model that read this fix found that every queued run, also of a new chain, lost its fingerprint when it started, and so
+inherited the variables. The starter looked for the fingerprint in a job that it had rebuilt without one. That code is removed.
+Test: `test_queued_continuation_keeps_the_thread_count`.

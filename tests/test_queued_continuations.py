@@ -4,7 +4,8 @@ import sys
 
 import parareal
 import pytest
-from harness import BINARY_DIRECTORY, SLOW_JOB, wait_until
+from harness import BINARY_DIRECTORY, SLOW_JOB, read_state, wait_until
+from model_builders import SLAB_JOB, compile_slab_plugin
 
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
 
@@ -156,3 +157,17 @@ def test_start_fails_only_if_other_nodes_refuse_the_job_too(start_cluster, tmp_p
     for run in (queue_run(13), queue_run(14)):
         with pytest.raises(parareal.RunFailedError, match="invalid_continuation"):
             run.wait_until_complete(timeout_s=120)
+
+
+def test_queued_continuation_keeps_the_thread_count(
+    start_cluster, model_directory, model_environment, tmp_path
+):
+    compile_slab_plugin(
+        model_directory, 'state[0] += step_count * atoi(getenv("OMP_NUM_THREADS"));'
+    )
+    cluster = start_cluster(2, environment=model_environment | {"OMP_NUM_THREADS": 3})
+    keys = {"predecessor_run_id": cluster.submit_by_http(SLAB_JOB), "awaits_predecessor": True}
+    run_id = cluster.submit_by_http(SLAB_JOB | keys | {"first_step": 8})
+    cluster.run("wait", run_id)
+    cluster.run("fetch", run_id, "--raw", tmp_path)
+    assert read_state(tmp_path / "slice_00003.f64")[0] == 16

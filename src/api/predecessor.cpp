@@ -118,6 +118,8 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   if (has_unexpected_placeholder(job, *predecessor) && !may_have_replaced_placeholder(*predecessor))
     job.set_has_other_initial_state(true);
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
+  job.mutable_problem()->set_inherits_thread_variables(
+      inherits_thread_variables(predecessor->job()));
   const std::optional<double> bound = find_predecessor_bound(job, *predecessor);
   if (bound && (has_saved_state || job.has_inherited_error_bound()))
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));

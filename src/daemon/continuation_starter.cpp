@@ -115,14 +115,8 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
                                        int input_index) {
   const auto& inputs = job.problem().model().inputs();
   if (input_index == inputs.size()) {
-    const bool has_fingerprint = job.state_description().has_fingerprint();
     return validator_.complete_jobs(
-        {job}, [this, run_id, has_fingerprint](Result<std::vector<pb::Job>> jobs) {
-          // A fingerprint would change the ThreadVariables of a run that release 8fb0f03 queued.
-          if (jobs && !has_fingerprint)
-            jobs->front().mutable_state_description()->clear_fingerprint();
-          handle_validation(run_id, std::move(jobs));
-        });
+        {job}, std::bind_front(&ContinuationStarter::handle_validation, this, run_id));
   }
   const pb::ModelInput& input = inputs[input_index];
   pb::ClientRequest request;

@@ -27,26 +27,24 @@ Result<void> inherit_period_rules(pb::Job& job) {
   return clear_period_rules(*job.mutable_problem());
 }
 
-// Only a run without a fingerprint inherits the thread variables, which may affect its bits. A
-// state file does not count, because a local solve has no fingerprint either.
-void inherit_thread_variables(pb::Job& job) {
-  if (!job.predecessor_run_id().empty() && job.has_initial_state_description() &&
-      !job.initial_state_description().has_fingerprint()) {
-    job.mutable_state_description()->clear_fingerprint();
-  }
-}
-
 }  // namespace
 
 pb::StateDescription get_state_description(const pb::Job& job) {
-  return job.has_state_description() ? job.state_description()
-                                     : describe_stored_state(job.problem());
+  if (!job.has_state_description()) return describe_stored_state(job.problem());
+  pb::StateDescription description = job.state_description();
+  description.clear_fingerprint();
+  return description;
+}
+
+bool inherits_thread_variables(const pb::Job& stored_job) {
+  return stored_job.problem().inherits_thread_variables() ||
+         (!has_proved_model(stored_job.problem()) &&
+          !stored_job.state_description().has_fingerprint());
 }
 
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
   if (checked) checked = inherit_period_rules(job);
-  inherit_thread_variables(job);
   job.clear_expected_model_id();
   job.clear_initial_state_description();
   return checked;

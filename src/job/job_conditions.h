@@ -7,10 +7,14 @@
 namespace parareal {
 
 // Of a complete job. For one of an earlier release, it has only what the problem records.
+// Omits the fingerprint, whose size may exceed the limits of a job's key or a file's attribute.
 pb::StateDescription get_state_description(const pb::Job& job);
 
+// Whether the solves of a run, and of its continuations, have ThreadVariables::kInherited.
+bool inherits_thread_variables(const pb::Job& stored_job);
+
 // Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
-// gives the job the output periods and the thread variables of the run that it continues.
+// gives the job the output periods of the run that it continues.
 Result<void> consume_job_conditions(pb::Job& job);
 
 }  // namespace parareal

@@ -47,21 +47,16 @@ TEST(JobConditionsTest, ChainKeepsThePeriodsOfItsFirstRun) {
   }
 }
 
-TEST(JobConditionsTest, ContinuationOfRunWithoutFingerprintHasNone) {
-  pb::Job validated_job = make_yearly_job(1);
-  validated_job.mutable_state_description()->mutable_fingerprint();
-  const pb::StateDescription& description = validated_job.state_description();
-  for (const bool is_from_earlier_release : {false, true}) {
-    for (const bool is_state_file : {false, true}) {
-      pb::Job job = validated_job;
-      if (!is_state_file) job.set_predecessor_run_id("predecessor");
-      *job.mutable_initial_state_description() =
-          is_from_earlier_release ? describe_stored_state(job.problem(), description) : description;
-      ASSERT_TRUE(consume_job_conditions(job));
-      EXPECT_EQ(job.state_description().has_fingerprint(),
-                is_state_file || !is_from_earlier_release);
-    }
-  }
+TEST(JobConditionsTest, OnlyPluginChainOfEarlierReleaseInheritsThreadVariables) {
+  pb::Job job;
+  job.mutable_problem()->mutable_model()->set_name("ocean-heat");
+  EXPECT_FALSE(inherits_thread_variables(job));
+  job.mutable_problem()->mutable_model()->set_name("slab");
+  EXPECT_TRUE(inherits_thread_variables(job));
+  job.mutable_state_description()->mutable_fingerprint();
+  EXPECT_FALSE(inherits_thread_variables(job));
+  job.mutable_problem()->set_inherits_thread_variables(true);
+  EXPECT_TRUE(inherits_thread_variables(job));
 }
 
 TEST(JobConditionsTest, StoredUnitsOfAnOnlyVariableAreCompared) {

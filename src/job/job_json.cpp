@@ -28,6 +28,8 @@ constexpr std::array<std::string_view, 2> kCostModeNames{"spin", "sleep"};
 
 constexpr size_t kMaxNameSizeBytes = 200;
 constexpr size_t kMaxParameterTextSizeBytes = 4096;
+// The state_description of a status includes the model's fingerprint.
+constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
 constexpr size_t kMaxParameterCount = 256;
 constexpr size_t kMaxParameterArraySize = 1024;
 constexpr size_t kMaxInputCount = 32;
@@ -185,7 +187,7 @@ void read_conditions(JsonReader& reader, pb::Job& job) {
   job.set_expected_model_id(reader.get_text("expected_model_id", kMaxParameterTextSizeBytes, ""));
   const std::string key = "initial_state_description";
   if (reader.get_value(key) != nullptr &&
-      !parse_hex_message(reader.get_text(key, kMaxParameterTextSizeBytes),
+      !parse_hex_message(reader.get_text(key, kMaxDescriptionSizeBytes),
                          *job.mutable_initial_state_description())) {
     reader.refuse_value(key, "the state_description of a run's status");
   }

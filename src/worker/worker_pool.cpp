@@ -57,7 +57,8 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
   pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
-  request.mutable_create_model()->set_inherits_thread_variables(!description.has_fingerprint());
+  if (!description.has_fingerprint())
+    request.mutable_create_model()->set_inherits_thread_variables(true);
   if (description.has_fingerprint())
     *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
   (*worker)->send_request(request, [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });

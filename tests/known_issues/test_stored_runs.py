@@ -1,6 +1,5 @@
 """Runs and states that were stored without the information that a later check needs."""
 
-import hashlib
 import re
 import shutil
 import sys
@@ -165,31 +164,3 @@ def test_bound_given_in_norm_of_earlier_run_is_not_certified(client, make_job, t
         error_k = abs(actual.temperature.values - expected.temperature.values).max()
         bound_k = actual.temperature_error_bound.values[-1]
         assert_promise(error_k <= bound_k, f"error_k={error_k} exceeds bound_k={bound_k}")
-
-
-@known_issue("wrong-10")
-def test_continuation_of_old_run_detects_changed_library(stored_cluster, make_job, tmp_path):
-    """A continuation inherits the absence of a fingerprint from a run of 8fb0f03."""
-    job_path = make_job(
-        steps=576,
-        slices=4,
-        tolerance=0,
-        model={},
-        continue_from=find_run_id(stored_cluster, "python-means-complete"),
-        cost={"mode": "sleep", "step_cost_us": 20000},
-    )
-    stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw")
-    expected_digest = hashlib.sha256((tmp_path / "raw/slice_00003.f64").read_bytes()).hexdigest()
-    run_id = stored_cluster.submit(job_path)
-    stored_cluster.wait_for_slices(run_id, 1)
-    stored_cluster.stop_nodes()
-    # An installed module that changes the bits of every step: 0x400 is FE_DOWNWARD on x86-64.
-    (tmp_path / "site-packages").mkdir()
-    (tmp_path / "site-packages/sitecustomize.py").write_text(
-        'import ctypes; ctypes.CDLL("libm.so.6").fesetround(0x400)'
-    )
-    stored_cluster.environment["PYTHONPATH"] = tmp_path / "site-packages"
-    stored_cluster.start_nodes()
-    if stored_cluster.wait_for_state(run_id, "complete", "failed")["state"] == "complete":
-        digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
-        assert_promise(digest == expected_digest, "the result mixes two rounding modes")

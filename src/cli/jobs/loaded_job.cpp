@@ -114,8 +114,7 @@ Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& statu
   RETURN_IF_ERROR(job);
   LoadedJob loaded{"run " + run.get_id(), *std::move(job), {}, {}};
   loaded.part_source = run;
-  if (!loaded.job.state_description().has_fingerprint())
-    loaded.thread_variables = ThreadVariables::kInherited;
+  if (inherits_thread_variables(loaded.job)) loaded.thread_variables = ThreadVariables::kInherited;
   for (const pb::ModelInput& input : loaded.get_problem().model().inputs()) {
     if (!is_later_part(input.name())) RETURN_IF_ERROR(store_input(input, loaded));
   }

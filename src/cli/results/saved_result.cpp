@@ -6,6 +6,7 @@
 #include "cli/jobs/model_isolation.h"
 #include "cli/results/step_selection.h"
 #include "cli/support/parallel.h"
+#include "job/job_conditions.h"
 #include "scheme/problem/problem.h"
 #include "worker/model_loader.h"
 
@@ -50,7 +51,7 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<pb::Job> job = parse_stored_job(result.status_);
   RETURN_IF_ERROR(job);
   result.job_.job = *std::move(job);
-  if (!result.job_.job.state_description().has_fingerprint())
+  if (inherits_thread_variables(result.job_.job))
     result.job_.thread_variables = ThreadVariables::kInherited;
   // Any slices would belong to the job with which the run has started since, and to its bound.
   if (result.job_.job.awaits_predecessor()) return result;

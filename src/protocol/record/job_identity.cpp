@@ -102,11 +102,17 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
   return bound <= stored_bound || !stored_job.has_inherited_error_bound();
 }
 
+// Release 8fb0f03 stored no fingerprint, but a run that it queued gets one when it starts.
+bool may_predate_fingerprints(const pb::Job& stored_job) {
+  return !stored_job.state_description().has_fingerprint() ||
+         stored_job.problem().inherits_thread_variables();
+}
+
 // A queued job starts from its predecessor's final state, and from no other.
 bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
   const bool has_same_id = job.predecessor_run_id() == stored_job.predecessor_run_id();
   // Release 8fb0f03 accepted any initial state as the placeholder of a queued job.
-  if (job.awaits_predecessor() && !stored_job.state_description().has_fingerprint())
+  if (job.awaits_predecessor() && may_predate_fingerprints(stored_job))
     return has_same_id && !stored_job.has_other_initial_state();
   if (job.awaits_predecessor() || stored_job.awaits_predecessor())
     return has_same_id && !job.has_other_initial_state() && !stored_job.has_other_initial_state();
@@ -136,8 +142,7 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   std::set<std::string> omitted_keys;
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
     // A default that release 8fb0f03 stored, and that the job lacks, is listed with its value.
-    if (added_keys.contains(format_assignment(parameter)) &&
-        !stored_job.state_description().has_fingerprint()) {
+    if (added_keys.contains(format_assignment(parameter)) && may_predate_fingerprints(stored_job)) {
       omitted_keys.insert(parameter.key());
     }
     added_keys.erase(parameter.key());
