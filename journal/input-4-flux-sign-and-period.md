@@ -26,8 +26,17 @@ A further independent test, run by a model, found three more. The same test file
 
 - Running totals with lead times of 0, 1 and 2 h passed as sunlight, since each 0 counted as a night. Sunsets three hours apart now rule out sunlight.
 - `ncks -A` moves cdo's mean to `history_of_appended_files`, which is now read too. True daily sums beside such an appended mean need `period_s`.
-- Open: `cdo --no_history daymean` after another cdo command leaves the metadata of true daily sums. A refusal would include every such file of cdo.
-  `tests/known_issues/test_netcdf_input.py` shows it.
+- `cdo --no_history daymean` after another cdo command leaves the metadata of true daily sums. Refusing every such file of cdo was
+  rejected, so the values decide: a mean of hourly sums cannot exceed 1,400 W/m² times one hour. Smaller true sums now need `period_s`.
 
-A further independent test, run by a model, found an open form: `has_incomplete_cdo_history` ignores a `cdo merge` in
-`history_of_appended_files`. No fix has been tried. The same expected-failure test shows it.
+A fourth test, run by a model, found that a `cdo merge` in `history_of_appended_files` was ignored. `has_incomplete_cdo_history` now reads both
+attributes, also for means of instants.
+
+ECMWF's running totals now count as growing if each record has a `forecast_period`, or if 15 or more records grow monotonically.
+Sunlight grows for at most 12 hours.
+
+## What remains
+
+Twelve growing totals without lead times equal a valid morning of ERA5, byte for byte. An unrecorded daily mean of six-hourly sums equals
+valid daily sums of a smaller flux. Any rule that refuses one file refuses the other, and the valid ones are the common ones.
+`tests/known_issues/test_netcdf_input.py` shows both.

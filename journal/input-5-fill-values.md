@@ -20,9 +20,15 @@ other grids, so it is 1,800 m.
 Of 800 jobs on random regions with these files, COADS and five bathymetries, the release accepted 617. All 617 stay accepted,
 with the same state after one step.
 
+## Below the surface
+
+The first fix checked only the first level, so a hole below it became a seamount. In the same files, a missing value at the depth d lies
+within 2.25 degrees of a floor above 2,401 m for d = 200, 2,401 m for 1,000 and 4,070 m for 2,000, with etopo120. The limit is 2,800 m + 2d.
+It refused none of 800 further random regions, of which 375 are valid jobs.
+
 ## What remains
 
 A missing patch still becomes land, up to 15% of the water, if it lies on a shelf and touches the coast or an edge. Values
-that are missing from some level down still become the floor. Two real data sets differ in the same ways.
+that are missing from some level down still become the floor within that limit. Two real data sets differ in the same ways.
 
 Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/test_netcdf_fill_values.py` shows each case.

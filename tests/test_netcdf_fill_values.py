@@ -10,6 +10,7 @@ from netcdf_files import (
     make_records,
     read_flux,
     read_initial_state,
+    solve_job,
     write_basin,
     write_flux,
 )
@@ -118,6 +119,22 @@ def test_hole_in_the_initial_temperature_is_not_an_island(solver, floor_m, patch
         assert "allow_missing = true" in solver.read_refusal(inputs)
         inputs["initial_temperature"]["allow_missing"] = True
     assert np.isnan(solver.compute_surface(inputs)[patch]).all()
+
+
+@pytest.mark.parametrize(("patch", "is_hole"), [(np.s_[6:9, 6:9], True), (np.s_[7:9, :3], False)])
+def test_hole_below_the_surface_is_not_a_seamount(solver, tmp_path, patch, is_hole):
+    floor = make_dataset(np.where(np.arange(16) == 0, 0, 4000), **AXES)
+    dataset = make_dataset(10, depth=(5.0, 15.0), **AXES)
+    dataset.thetao.values[1][patch] = np.nan
+    inputs = {
+        "bathymetry": solver.write_input(floor, "floor.nc", units="m"),
+        "initial_temperature": solver.write_input(dataset),
+    }
+    if is_hole:
+        assert "depth 15 m" in solve_job(tmp_path, {"inputs": inputs}, exit_code=2)[1]
+        inputs["initial_temperature"]["allow_missing"] = True
+    result, _ = solve_job(tmp_path, {"inputs": inputs}, "--step", 0)
+    assert np.isnan(result.temperature.values[0, 1][patch]).all()
 
 
 def test_bathymetry_with_contradictory_names_needs_the_key_positive(solver):

@@ -136,3 +136,46 @@ def test_appended_mean_of_sums_needs_the_key_period_s(solver, operator):
     else:
         assert "period_s" in solver.read_refusal(write_flux(solver, dataset))
         assert read_flux(solver, write_flux(solver, dataset, period_s=3600))[0] == 240
+
+
+@pytest.mark.parametrize(
+    ("global_attributes", "energy", "is_refused"),
+    [
+        ({"CDO": "2.1", "history": "cdo selname,thetao all.nc hourly.nc"}, 864000, True),
+        ({"CDO": "2.1", "history": "cdo selname,thetao all.nc daily.nc"}, 8640000, False),
+        ({"history_of_appended_files": "cdo selname,thetao all.nc hourly.nc"}, 864000, True),
+        ({"history_of_appended_files": "cdo merge sst.nc daily.nc merged.nc"}, 8640000, True),
+        ({}, 864000, False),
+    ],
+)
+def test_unrecorded_mean_of_sums_needs_the_key_period_s(
+    solver, global_attributes, energy, is_refused
+):
+    """`cdo --no_history daymean` hides the mean. So does `cdo merge`, followed by `ncks -A`."""
+    bounds = [HOURS[:-1:24], HOURS[24::24]]
+    dataset = make_records(HOURS[12::24], [energy] * 4, bounds, cell_methods="time: sum", **ENERGY)
+    dataset = dataset.assign_attrs(global_attributes)
+    if is_refused:
+        assert "period_s" in solver.read_refusal(write_flux(solver, dataset))
+        assert read_flux(solver, write_flux(solver, dataset, period_s=3600))[0] == energy / 3600
+    else:
+        assert read_flux(solver, write_flux(solver, dataset))[0] == energy / 86400
+
+
+@pytest.mark.parametrize(
+    ("record_count", "has_lead_times", "is_refused"),
+    [(24, False, True), (15, False, True), (6, True, True), (6, False, False)],
+)
+def test_small_running_totals_of_ecmwf_are_refused(
+    solver, record_count, has_lead_times, is_refused
+):
+    lead_hours = 25 + np.arange(record_count)
+    dataset = make_records(HOURS[lead_hours], 72000 * lead_hours, units="J m**-2", positive="down")
+    if has_lead_times:
+        attributes = {"standard_name": "forecast_period", "units": "hours"}
+        dataset = dataset.assign_coords(step=("time", lead_hours, attributes))
+    inputs = write_flux(solver, dataset)
+    if is_refused:
+        assert "subtract from each record" in solver.read_refusal(inputs)
+    else:
+        assert read_flux(solver, inputs, "2019-01-02 00:30")[0] == 500

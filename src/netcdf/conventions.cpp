@@ -73,6 +73,9 @@ std::string find_time_cell_method(const Variable& variable, const Variable& time
   return methods.empty() ? "" : methods.back();
 }
 
+// `ncks -A` moves the history of its source to this attribute.
+constexpr const char* kAppendedHistoryName = "history_of_appended_files";
+
 // Whether a word of the history is one of cdo's operators for a mean, such as "-monmean" for the
 // prefix "mon".
 bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
@@ -95,6 +98,11 @@ bool has_cdo_time_mean(const Variable& variable, const char* attribute_name) {
                       {"tim", "timsel", "run", "hour", "day", "mon", "seas", "year", "yearmon",
                        "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"},
                       attribute_name);
+}
+
+bool has_cdo_attribute(const Variable& variable) {
+  return !variable.get_global_attribute("CDI").empty() ||
+         !variable.get_global_attribute("CDO").empty();
 }
 
 // cfgrib gives a forecast this dimension. Its accumulations run from the start of the forecast.
@@ -145,11 +153,22 @@ bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
 }
 
 bool has_incomplete_cdo_history(const Variable& variable) {
-  if (variable.get_global_attribute("CDI").empty() && variable.get_global_attribute("CDO").empty())
-    return false;
   // `merge` keeps only the history of its first file.
+  const auto has_merge = [](const std::string& text) {
+    return contains_any(text, {" merge ", "-merge "});
+  };
+  if (has_merge(variable.get_global_attribute(kAppendedHistoryName)) ||
+      has_cdo_time_mean(variable, kAppendedHistoryName))
+    return true;
   const std::string history = variable.get_global_attribute("history");
-  return !contains_any(history, {"cdo "}) || contains_any(history, {" merge ", "-merge "});
+  return has_cdo_attribute(variable) && (!contains_any(history, {"cdo "}) || has_merge(history));
+}
+
+bool has_cdo_history_without_sum(const Variable& variable) {
+  const std::string history = variable.get_global_attribute("history") + " " +
+                              variable.get_global_attribute(kAppendedHistoryName);
+  return (has_cdo_attribute(variable) || contains_any(history, {"cdo "})) &&
+         !contains_any(history, {"daysum", "monsum", "seassum", "yearsum", "timselsum"});
 }
 
 bool has_instants(const Variable& variable, const Variable& time) {
@@ -224,11 +243,8 @@ Result<double> find_accumulation_period_s(const Variable& variable, const InputO
   if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && sum_count == 0) {
     return kSecondsPerDay;
   }
-  // `ncks -A` moves the history of its source to another attribute.
-  const bool may_hide_mean = has_incomplete_cdo_history(variable) ||
-                             has_cdo_time_mean(variable, "history_of_appended_files");
-  const bool may_be_mean =
-      may_have_stale_cell_methods(variable) || (record_period_s > 1.01 * 3600 && may_hide_mean);
+  const bool may_be_mean = may_have_stale_cell_methods(variable) ||
+                           (record_period_s > 1.01 * 3600 && has_incomplete_cdo_history(variable));
   if (record_period_s > 0 && sum_count == methods.size() && !has_forecast_steps(variable) &&
       variable.get_normalized_attribute("GRIB_stepType") != "avgad" &&
       (!may_be_mean || options.uses_earlier_rules)) {

@@ -38,6 +38,8 @@ bool may_have_stale_cell_methods(const Variable& variable);
 bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days);
 // Whether cdo wrote the file and may have omitted a mean of `variable` from the history.
 bool has_incomplete_cdo_history(const Variable& variable);
+// Whether cdo processed the file, but no history shows that it summed the records.
+bool has_cdo_history_without_sum(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

@@ -24,6 +24,9 @@ class GriddedVariable {
   size_t get_length(AxisKind kind) const;
 
   bool has_time_coordinate() const { return find_time_coordinate().has_value(); }
+  bool has_lead_times() const {
+    return has_time_coordinate() && find_time_coordinate()->has_lead_times;
+  }
 
   Result<Axis> read_axis(AxisKind kind) const;
   Result<RecordTimes> read_record_times(const InputOptions& options, size_t first_index,

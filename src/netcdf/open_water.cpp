@@ -13,6 +13,11 @@ constexpr double kMaxShallowDepthM = 1800;
 constexpr double kMaxDistanceDegrees = 2.25;
 constexpr double kMaxIslandCellCount = 8.5;  // In cells of at least 1 degree.
 
+// Ridges and slopes differ more between data sets than coasts do.
+double get_max_shallow_depth_m(const TargetGrid& grid, size_t level) {
+  return level == 0 ? kMaxShallowDepthM : 2800 + 2 * grid[kDepth][level];
+}
+
 double compute_mean_spacing(std::span<const double> coordinates) {
   return (coordinates.back() - coordinates.front()) / static_cast<double>(coordinates.size() - 1);
 }
@@ -42,12 +47,12 @@ bool is_on_edge(const TargetGrid& grid, size_t column) {
 
 // In cells, from land or shallow water. With `has_shelf_outside`, the grid's edges have at most 1.
 std::vector<int> compute_shelf_distances(const TargetGrid& grid, const RegriddedField& bathymetry,
-                                         bool has_shelf_outside) {
+                                         size_t level, bool has_shelf_outside) {
   std::vector<int> distances(bathymetry.values.size(), std::numeric_limits<int>::max());
   std::vector<size_t> columns;
   for (size_t column = 0; column < distances.size(); ++column) {
-    const bool is_shallow =
-        bathymetry.valid_fractions[column] < 1 || bathymetry.values[column] <= kMaxShallowDepthM;
+    const bool is_shallow = bathymetry.valid_fractions[column] < 1 ||
+                            bathymetry.values[column] <= get_max_shallow_depth_m(grid, level);
     if (!is_shallow && !(has_shelf_outside && is_on_edge(grid, column))) continue;
     distances[column] = is_shallow ? 0 : 1;
     columns.push_back(column);
@@ -60,10 +65,10 @@ std::vector<int> compute_shelf_distances(const TargetGrid& grid, const Regridded
   return distances;
 }
 
-}  // namespace
-
-Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
-                              const RegriddedField& bathymetry, std::span<const double> values) {
+// `values` are those of `level`.
+Result<void> check_level(const OceanField& field, const TargetGrid& grid,
+                         const RegriddedField& bathymetry, size_t level,
+                         std::span<const double> values) {
   const double dx = compute_mean_spacing(grid[kLongitude]);
   const double dy = compute_mean_spacing(grid[kLatitude]);
   double cell_degrees = std::max({1.0, dx, dy});
@@ -74,12 +79,12 @@ Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
   }
   const double max_distance = std::max(kMaxDistanceDegrees, 1.1 * cell_degrees) / std::min(dx, dy);
   const double max_island_size = kMaxIslandCellCount * cell_degrees * cell_degrees / (dx * dy);
-  const std::vector<int> inner_distances = compute_shelf_distances(grid, bathymetry, false);
-  const std::vector<int> edge_distances = compute_shelf_distances(grid, bathymetry, true);
+  const std::vector<int> inner_distances = compute_shelf_distances(grid, bathymetry, level, false);
+  const std::vector<int> edge_distances = compute_shelf_distances(grid, bathymetry, level, true);
   std::vector<bool> is_visited(bathymetry.values.size());
   const auto visit_missing_column = [&](size_t column) {
     if (is_visited[column] || !std::isnan(values[column]) ||
-        !(bathymetry.values[column] > grid[kDepth][0])) {
+        !(bathymetry.values[column] > grid[kDepth][level])) {
       return false;
     }
     is_visited[column] = true;
@@ -99,17 +104,35 @@ Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
     const size_t farthest =
         std::ranges::max(patch, {}, [&](size_t column) { return distances[column]; });
     if (distances[farthest] <= max_distance &&
-        (touches_land || touches_edge || patch.size() <= max_island_size)) {
+        (level > 0 || touches_land || touches_edge || patch.size() <= max_island_size)) {
       continue;
     }
     const size_t nx = grid[kLongitude].size();
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} adjoining columns are missing in open water, such as longitude {:g}, "
-                      "latitude {:g} above a floor at {:.0f} m; select other data with `path`, "
-                      "time_index or model.region, or set allow_missing = true if a missing value "
-                      "means land",
-                      patch.size(), grid[kLongitude][farthest % nx], grid[kLatitude][farthest / nx],
-                      bathymetry.values[farthest]);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} adjoining columns are missing in open water, such as longitude {:g}, "
+        "latitude {:g}, depth {:g} m above a floor at {:.0f} m; select other data with `path`, "
+        "time_index or model.region, or set allow_missing = true if a missing value "
+        "means land",
+        patch.size(), grid[kLongitude][farthest % nx], grid[kLatitude][farthest / nx],
+        grid[kDepth][level], bathymetry.values[farthest]);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
+                              const RegriddedField& bathymetry, std::span<const double> values) {
+  const size_t column_count = bathymetry.values.size();
+  for (size_t level = 0; level < values.size() / column_count; ++level) {
+    const std::span level_values = values.subspan(level * column_count, column_count);
+    const size_t missing_count =
+        std::ranges::count_if(level_values, [](double value) { return std::isnan(value); });
+    // A level without any value is where the data set ends.
+    if (level > 0 && missing_count == column_count) break;
+    if (missing_count > 0)
+      RETURN_IF_ERROR(check_level(field, grid, bathymetry, level, level_values));
   }
   return {};
 }

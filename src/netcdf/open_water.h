@@ -8,7 +8,7 @@
 
 namespace parareal::netcdf {
 
-// Fails if the first level of `values` is missing where no difference between the coasts of two
+// Fails if `values` are missing where no difference between the coasts of two
 // data sets explains it.
 Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
                               const RegriddedField& bathymetry, std::span<const double> values);

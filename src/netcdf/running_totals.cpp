@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/calendar.h"
 #include "netcdf/conventions.h"
 
 namespace parareal::netcdf {
@@ -91,20 +92,19 @@ bool has_growth(std::span<const double> magnitudes) {
   return last_sum > (std::ranges::is_sorted(magnitudes) ? 1 : 1.2) * first_sum;
 }
 
-}  // namespace
-
 Result<void> check_hourly_accumulations(const OceanField& field,
                                         std::span<const SelectedRecord> records,
                                         std::span<const double> fluxes) {
-  if (records.front().period_s != 3600 || field.options.period_s) return {};
   const std::vector<double> magnitudes = compute_mean_magnitudes(fluxes, records.size());
   RETURN_IF_ERROR(check_daily_restarts(records, magnitudes));
   if (field.options.uses_earlier_rules || std::ranges::all_of(records, &SelectedRecord::has_bounds))
     return {};
-  // ERA5 holds single hours, which may grow over its records, but not through a whole day.
+  // ERA5 holds single hours, which may grow over its records, but not for longer than a polar
+  // morning.
   const bool is_growing =
       has_growth(magnitudes) && (!is_ecmwf_flux(field.source.get_variable(), field.options) ||
-                                 (magnitudes.size() > 24 && std::ranges::is_sorted(magnitudes)));
+                                 field.source.has_lead_times() ||
+                                 (magnitudes.size() > 14 && std::ranges::is_sorted(magnitudes)));
   if (std::ranges::max(magnitudes) <= kMaxMeanFlux &&
       (is_hourly_sunlight(magnitudes) || (!is_growing && !has_periodic_restarts(magnitudes)))) {
     return {};
@@ -115,6 +115,35 @@ Result<void> check_hourly_accumulations(const OceanField& field,
                     "forecast; subtract from each record the previous one of its forecast, or set "
                     "period_s = 3600 if each holds one hour",
                     std::ranges::min(magnitudes), std::ranges::max(magnitudes));
+}
+
+// `cdo --no_history daymean` leaves the attributes of daily sums. A true sum of a day's sunlight or
+// evaporation exceeds any energy of one hour.
+Result<void> check_long_accumulations(const OceanField& field, std::span<const double> fluxes) {
+  if (field.options.uses_earlier_rules || !has_cdo_history_without_sum(field.source.get_variable()))
+    return {};
+  double max_magnitude = 0;
+  for (const double flux : fluxes) max_magnitude = std::fmax(max_magnitude, std::abs(flux));
+  if (max_magnitude == 0 || 24 * max_magnitude > kMaxMeanFlux) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "as sums over their time bounds the values are at most {:.3g} W/m^2, so they "
+                    "may be cdo's means of shorter sums; set period_s to the time of one sum",
+                    max_magnitude);
+}
+
+}  // namespace
+
+Result<void> check_accumulation_period(const OceanField& field,
+                                       std::span<const SelectedRecord> records,
+                                       std::span<const double> fluxes) {
+  if (field.options.period_s) return {};
+  const double period_s = records.front().period_s;
+  if (period_s == 3600) return check_hourly_accumulations(field, records, fluxes);
+  // The attribute gives the period of ERA5's monthly means.
+  if (period_s < kSecondsPerDay ||
+      field.source.get_variable().get_normalized_attribute("GRIB_stepType") == "avgad")
+    return {};
+  return check_long_accumulations(field, fluxes);
 }
 
 }  // namespace parareal::netcdf

@@ -1,5 +1,5 @@
-// Distinguishes accumulations over one hour from totals since an earlier time, whose files have the
-// same attributes.
+// Distinguishes accumulations over one record from totals since an earlier time and from means of
+// shorter accumulations, whose files have the same attributes.
 #pragma once
 
 #include <span>
@@ -10,8 +10,8 @@
 namespace parareal::netcdf {
 
 // `fluxes` holds one record for each of `records`, divided by its period.
-Result<void> check_hourly_accumulations(const OceanField& field,
-                                        std::span<const SelectedRecord> records,
-                                        std::span<const double> fluxes);
+Result<void> check_accumulation_period(const OceanField& field,
+                                       std::span<const SelectedRecord> records,
+                                       std::span<const double> fluxes);
 
 }  // namespace parareal::netcdf

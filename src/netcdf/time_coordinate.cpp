@@ -63,6 +63,8 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
   };
   std::ranges::stable_sort(candidates, std::greater(), get_rank);
   TimeCoordinate result{candidates.front()};
+  result.has_lead_times =
+      forecast_period && dimension != nullptr && forecast_period->has_dimension(*dimension);
   if (is_forecast_start(result.time)) result.forecast_period = forecast_period;
   for (const Variable& other : std::span(candidates).subspan(1)) {
     if (get_rank(other) == get_rank(result.time)) result.alternatives.push_back(other);

@@ -68,7 +68,8 @@ def test_means_that_are_marked_as_instants_apply_to_their_period(solve_input):
 
 @known_issue("input-4")
 def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
-    flux_w_m2, hours = 20, np.arange(25, 49)
+    """Twelve growing hours without a forecast_period also are a valid morning of ERA5."""
+    flux_w_m2, hours = 20, np.arange(30, 42)
     stamps = np.datetime64("2019-01-01T00") + hours
     attributes = {
         "units": "J m**-2",
@@ -90,23 +91,13 @@ def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
 
 
 @known_issue("input-4")
-@pytest.mark.parametrize(
-    "global_attributes",
-    [
-        {"CDO": "Climate Data Operators", "history": "cdo selname,thetao all.nc hourly.nc"},
-        {
-            "history": "ncks -A merged.nc input.nc",
-            "history_of_appended_files": "cdo merge sst.nc daily.nc merged.nc",
-        },
-    ],
-    ids=["no-history", "merged-and-appended"],
-)
-def test_unrecorded_mean_of_hourly_sums_is_not_read_as_daily_sum(solve_input, global_attributes):
-    """`cdo --no_history daymean` hides the mean. So does `cdo merge`, followed by `ncks -A`."""
+def test_unrecorded_mean_of_six_hourly_sums_is_not_read_as_daily_sum(solve_input):
+    """`cdo --no_history daymean` hides the mean, whose values are plausible as daily sums."""
+    global_attributes = {"CDO": "2.1", "history": "cdo selname,thetao all.nc sums.nc"}
     hours = np.datetime64("2019-01-01T00") + np.arange(97)
     attributes = {"units": "J m-2", "positive": "down", "cell_methods": "time: sum"}
     dataset = make_records(
-        hours[12::24], [100 * 3600] * 4, [hours[:-1:24], hours[24::24]], **attributes
+        hours[12::24], [300 * 6 * 3600] * 4, [hours[:-1:24], hours[24::24]], **attributes
     )
     dataset = dataset.squeeze("depth", drop=True).assign_attrs(global_attributes)
     model = STILL_LAYER | {"start_date": "2019-01-02 12:00:00", "dt_s": 600}
@@ -116,14 +107,14 @@ def test_unrecorded_mean_of_hourly_sums_is_not_read_as_daily_sum(solve_input, gl
     )
     if end is not None:
         applied_flux_w_m2 = np.nanmean(end - start) * 10 * 4.1e6 / 600
-        assert_promise(abs(applied_flux_w_m2 - 100) < 1, f"flux_w_m2={applied_flux_w_m2}")
+        assert_promise(abs(applied_flux_w_m2 - 300) < 1, f"flux_w_m2={applied_flux_w_m2}")
 
 
 @known_issue("input-5")
 @pytest.mark.parametrize(
-    "missing_cells", [np.s_[:, 3:6, 1:3], np.s_[1, 4:7, 5:8]], ids=["at-coast", "below-surface"]
+    "missing_cells", [np.s_[:, 3:6, 1:3], np.s_[1, 3:6, 1:3]], ids=["column", "below-surface"]
 )
-def test_missing_initial_values_do_not_turn_water_into_land(solve_input, missing_cells):
+def test_missing_values_at_a_coast_do_not_turn_water_into_land(solve_input, missing_cells):
     dataset = make_dataset(20, depth=(5.0, 15.0), **AXES)
     dataset.thetao[:, :, 0] = np.nan
     dataset["deptho"] = (
