@@ -79,6 +79,7 @@ def test_probe_detects_upgrade_of_installed_library(start_paused_run, model_dire
     library_path = tmp_path / "site-packages/seawater.py"
     library_path.parent.mkdir()
     library_path.write_text("FLUX = 1")
+    (model_directory / "slab.build-id").write_text("1")  # Leaves the library to the probe.
     write_flux_model(model_directory, "seawater.FLUX", "import seawater", first_step_index=0)
     run = start_paused_run(PYTHONPATH=library_path.parent)
     run.cluster.stop_nodes()

@@ -55,8 +55,10 @@ pb::Problem make_probe_problem(const pb::Problem& problem, int slice_index) {
 class AttemptSolver final : private GangChannel {
  public:
   AttemptSolver(ModelInstance& model, const pb::Problem& problem, MemberAttempt& attempt,
-                TaskMeter& meter, MemberHistory& history, int session_socket)
+                TaskMeter& meter, MemberHistory& history, int session_socket,
+                std::function<void()> check_split_solver)
       : model_(model),
+        check_split_solver_(std::move(check_split_solver)),
         problem_(problem),
         attempt_(attempt),
         meter_(meter),
@@ -205,6 +207,10 @@ class AttemptSolver final : private GangChannel {
     const Result<double> work = execute_tile_task(model_, get_problem(command), command.task(),
                                                   *gang_, state_, &diagnostics_);
     RETURN_IF_ERROR(work);
+    if (command.task().kind() == pb::TASK_KIND_FINE && !command.is_probe()) {
+      if (!meter_.is_overdue()) meter_.restart_timeout();
+      check_split_solver_();
+    }
     report.set_work(*work);
     return {};
   }
@@ -295,6 +301,7 @@ class AttemptSolver final : private GangChannel {
   }
 
   ModelInstance& model_;
+  const std::function<void()> check_split_solver_;
   const pb::Problem& problem_;
   MemberAttempt& attempt_;
   TaskMeter& meter_;
@@ -318,14 +325,16 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
       meter_(settings),
       network_(settings.member_id(), session_socket_.get(), options, meter_) {}
 
-void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
+void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem,
+                                const std::function<void()>& check_split_solver) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   SessionPacket event;
   event.message.mutable_model_ready();
   send_packet(session_socket_.get(), event);
   MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
-    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());
+    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get(),
+                         check_split_solver);
     attempt->report_solve_failure(solver.solve_commands().error());
   }
 }

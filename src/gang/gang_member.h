@@ -13,7 +13,9 @@ class GangMember {
              const GangLinkOptions& options);
 
   // Solves the commands of one attempt after another, until the daemon closes the session socket.
-  void serve_attempts(ModelInstance& model, const pb::Problem& problem);
+  // `check_split_solver` is the counterpart of ModelInstance::check_solver for split fine solves.
+  void serve_attempts(ModelInstance& model, const pb::Problem& problem,
+                      const std::function<void()>& check_split_solver);
 
  private:
   const FileDescriptor session_socket_;

@@ -43,10 +43,11 @@ Result<std::unique_ptr<GangMember>> GangRoles::create_member(
 }
 
 Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
-                                     const pb::Problem& problem) {
+                                     const pb::Problem& problem,
+                                     const std::function<void()>& check_split_solver) {
   RETURN_IF_ERROR(member_);
   RETURN_IF_ERROR(model);
-  std::exchange(*member_, nullptr)->serve_attempts(**model, problem);
+  std::exchange(*member_, nullptr)->serve_attempts(**model, problem, check_split_solver);
   malloc_trim(0);  // An idle worker keeps no tiles or link buffers.
   return {};
 }

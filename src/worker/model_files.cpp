@@ -1,13 +1,14 @@
 #include "worker/model_files.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <deque>
+#include <ranges>
 
+#include "worker/data_file_comparison.h"
+#include "worker/file_locations.h"
 #include "worker/program_search.h"
 
 namespace parareal {
@@ -16,22 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileSizeBytes = size_t{2} << 30;
-constexpr int64_t kDataBlockSizeBytes = int64_t{64} << 10;
-// A constructor may read one record of an archive that would take minutes to hash.
-constexpr int64_t kMaxHashedDataSizeBytes = int64_t{1} << 30;
-// The files that are opened after this total get the smaller limit.
-constexpr int64_t kMaxTotalHashedSizeBytes = int64_t{2} << 30;
-constexpr int64_t kMaxSparselyHashedSizeBytes = int64_t{512} << 10;
-// The model directory may have a link to a whole file system.
-constexpr int kMaxSearchedEntryCount = 100'000;
-
-// Differs after any write or replacement. Empty for a missing file. See also open_tracer.c.
-std::string read_write_stamp(const fs::path& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return "";
-  return fmt::format("{} {} {} {}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
-                     status.st_mtim.tv_nsec);
-}
 
 Result<Digest> compute_file_digest(const fs::path& path) {
   const Result<std::string> content = read_file(path, kMaxFileSizeBytes);
@@ -39,34 +24,18 @@ Result<Digest> compute_file_digest(const fs::path& path) {
   return compute_digest(*content);
 }
 
-// Covers the size and all blocks or, above the size limit, evenly spaced ones.
-Result<Digest> compute_data_digest(const fs::path& path, bool is_sparsely_hashed) {
-  const Result<FileDescriptor> file = open_file(path, O_RDONLY);
-  RETURN_IF_ERROR(file);
-  const int64_t size_bytes = lseek(file->get(), 0, SEEK_END);
-  const int64_t max_size_bytes =
-      is_sparsely_hashed ? kMaxSparselyHashedSizeBytes : kMaxHashedDataSizeBytes;
-  const int64_t stride_bytes = kDataBlockSizeBytes * (1 + (size_bytes - 1) / max_size_bytes);
-  DigestBuilder builder;
-  std::vector<std::byte> block;
-  for (int64_t offset = 0; offset < size_bytes; offset += stride_bytes) {
-    block.resize(std::min(kDataBlockSizeBytes, size_bytes - offset));
-    if (lseek(file->get(), offset, SEEK_SET) < 0 || !read_exactly(file->get(), block))
-      return make_errno_error("read", path);
-    builder.append(block);
-  }
-  return compute_digest(fmt::format("{}{}", builder.finish(), size_bytes));
-}
-
-uint64_t truncate_digest(const Digest& digest) {
-  return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(digest.data()));
-}
-
 Error make_change_error(const fs::path& path, std::string_view change = "replaced") {
   return make_error(ErrorCode::kConflict,
                     "{} was {} while its model was in use; restore it, or restart the nodes "
                     "and submit the job again",
                     path.string(), change);
+}
+
+Error make_mismatch_error(const std::string& subject, std::string_view change) {
+  return make_error(ErrorCode::kConflict,
+                    "{} was {} after the job was submitted, or differs between the nodes; undo "
+                    "that, or submit the job again",
+                    subject, change);
 }
 
 }  // namespace
@@ -87,10 +56,11 @@ Result<ModelFiles> ModelFiles::collect_for_library(const std::string& name, cons
 Result<ModelFiles> ModelFiles::collect_for_sources(const std::string& name,
                                                    const fs::path& directory,
                                                    std::span<const std::string> source_paths,
-                                                   const std::string& source_digest) {
+                                                   SourceDigests source_digests) {
   ModelFiles files(name, directory);
-  files.source_digest_ = source_digest;
+  files.source_digests_ = std::move(source_digests);
   for (const std::string& path : source_paths) {
+    if (path.ends_with(".py")) files.snapshot_paths_.insert(path);
     const Result<std::string> content = read_file(path, kMaxFileSizeBytes);
     RETURN_IF_ERROR(content);
     RETURN_IF_ERROR(files.add_named_programs(path, *content, Role::kIdentity));
@@ -167,55 +137,160 @@ Result<std::set<fs::path>> ModelFiles::list_data_directory() {
   return paths;
 }
 
-Result<void> ModelFiles::add_opened_files(const OpenedFiles& opened_files) {
-  has_written_files_ |= opened_files.has_written_files;
-  for (const OpenedFiles::ReadFile& file : opened_files.read_files) {
-    const fs::path path = directory_ / file.relative_path;
-    const std::string write_stamp = read_write_stamp(path);
-    if (write_stamp.empty()) continue;  // A temporary file, which a child process may have written.
-    if (write_stamp != file.write_stamp && !file.write_stamp.empty()) {
-      if (!file.is_writable) return make_change_error(path);
-      has_written_files_ = true;
-    } else if (!files_.contains(path)) {
-      std::error_code ignored_error;
-      hashed_data_size_bytes_ += static_cast<int64_t>(
-          std::min<uintmax_t>(fs::file_size(path, ignored_error), kMaxHashedDataSizeBytes));
-      Result<File> data_file =
-          read_data_file(path, hashed_data_size_bytes_ > kMaxTotalHashedSizeBytes);
-      RETURN_IF_ERROR(data_file);
-      data_file->write_stamp = write_stamp;
-      files_[path] = *std::move(data_file);
+Result<void> ModelFiles::add_used_files(const UsedFiles& used_files) {
+  const auto [local_accesses, external_accesses] = locate_files(used_files.accesses, directory_);
+  std::vector<fs::path> created_paths;
+  for (const auto& [path, access] : local_accesses) {
+    if (snapshot_paths_.contains(path)) continue;
+    RETURN_IF_ERROR(add_data_file(path, access));
+    if (access.is_created) created_paths.push_back(path);
+  }
+  for (const auto& [path, access] : external_accesses) {
+    if (is_platform_file(path) || is_python_file(path)) continue;
+    if (!access.is_loaded) {
+      if (!access.is_created && !access.is_written) external_data_paths_.insert(path);
+    } else if (access.is_created) {
+      created_paths.push_back(path);
+    } else {
+      RETURN_IF_ERROR(add_installed_library(path));
     }
   }
+  for (const auto& [name, paths] : used_files.packages) add_package(name, paths);
+
+  const auto lacks_origin = [](const File& file) {
+    return file.is_written && file.origin.source_hash == 0;
+  };
+  if (created_paths.empty() && std::ranges::none_of(std::views::values(files_), lacks_origin))
+    return {};
+  const FileOrigin origin{.source_hash = compute_source_hash()};
+  for (auto& [path, file] : files_) {
+    if (lacks_origin(file)) file.origin = origin;
+  }
+  for (const fs::path& path : created_paths) write_file_origin(path, name_, origin);
   return {};
 }
 
-Result<ModelFiles::File> ModelFiles::read_data_file(const fs::path& path, bool is_sparsely_hashed) {
-  Result<Digest> digest = compute_data_digest(path, is_sparsely_hashed);
-  RETURN_IF_ERROR(digest);
-  return File{Role::kData, path, "", *std::move(digest), is_elf_file(path), is_sparsely_hashed};
+void ModelFiles::mark_solver_outputs(const FileAccesses& accesses) const {
+  const auto [local_accesses, external_accesses] = locate_files(accesses, directory_);
+  for (const auto& [path, access] : external_accesses) remove_file_origin(path);
+  for (const auto& [path, access] : local_accesses)
+    write_file_origin(path, name_, {.is_solver_output = true});
 }
 
-bool ModelFiles::has_content_hash(const File& file, uint64_t content_hash) const {
-  if (truncate_digest(get_portable_digest(file)) == content_hash) return true;
+Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access) {
+  const std::string write_stamp = read_write_stamp(path);
+  if (write_stamp.empty()) return {};  // A temporary file.
+  if (!access.is_created && !access.is_written && !access.write_stamp.empty() &&
+      write_stamp != access.write_stamp) {
+    if (!access.is_writable) return make_change_error(path);
+    access.is_written = true;
+  }
+  if (files_.contains(path)) return {};
+  File file{Role::kData, "", "", compute_digest(std::string()), is_elf_file(path)};
+  file.is_read = access.is_read || access.is_loaded;
+  file.is_written = access.is_written || access.is_created;
+  file.has_lost_content = access.has_lost_content;
+  if (!file.is_written) file.origin = read_file_origin(path, name_);
+  if (file.is_read && !access.is_written && !file.origin.is_solver_output) {
+    file.watched_path = access.is_loaded ? pin_library(path) : path;
+    file.write_stamp = access.is_loaded ? read_write_stamp(file.watched_path) : write_stamp;
+  }
+  // A log that is only appended to may be large.
+  file.is_sparsely_hashed = (!file.is_read && !access.is_created) || hash_budget_.add_file(path);
+  const Result<Digest> digest = compute_data_digest(path, file.is_sparsely_hashed);
+  // Another worker's constructor may be writing the same file.
+  if (!digest && !file.is_written) return digest.error();
+  if (digest) file.digest = *digest;
+  files_[path] = std::move(file);
+  return {};
+}
+
+Result<void> ModelFiles::add_installed_library(const fs::path& path) {
+  // A constructor may have compiled the library, and removed it.
+  if (files_.contains(path) || read_write_stamp(path).empty() ||
+      read_file_origin(path, name_).source_hash != 0) {
+    return {};
+  }
+  const fs::path watched_path = pin_library(path);
+  File file{Role::kInstalledLibrary, watched_path, read_write_stamp(watched_path), "", true};
+  const Result<Digest> digest = compute_data_digest(watched_path, file.is_sparsely_hashed);
+  RETURN_IF_ERROR(digest);
+  file.digest = *digest;
+  const std::string file_name = path.filename();
+  file.library_name = file_name.substr(0, file_name.find(".so")) + ".so";
+  files_[path] = std::move(file);
+  return {};
+}
+
+void ModelFiles::add_package(const std::string& name, const std::vector<fs::path>& paths) {
+  const fs::path& path = paths.front();
+  if (files_.contains(path) || is_platform_file(path) || !build_id_.empty()) return;
+  // A namespace package has no file, and Python writes bytecode to its directory.
+  std::error_code ignored_error;
+  const fs::path watched_path = fs::is_directory(path, ignored_error) ? fs::path() : path;
+  files_[path] = {.role = Role::kInstalledLibrary,
+                  .watched_path = watched_path,
+                  .write_stamp = read_write_stamp(watched_path),
+                  .digest = compute_package_digest(paths),
+                  .is_elf = false,
+                  .library_name = name,
+                  .package_paths = paths};
+}
+
+fs::path ModelFiles::pin_library(const fs::path& path) {
+  Result<FileDescriptor> library = open_file(path, O_RDONLY);
+  if (!library) return path;
+  return fmt::format("/proc/self/fd/{}", pinned_libraries_.emplace_back(*std::move(library)).get());
+}
+
+uint64_t ModelFiles::compute_source_hash() const {
+  std::set<Digest> digests;
+  for (const auto& [path, file] : files_) {
+    if (file.role == Role::kData && !file.is_written) digests.insert(get_portable_digest(file));
+  }
+  HashBudget budget;
+  for (const fs::path& path : external_data_paths_) {
+    if (const Result<Digest> digest = compute_data_digest(path, budget.add_file(path)))
+      digests.insert(*digest);
+  }
+  return truncate_digest(compute_digest(fmt::to_string(fmt::join(digests, ""))));
+}
+
+bool ModelFiles::is_rebuilt_cache(const File& file) const {
+  return file.origin.source_hash != 0 &&
+         read_file_origin(file.watched_path, name_).source_hash == file.origin.source_hash;
+}
+
+bool ModelFiles::matches_entry(const fs::path& path, const File& file,
+                               const pb::ModelFingerprint::File& entry) const {
+  // The next worker will read what this one has written.
+  if (file.has_lost_content && !entry.is_written()) return false;
+  if (truncate_digest(get_portable_digest(file)) == entry.content_hash()) return true;
   if (file.role != Role::kData) return false;
+  if (!file.is_read && entry.is_unread()) return true;
+  if (!file.has_lost_content && entry.source_hash() != 0 &&
+      entry.source_hash() == file.origin.source_hash)
+    return true;
   // The validation may have opened other files before this one.
-  const Result<File> rehashed_file = read_data_file(file.watched_path, !file.is_sparsely_hashed);
-  return rehashed_file && truncate_digest(get_portable_digest(*rehashed_file)) == content_hash;
+  const Result<Digest> digest = compute_data_digest(path, !file.is_sparsely_hashed);
+  return digest && truncate_digest(*digest) == entry.content_hash();
 }
 
 std::optional<fs::path> ModelFiles::find_edited_file(
-    std::map<uint64_t, uint64_t> content_hashes) const {
+    std::map<uint64_t, pb::ModelFingerprint::File> entries) const {
   int entry_count = 0;
   std::error_code ignored_error;
   for (std::deque directories{directory_}; !directories.empty(); directories.pop_front()) {
     for (const auto& entry : fs::directory_iterator(directories.front(), ignored_error)) {
-      if (content_hashes.empty() || ++entry_count > kMaxSearchedEntryCount) return std::nullopt;
+      if (entries.empty() || ++entry_count > kMaxSearchedEntryCount) return std::nullopt;
       if (entry.is_directory(ignored_error)) directories.push_back(entry);
-      const auto expected = content_hashes.extract(truncate_digest(compute_path_digest(entry)));
+      const auto expected = entries.extract(truncate_digest(compute_path_digest(entry)));
       if (!expected) continue;
-      const Result<File> file = read_data_file(entry, /*is_sparsely_hashed=*/true);
-      if (file && !has_content_hash(*file, expected.mapped())) return entry.path();
+      const Result<Digest> digest = compute_data_digest(entry, /*is_sparsely_hashed=*/true);
+      if (!digest) continue;
+      File file{Role::kData, "", "", *digest, is_elf_file(entry), /*is_sparsely_hashed=*/true};
+      file.origin = read_file_origin(entry, name_);
+      if (!matches_entry(entry, file, expected.mapped())) return entry.path();
     }
   }
   return std::nullopt;
@@ -225,11 +300,19 @@ Digest ModelFiles::compute_path_digest(const fs::path& path) const {
   return compute_digest(path.lexically_relative(directory_).native());
 }
 
+uint64_t ModelFiles::compute_path_hash(const fs::path& path, const File& file) const {
+  // No relative path begins with a slash.
+  return truncate_digest(file.role == Role::kInstalledLibrary
+                             ? compute_digest("/" + file.library_name)
+                             : compute_path_digest(path));
+}
+
 Digest ModelFiles::get_portable_digest(const File& file) const {
   return file.is_elf && !build_id_.empty() ? compute_digest(build_id_) : file.digest;
 }
 
-Digest ModelFiles::compute_combined_digest(bool includes_bytecode) const {
+Digest ModelFiles::compute_combined_digest(DigestRules rules) const {
+  const bool includes_bytecode = rules == DigestRules::kLegacy;
   std::set<std::string> entries;
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity)
@@ -239,54 +322,67 @@ Digest ModelFiles::compute_combined_digest(bool includes_bytecode) const {
     if (const Result<Digest> digest = compute_file_digest(path))
       entries.insert(compute_path_digest(path) + *digest);
   }
-  std::string text = source_digest_;
+  std::string text = source_digests_.empty() ? "" : source_digests_.at(rules);
   for (const std::string& entry : entries) text += entry;
   return compute_digest(text);
 }
 
 pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
   pb::ModelFingerprint fingerprint;
-  fingerprint.set_has_written_files(has_written_files_);
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity) continue;
     pb::ModelFingerprint::File& entry =
         *(file.role == Role::kData ? fingerprint.add_data_files() : fingerprint.add_programs());
-    entry.set_path_hash(truncate_digest(compute_path_digest(path)));
+    entry.set_path_hash(compute_path_hash(path, file));
     entry.set_content_hash(truncate_digest(get_portable_digest(file)));
+    entry.set_source_hash(file.origin.source_hash);
+    entry.set_is_solver_output(file.origin.is_solver_output);
+    entry.set_is_written(file.is_written);
+    entry.set_is_unread(!file.is_read);
   }
   return fingerprint;
 }
 
 Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected) const {
-  std::map<uint64_t, uint64_t> content_hashes;
-  for (const auto* entries : {&expected.programs(), &expected.data_files()}) {
-    for (const auto& entry : *entries) content_hashes[entry.path_hash()] = entry.content_hash();
+  // Several installed libraries may have one name.
+  std::multimap<uint64_t, pb::ModelFingerprint::File> entries;
+  std::map<uint64_t, pb::ModelFingerprint::File> unused_entries;
+  for (const auto& entry : expected.programs()) entries.emplace(entry.path_hash(), entry);
+  for (const auto& entry : expected.data_files()) {
+    entries.emplace(entry.path_hash(), entry);
+    if (!entry.is_written()) unused_entries.emplace(entry.path_hash(), entry);
   }
-  // A constructor that fills a cache reads other files than one that finds it.
-  const bool needs_same_paths = !has_written_files_ && !expected.has_written_files();
-  const auto refuse_file = [](const std::string& subject, std::string_view change) {
-    return make_error(ErrorCode::kConflict,
-                      "{} was {} after the job was submitted, or differs between the nodes; undo "
-                      "that, or submit the job again",
-                      subject, change);
-  };
-  int data_file_count = 0;
+  std::map<uint64_t, fs::path> paths;
+  std::optional<fs::path> edited_cache_path;  // Its source explains more.
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity) continue;
-    data_file_count += file.role == Role::kData ? 1 : 0;
-    const auto entry = content_hashes.extract(truncate_digest(compute_path_digest(path)));
-    if (!entry) {
-      if (file.role == Role::kData && needs_same_paths) return refuse_file(path, "added");
-    } else if (!has_content_hash(file, entry.mapped())) {
-      return refuse_file(path, "edited");
+    const uint64_t path_hash = compute_path_hash(path, file);
+    paths[path_hash] = path;
+    unused_entries.erase(path_hash);
+    const auto [begin, end] = entries.equal_range(path_hash);
+    const auto is_match = [&](const auto& entry) {
+      return matches_entry(path, file, entry.second);
+    };
+    if (begin == end || std::any_of(begin, end, is_match)) continue;
+    if (file.origin.source_hash != 0) {
+      edited_cache_path = path;
+      continue;
     }
+    if (file.role != Role::kInstalledLibrary) return make_mismatch_error(path, "edited");
+    Error error = make_mismatch_error("the installed library " + path.string(), "changed");
+    error.message += fmt::format("; an identical {}.build-id declares libraries equivalent", name_);
+    return error;
   }
   // A cache hides its source from this constructor.
-  for (const auto& program : expected.programs()) content_hashes.erase(program.path_hash());
-  if (const auto path = find_edited_file(std::move(content_hashes)))
-    return refuse_file(*path, "edited");
-  if (!needs_same_paths || data_file_count == expected.data_files_size()) return {};
-  return refuse_file("a data file in " + directory_.string(), "removed");
+  if (const auto path = find_edited_file(std::move(unused_entries)))
+    return make_mismatch_error(*path, "edited");
+  if (edited_cache_path) return make_mismatch_error(*edited_cache_path, "edited");
+  const std::optional<uint64_t> path_hash =
+      find_unmatched_data_file(compute_fingerprint(), expected);
+  if (!path_hash) return {};
+  return paths.contains(*path_hash)
+             ? make_mismatch_error(paths.at(*path_hash), "added or edited")
+             : make_mismatch_error("a data file in " + directory_.string(), "removed");
 }
 
 Result<void> ModelFiles::check_data_directory() {
@@ -307,7 +403,8 @@ Result<void> ModelFiles::check_data_directory() {
 
 Result<void> ModelFiles::check_unwritten() {
   for (const auto& [path, file] : files_) {
-    if (read_write_stamp(file.watched_path) != file.write_stamp) return make_change_error(path);
+    if (read_write_stamp(file.watched_path) != file.write_stamp && !is_rebuilt_cache(file))
+      return make_change_error(path);
   }
   return check_data_directory();
 }
@@ -315,10 +412,14 @@ Result<void> ModelFiles::check_unwritten() {
 Result<void> ModelFiles::check_contents() {
   for (auto& [path, file] : files_) {
     std::string write_stamp = read_write_stamp(file.watched_path);
-    if (write_stamp == file.write_stamp) continue;
-    const Result<Digest> digest =
-        file.role == Role::kData ? compute_data_digest(file.watched_path, file.is_sparsely_hashed)
-                                 : compute_file_digest(file.watched_path);
+    if (write_stamp == file.write_stamp || is_rebuilt_cache(file)) continue;
+    const auto compute_current_digest = [&file]() -> Result<Digest> {
+      if (!file.package_paths.empty()) return compute_package_digest(file.package_paths);
+      return file.role == Role::kIdentity || file.role == Role::kPossibleProgram
+                 ? compute_file_digest(file.watched_path)
+                 : compute_data_digest(file.watched_path, file.is_sparsely_hashed);
+    };
+    const Result<Digest> digest = compute_current_digest();
     if (!digest || *digest != file.digest) return make_change_error(path);
     file.write_stamp = std::move(write_stamp);
   }

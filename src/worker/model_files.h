@@ -11,40 +11,38 @@
 #include "common/digest.h"
 #include "common/file.h"
 #include "scheme/scheme.pb.h"
+#include "worker/file_identity.h"
+#include "worker/open_log.h"
 
 namespace parareal {
-
-// The files in its directory that a Python model has opened, other than its sources.
-struct OpenedFiles {
-  struct ReadFile {
-    std::filesystem::path relative_path;
-    std::string write_stamp;  // When it was first opened. Empty if unknown.
-    bool is_writable;
-  };
-  std::vector<ReadFile> read_files;
-  bool has_written_files = false;
-};
 
 // Besides a model's own file, its ID covers these, all in its directory:
 // - each executable or shared library whose name occurs in a covered file;
 // - everything under NAME.d/, except Python's bytecode caches.
 // Stored runs have such IDs, so further files are part of a job's pb::ModelFingerprint instead.
-// If NAME.build-id exists, it stands for all ELF files.
+// If NAME.build-id exists, it stands for all ELF files and installed libraries.
 class ModelFiles {
  public:
+  // Release 8fb0f03 included bytecode caches, and extension modules despite a build ID.
+  enum class DigestRules { kCurrent, kLegacy };
+  using SourceDigests = std::map<DigestRules, std::string>;
+
   static Result<ModelFiles> collect_for_library(const std::string& name,
                                                 const std::filesystem::path& path);
-  // The interpreter holds a snapshot of the files at `source_paths`, with `source_digest`.
+  // The interpreter holds a snapshot of the files at `source_paths`, with `source_digests`.
   static Result<ModelFiles> collect_for_sources(const std::string& name,
                                                 const std::filesystem::path& directory,
                                                 std::span<const std::string> source_paths,
-                                                const std::string& source_digest);
-  // Fails if another process wrote one of them after the model had opened it.
-  Result<void> add_opened_files(const OpenedFiles& opened_files);
+                                                SourceDigests source_digests);
+  // Adds those of an import or a constructor. Fails if another process wrote one of them after the
+  // model had opened it.
+  Result<void> add_used_files(const UsedFiles& used_files);
+  // Records the FileOrigin of the files that a solver has created.
+  void mark_solver_outputs(const FileAccesses& accesses) const;
 
-  // Independent of the directory's path. Release 8fb0f03 included the bytecode caches.
-  Digest compute_combined_digest(bool includes_bytecode) const;
-  // Without the probe_digest.
+  // Independent of the directory's path.
+  Digest compute_combined_digest(DigestRules rules) const;
+  // Without the probes.
   pb::ModelFingerprint compute_fingerprint() const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
   // A link has no target, or NAME.d/ is empty, as before a file system is mounted.
@@ -58,32 +56,49 @@ class ModelFiles {
   void follow_library_inode(const std::filesystem::path& path);
 
  private:
-  enum class Role { kIdentity, kPossibleProgram, kData };
+  enum class Role { kIdentity, kPossibleProgram, kData, kInstalledLibrary };
   struct File {
     Role role;
-    std::filesystem::path watched_path;
+    std::filesystem::path watched_path;  // Empty if the model itself may write the file.
     std::string write_stamp;
     Digest digest;
     bool is_elf;
     bool is_sparsely_hashed = false;
+    // Of a data file.
+    bool is_read = true;
+    bool is_written = false;
+    bool has_lost_content = false;  // As in FileAccess.
+    FileOrigin origin{};
+    // Of an installed library.
+    std::string library_name{};
+    std::vector<std::filesystem::path> package_paths{};
   };
 
   ModelFiles(const std::string& name, const std::filesystem::path& directory)
-      : directory_(directory), data_directory_(directory / (name + ".d")) {}
+      : name_(name), directory_(directory), data_directory_(directory / (name + ".d")) {}
   Result<void> add_file(const std::filesystem::path& path, Role role);
   Result<void> add_named_programs(const std::filesystem::path& path, std::string_view content,
                                   Role role);
   Result<void> add_remaining_files(const std::string& name);
   Result<std::set<std::filesystem::path>> list_data_directory();
   Result<void> check_data_directory();
-  static Result<File> read_data_file(const std::filesystem::path& path, bool is_sparsely_hashed);
-  bool has_content_hash(const File& file, uint64_t content_hash) const;
-  // Searches the directory for the path hashes that are the keys of `content_hashes`.
+  Result<void> add_data_file(const std::filesystem::path& path, FileAccess access);
+  Result<void> add_installed_library(const std::filesystem::path& path);
+  void add_package(const std::string& name, const std::vector<std::filesystem::path>& paths);
+  // Returns a path that follows the inode, since a replacement does not affect a mapped library.
+  std::filesystem::path pin_library(const std::filesystem::path& path);
+  uint64_t compute_source_hash() const;
+  bool is_rebuilt_cache(const File& file) const;
+  bool matches_entry(const std::filesystem::path& path, const File& file,
+                     const pb::ModelFingerprint::File& entry) const;
+  // Searches the directory for the files of `entries`, whose keys are path hashes.
   std::optional<std::filesystem::path> find_edited_file(
-      std::map<uint64_t, uint64_t> content_hashes) const;
+      std::map<uint64_t, pb::ModelFingerprint::File> entries) const;
   Digest compute_path_digest(const std::filesystem::path& path) const;
+  uint64_t compute_path_hash(const std::filesystem::path& path, const File& file) const;
   Digest get_portable_digest(const File& file) const;
 
+  std::string name_;
   std::filesystem::path directory_;
   std::filesystem::path data_directory_;
   std::map<std::filesystem::path, File> files_;
@@ -91,11 +106,14 @@ class ModelFiles {
   std::set<std::filesystem::path> bytecode_paths_;
   // Of the directories and dangling links under NAME.d/.
   std::map<std::filesystem::path, std::string> listing_stamps_;
-  std::string source_digest_;
+  std::set<std::filesystem::path> snapshot_paths_;
+  // The data files outside the directory that the import or a constructor has read.
+  std::set<std::filesystem::path> external_data_paths_;
+  SourceDigests source_digests_;
   std::string build_id_;
   FileDescriptor library_;
-  int64_t hashed_data_size_bytes_ = 0;
-  bool has_written_files_ = false;
+  std::vector<FileDescriptor> pinned_libraries_;
+  HashBudget hash_budget_;
   bool has_missing_files_ = false;
 };
 

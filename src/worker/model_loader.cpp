@@ -7,9 +7,11 @@
 #include <cfenv>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
+#include <sstream>
 
 #include "common/utf8.h"
 #include "ocean_heat/ocean_heat.h"
@@ -31,7 +33,7 @@ constexpr size_t kDigestDigitCount = 16;
 struct LoadedModel {
   PararealModel table;
   ModelFiles files;
-  const OpenedFiles* opened_files = nullptr;  // Of a Python model.
+  UsedFiles* used_files = nullptr;  // Of a Python model.
   std::string version{};
   std::vector<std::string> coarse_versions{};  // One for each of ModelIdentity::model_ids.
   // The rounding, flushing and traps that the model has set, which apply only during its calls.
@@ -87,12 +89,29 @@ Result<void> check_model_table(const PararealModel* model, const std::filesystem
   return {};
 }
 
+std::set<std::filesystem::path> list_loaded_libraries() {
+  return list_mapped_libraries(
+      (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str());
+}
+
+UsedFiles find_new_libraries(const std::set<std::filesystem::path>& previous_paths) {
+  UsedFiles used_files;
+  for (const std::filesystem::path& path : list_loaded_libraries()) {
+    if (!previous_paths.contains(path)) used_files.accesses[path].is_loaded = true;
+  }
+  return used_files;
+}
+
 Result<LoadedModel> load_compiled_model(const std::string& name,
                                         const std::filesystem::path& path) {
   Result<ModelFiles> files = ModelFiles::collect_for_library(name, path);
   if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
+  std::set<std::filesystem::path> library_paths = list_loaded_libraries();
+  std::error_code ignored_error;
+  library_paths.insert(std::filesystem::canonical(path, ignored_error));
   const Result<const PararealModel*> model = load_model_library(path);
   RETURN_IF_ERROR(model);
+  RETURN_IF_ERROR(files->add_used_files(find_new_libraries(library_paths)));
   RETURN_IF_ERROR(files->check_unwritten());
   files->follow_library_inode(path);
   if (name != (*model)->name) {
@@ -111,9 +130,10 @@ Result<LoadedModel> load_source_model(const std::string& name, const std::filesy
   const Result<PythonModel> model = load_python_model(name, path);
   RETURN_IF_ERROR(model);
   Result<ModelFiles> files = ModelFiles::collect_for_sources(
-      name, path.lexically_normal().parent_path(), model->source_paths, model->source_digest);
+      name, path.lexically_normal().parent_path(), model->source_paths, model->source_digests);
   if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
-  return LoadedModel{model->table, *std::move(files), model->opened_files};
+  RETURN_IF_ERROR(files->add_used_files(std::exchange(*model->used_files, {})));
+  return LoadedModel{model->table, *std::move(files), model->used_files};
 }
 
 // An adapter starts its executable anew in each solve, so the files are checked around each.
@@ -123,14 +143,22 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   if (model == nullptr) return call_function();
   std::unique_lock lock(loaded_models_mutex);
   if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_contents());
+  const bool is_creation = kind == ModelCallKind::kCreation;
+  std::set<std::filesystem::path> library_paths;
+  if (is_creation && model->used_files == nullptr) library_paths = list_loaded_libraries();
   const std::fenv_t service_environment =
       exchange_floating_point_environment(&model->floating_point_environment);
   lock.unlock();
   const int32_t status = call_function();
   lock.lock();
   model->floating_point_environment = exchange_floating_point_environment(&service_environment);
-  if (kind == ModelCallKind::kCreation && model->opened_files != nullptr)
-    exit_on_failure(model->files.add_opened_files(*model->opened_files));
+  if (is_creation) {
+    exit_on_failure(model->files.add_used_files(model->used_files == nullptr
+                                                    ? find_new_libraries(library_paths)
+                                                    : std::exchange(*model->used_files, {})));
+  } else if (model->used_files != nullptr && !model->used_files->accesses.empty()) {
+    model->files.mark_solver_outputs(std::exchange(*model->used_files, {}).accesses);
+  }
   if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_unwritten());
   return status;
 }
@@ -138,8 +166,8 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
 // In the coarse version, the digest is part of the model ID, and stored runs outlive a rebuild.
 void set_versions(LoadedModel& model) {
   model.version = escape_invalid_utf8(model.table.version);
-  for (const bool includes_bytecode : {false, true}) {
-    const Digest digest = model.files.compute_combined_digest(includes_bytecode);
+  for (const auto rules : {ModelFiles::DigestRules::kCurrent, ModelFiles::DigestRules::kLegacy}) {
+    const Digest digest = model.files.compute_combined_digest(rules);
     model.coarse_versions.push_back(escape_invalid_utf8(get_coarse_version(model.table)) +
                                     kFileDigestPrefix +
                                     format_hex(digest).substr(0, kDigestDigitCount));

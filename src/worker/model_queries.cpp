@@ -36,19 +36,20 @@ std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executo
   return timer;
 }
 
-// Adds the probe_digest to `response` if `worker` computes it in time, and ends the worker. A
-// solver that fails here is left to fail the run, which reports the slice and retries elsewhere.
-void add_probe_digest(const asio::any_io_executor& executor, WorkerProcess& worker,
-                      const pb::WorkerResponse& response, const QueryHandler& handle_response) {
-  const auto timer = start_query_timer(executor, worker, kProbeTimeout);
+// Adds the probes that `worker` finishes in time to `response`, and ends the worker. A solver that
+// fails here is left to fail the run, which reports the slice and retries elsewhere.
+void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady_timer>& timer,
+                       const pb::WorkerResponse& response, const QueryHandler& handle_response,
+                       bool uses_state_samples = false) {
   pb::WorkerRequest request;
-  request.mutable_probe_solver();
-  worker.send_request(request, [&worker, timer, response,
-                                handle_response](const Result<pb::WorkerResponse>& probe) {
-    timer->cancel();
-    worker.terminate();
+  request.mutable_probe_solver()->set_uses_state_samples(uses_state_samples);
+  worker.send_request(request, [=, &worker](const Result<pb::WorkerResponse>& probe) {
     pb::WorkerResponse merged_response = response;
     if (probe) merged_response.MergeFrom(*probe);
+    if (probe && !uses_state_samples)
+      return add_probe_digests(worker, timer, merged_response, handle_response, true);
+    timer->cancel();
+    worker.terminate();
     handle_response(std::move(merged_response), QueryEnd::kAnswer);
   });
 }
@@ -72,8 +73,10 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
                                          handle_response](Result<pb::WorkerResponse> response) {
     const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
     const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
-    if (response && response->has_problem() && !has_proved_model(response->problem()))
-      return add_probe_digest(executor, *worker, *response, handle_response);
+    if (response && response->has_problem() && !has_proved_model(response->problem())) {
+      return add_probe_digests(*worker, start_query_timer(executor, *worker, kProbeTimeout),
+                               *response, handle_response);
+    }
     worker->terminate();
     handle_response(std::move(response), end);
   });

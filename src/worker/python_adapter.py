@@ -2,7 +2,6 @@
 
 import ast
 import contextlib
-import fcntl
 import hashlib
 import importlib.util
 import itertools
@@ -38,8 +37,9 @@ MAX_RANK = 4
 MESSAGE_SIZES = struct.Struct("QQ")
 DATA_DIGEST_KEY = "data_files_digest"
 REFUSAL_EXIT_CODE = 2
-# The library of open_tracer.c, with which python_process.cpp begins LD_PRELOAD.
-TRACER_PATH = "/proc/self/fd/19"
+# The library of open_tracer.c, with which python_process.cpp begins LD_PRELOAD, and its log.
+TRACER_PATH = "/proc/{}/fd/19"
+OPEN_LOG_PATH = "/proc/{}/fd/18"
 
 
 def exit_process(exit_code: int) -> NoReturn:
@@ -254,62 +254,73 @@ def is_local_path(path: Path, directory: Path) -> bool:
     )
 
 
-class OpenTracer:
-    """Collects the files in `directory` that Python or a C library opens."""
+def remove_from_variable(name: str, text: str) -> None:
+    if value := os.environ.pop(name, "").replace(text, "").strip():
+        os.environ[name] = value
+
+
+@contextlib.contextmanager
+def trace_child_processes() -> Iterator[None]:
+    """Preloads the tracer into them. They inherit no descriptors, so they use this process's."""
+    remove_from_variable("LD_PRELOAD", TRACER_PATH.format("self"))
+    process_id = os.readlink("/proc/self")
+    os.environ["PARAREAL_OPEN_LOG"] = OPEN_LOG_PATH.format(process_id)
+    prefixes = {
+        "LD_PRELOAD": TRACER_PATH.format(process_id),
+        "ASAN_OPTIONS": "verify_asan_link_order=false",  # Else a sanitized program does not start.
+    }
+    for name, prefix in prefixes.items():
+        os.environ[name] = f"{prefix} {os.environ.get(name, '')}"
+    try:
+        yield
+    finally:
+        for name, prefix in prefixes.items():
+            remove_from_variable(name, prefix)
+
+
+def read_executable_mappings() -> set[bytes]:
+    lines = Path("/proc/self/maps").read_bytes().splitlines()
+    return {line for line in lines if b" r-xp " in line}
+
+
+class LibraryFinder:
+    """Finds the libraries that a model adds to the interpreter and NumPy."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        # By relative path: the write stamp at the first open, and whether any open could write.
-        self.read_files: dict[Path, tuple[str, bool]] = {}
-        self.written_paths: set[Path] = set()
-        if libraries := os.environ.pop("LD_PRELOAD", "").replace(TRACER_PATH, "").strip():
-            os.environ["LD_PRELOAD"] = libraries
-        self._set_log_descriptor: Any = lambda _descriptor: None
-        # An interpreter may lack ctypes, and a script that wraps it may clear LD_PRELOAD.
-        with contextlib.suppress(ImportError, AttributeError, OSError):
-            process_symbols = importlib.import_module("ctypes").CDLL(None)
-            self._set_log_descriptor = process_symbols.parareal_trace_opens
+        self._ignored_names = set(sys.modules) | sys.stdlib_module_names
+        self._ignored_mappings = read_executable_mappings()
 
-    @contextlib.contextmanager
-    def trace_opens(self) -> Iterator[None]:
-        with open(os.memfd_create("opened_files"), "rb") as log:
-            fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND)
-            self._set_log_descriptor(log.fileno())
-            try:
-                yield
-            finally:
-                self._set_log_descriptor(-1)
-            log.seek(0)
-            fields = os.fsdecode(log.read()).split("\0")
-        for index in range(0, len(fields) - 4, 4):
-            flags, write_stamp, base_directory, path = fields[index : index + 4]
-            if relative_path := self._find_relative_path(Path(base_directory, path)):
-                self._record_open(relative_path, int(flags), write_stamp)
+    def _list_package_paths(self, name: str) -> list[Path]:
+        try:
+            spec = importlib.util.find_spec(name)
+        except Exception:  # The model may never import it, or has built the module by itself.
+            return []
+        if spec is None:
+            return []
+        origins = [spec.origin] if spec.origin and spec.has_location else []
+        paths = list(map(Path, [*origins, *(spec.submodule_search_locations or [])]))
+        return [
+            path.absolute()
+            for path in paths
+            if not is_local_path(path, self._directory) and path.parent != Path(os.__file__).parent
+        ]
 
-    def _find_relative_path(self, path: Path) -> Path | None:
-        real_path, real_directory = Path(os.path.realpath(path)), self._directory.resolve()
-        scratch_directory = Path(os.environ.get("TMPDIR", "/")).resolve()
-        if real_directory in scratch_directory.parents and scratch_directory in real_path.parents:
-            return None
-        for candidate, directory in itertools.product(
-            (path, real_path), (self._directory, real_directory)
-        ):
-            if ".." not in candidate.parts and is_local_path(candidate, directory):
-                return candidate.relative_to(directory)
-        return None
-
-    def _record_open(self, path: Path, flags: int, write_stamp: str) -> None:
-        if path.parent.name == "__pycache__":
-            # The cache stands for its source, which Python then does not open.
-            with contextlib.suppress(ValueError):
-                source_path = Path(importlib.util.source_from_cache(str(path)))
-                if (self._directory / source_path).is_file():
-                    self.read_files.setdefault(source_path, ("", False))
-        elif flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND | (0 if write_stamp else os.O_CREAT)):
-            self.written_paths.add(path)
-        elif write_stamp:
-            first_stamp, is_writable = self.read_files.get(path, (write_stamp, False))
-            self.read_files[path] = first_stamp, is_writable or bool(flags & os.O_RDWR)
+    def describe_libraries(self, imported_names: set[str]) -> dict[str, object]:
+        """A solver may yet import one of `imported_names`. Each text is a list of bytes."""
+        names = {name.partition(".")[0] for name in list(sys.modules)} | imported_names
+        # The libraries of the standard modules, as in a conda environment.
+        interpreter_prefix = b" " + bytes(Path(os.__file__).resolve().parent.parent) + b"/"
+        mappings = read_executable_mappings() - self._ignored_mappings
+        return {
+            "packages": {
+                name: [list(bytes(path)) for path in self._list_package_paths(name)]
+                for name in names - self._ignored_names
+            },
+            "memory_map": list(
+                b"\n".join(line for line in mappings if interpreter_prefix not in line)
+            ),
+        }
 
 
 class SnapshotLoader(machinery.SourceFileLoader):
@@ -329,6 +340,7 @@ class ModelImporter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.contents: dict[Path, bytes] = {}
+        self.imported_names: set[str] = set()  # Of the import statements in `contents`.
         self._is_importing = False
         self._opened_paths: set[Path] | None = None
         sys.path.insert(0, str(directory))
@@ -403,6 +415,7 @@ class ModelImporter:
     def _record_module(self, name: str) -> None:
         spec = machinery.PathFinder.find_spec(name, [str(self._directory)])
         if spec is None:
+            self.imported_names.add(name)
             return
         if spec.origin:
             if name in sys.builtin_module_names or machinery.FrozenImporter.find_spec(name):
@@ -423,10 +436,10 @@ class ModelServer:
 
     def __init__(self, channel: Channel, name: str, path: Path) -> None:
         self._channel = channel
-        self._directory = path.parent
-        self._tracer = OpenTracer(path.parent)
+        self._build_id_path = path.with_name(f"{name}.build-id")
+        self._library_finder = LibraryFinder(path.parent)
         self._importer = ModelImporter(path.parent)
-        with self._tracer.trace_opens():
+        with trace_child_processes():
             self._model_class = self._importer.import_model_class(name, path)
         self._instances: dict[int, Instance] = {}
         self._handles = itertools.count()
@@ -440,20 +453,15 @@ class ModelServer:
             "has_advance_coarse": hasattr(self._model_class, "advance_coarse"),
             "has_get_error_bounds": hasattr(self._model_class, "get_error_bounds"),
             "source_paths": sorted(map(str, self._importer.contents)),
-            "source_digest": compute_digest(self._importer.contents),
+            "source_digest": compute_digest(self._replace_compiled_files(self._importer.contents)),
+            "legacy_source_digest": compute_digest(self._importer.contents),
         }
 
-    def _describe_opened_files(self) -> dict[str, object]:
-        """The members of OpenedFiles in model_files.h. A path is a list of bytes."""
-        snapshot_paths = {path for path in self._importer.contents if path.suffix == ".py"}
+    def _replace_compiled_files(self, contents: Mapping[Path, bytes]) -> dict[Path, bytes]:
+        build_id = self._build_id_path.read_bytes() if self._build_id_path.exists() else b""
         return {
-            "read_files": [
-                (list(bytes(path)), *details)
-                for path, details in self._tracer.read_files.items()
-                if path not in self._tracer.written_paths
-                and self._directory / path not in snapshot_paths
-            ],
-            "has_written_files": bool(self._tracer.written_paths),
+            path: build_id if build_id and content.startswith(b"\x7fELF") else content
+            for path, content in contents.items()
         }
 
     def serve_request(self) -> None:
@@ -475,7 +483,8 @@ class ModelServer:
             config = Config(self._channel, float(values[0]), request["slots_per_solve"])
             instance = self._instances[handle] = self._create_instance(config)
             header = {"handle": handle, "value_count": instance.value_count}
-            return header | self._describe_opened_files(), instance.info_values
+            libraries = self._library_finder.describe_libraries(self._importer.imported_names)
+            return header | libraries, instance.info_values
         if method_name == "destroy":
             del self._instances[request["handle"]]
             return {}, ()
@@ -486,7 +495,7 @@ class ModelServer:
 
     def _create_instance(self, config: Config) -> Instance:
         try:
-            with self._tracer.trace_opens(), self._importer.collect_opened_paths() as data_paths:
+            with trace_child_processes(), self._importer.collect_opened_paths() as data_paths:
                 model = self._model_class(config)
             return Instance(model, config, find_data_conflict(config, data_paths))
         finally:

@@ -20,7 +20,7 @@ struct ModelClass {
   std::string version;
   std::filesystem::path path;
   PythonProcess process;
-  OpenedFiles opened_files{};
+  UsedFiles used_files{};
   std::mutex mutex{};  // Held from a request until its reply.
 };
 
@@ -34,8 +34,12 @@ struct Instance {
   PythonMessage call_method(const char* method, const json& arguments = json::array(),
                             std::span<const double> values = {}) const {
     const std::lock_guard lock(model_class.mutex);
-    return model_class.process.exchange_messages(
+    const PythonProcess& process = model_class.process;
+    process.get_open_log().start_tracing(/*is_solver=*/true);
+    PythonMessage reply = process.exchange_messages(
         {{"method", method}, {"handle", handle}, {"arguments", arguments}}, values);
+    model_class.used_files = {process.get_open_log().stop_tracing()};
+    return reply;
   }
 };
 
@@ -85,6 +89,18 @@ Result<void> restart_after_fork(ModelClass& model_class) {
   return {};
 }
 
+// `description` is the result of LibraryFinder.describe_libraries in python_adapter.py.
+void add_libraries(const json& description, UsedFiles& used_files) {
+  const auto decode_text = [](const std::vector<uint8_t>& bytes) {
+    return std::string(bytes.begin(), bytes.end());
+  };
+  for (const auto& path : list_mapped_libraries(decode_text(description.at("memory_map"))))
+    used_files.accesses[path].is_loaded = true;
+  for (const auto& [name, paths] : description.at("packages").items()) {
+    for (const json& path : paths) used_files.packages[name].emplace_back(decode_text(path));
+  }
+}
+
 int32_t create_instance(ModelClass& model_class, const PararealConfig* config,
                         PararealModelInfo* info, void** instance) {
   const std::lock_guard lock(model_class.mutex);
@@ -93,20 +109,17 @@ int32_t create_instance(ModelClass& model_class, const PararealConfig* config,
     return 1;
   }
   const PythonProcess& process = model_class.process;
+  process.get_open_log().start_tracing(/*is_solver=*/false);
   PythonMessage reply = process.exchange_messages(
       {{"method", "create"}, {"slots_per_solve", config->slots_per_solve}},
       {&config->tolerance, 1});
   while (reply.header.contains("getter")) reply = answer_config_query(process, config, reply);
+  model_class.used_files = {process.get_open_log().stop_tracing()};
   if (reply.header.contains("error")) {
     config->report_error(config, reply.header.at("error").get<std::string>().c_str());
     return 1;
   }
-  model_class.opened_files = {{}, reply.header.at("has_written_files")};
-  for (const json& file : reply.header.at("read_files")) {
-    const std::vector<uint8_t> path = file[0];
-    model_class.opened_files.read_files.push_back(
-        {std::string(path.begin(), path.end()), file[1], file[2]});
-  }
+  add_libraries(reply.header, model_class.used_files);
   info->value_count = reply.header.at("value_count");
   info->minimum_value = reply.values[0];
   info->maximum_value = reply.values[1];
@@ -213,8 +226,12 @@ Result<PythonModel> load_python_model(const std::string& name, const std::filesy
   table.describe_fields = describe_fields;
   if (description.at("has_advance_coarse")) table.advance_coarse = advance_coarse;
   if (description.at("has_get_error_bounds")) table.get_error_bounds = get_error_bounds;
-  return PythonModel{table, description.at("source_paths"), description.at("source_digest"),
-                     &model_classes[index]->opened_files};
+  model_classes[index]->used_files = {model_classes[index]->process.get_open_log().stop_tracing()};
+  return PythonModel{table,
+                     description.at("source_paths"),
+                     {{ModelFiles::DigestRules::kCurrent, description.at("source_digest")},
+                      {ModelFiles::DigestRules::kLegacy, description.at("legacy_source_digest")}},
+                     &model_classes[index]->used_files};
 }
 
 }  // namespace parareal

@@ -15,8 +15,9 @@ namespace parareal {
 struct PythonModel {
   PararealModel table;  // Stays valid until the process exits, also after a fork.
   std::vector<std::string> source_paths;
-  std::string source_digest;
-  const OpenedFiles* opened_files;  // Until the latest `create` returned. Lives as `table` does.
+  ModelFiles::SourceDigests source_digests;
+  // Of the import, or of the latest call of `create` or a solver. Lives as `table` does.
+  UsedFiles* used_files;
 };
 
 // Imports the file `path` in a new PythonProcess, and wraps its class Model. Not thread-safe.

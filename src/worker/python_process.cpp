@@ -1,5 +1,6 @@
 #include "worker/python_process.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -12,6 +13,8 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+
+#include "worker/open_tracer.h"
 
 namespace parareal {
 namespace {
@@ -31,13 +34,15 @@ int wait_for_status(pid_t process_id) {
 }
 
 // As in python_adapter.py. Shell scripts that wrap an interpreter use lower descriptors.
+constexpr int kLogDescriptor = 18;
 constexpr int kTracerDescriptor = 19;
 
 // The environment of this process, in which LD_PRELOAD begins with the tracer.
 std::vector<std::string> make_environment() {
   const char* libraries = std::getenv("LD_PRELOAD");
   std::vector entries = {fmt::format("LD_PRELOAD=/proc/self/fd/{} {}", kTracerDescriptor,
-                                     libraries == nullptr ? "" : libraries)};
+                                     libraries == nullptr ? "" : libraries),
+                         fmt::format("{}=/proc/self/fd/{}", PARAREAL_LOG_VARIABLE, kLogDescriptor)};
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (!std::string_view(*entry).starts_with("LD_PRELOAD=")) entries.emplace_back(*entry);
   }
@@ -48,15 +53,19 @@ std::vector<std::string> make_environment() {
 
 Result<PythonProcess> PythonProcess::start(const std::string& name,
                                            const std::filesystem::path& path) {
+  PythonProcess process;
+  // This copy cannot have the number that the tracer gets in the child.
+  const FileDescriptor log(
+      fcntl(process.open_log_.get_descriptor(), F_DUPFD_CLOEXEC, kTracerDescriptor + 1));
   const FileDescriptor tracer(memfd_create("open_tracer", MFD_CLOEXEC));
-  if (tracer.get() < 0 || !write_exactly(tracer.get(), get_open_tracer_library())) {
+  if (log.get() < 0 || tracer.get() < 0 ||
+      !write_exactly(tracer.get(), get_open_tracer_library())) {
     return make_errno_error("create", "a memory file");
   }
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_error("create", "a socket pair");
   }
-  PythonProcess process;
   process.socket_ = FileDescriptor(sockets[0]);
   process.parent_process_id_ = getpid();
 
@@ -72,7 +81,8 @@ Result<PythonProcess> PythonProcess::start(const std::string& name,
   // A command's standard output may be JSON.
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, tracer.get(), kTracerDescriptor);
-  for (int descriptor = STDERR_FILENO + 1; descriptor < kTracerDescriptor; ++descriptor)
+  posix_spawn_file_actions_adddup2(&actions, log.get(), kLogDescriptor);
+  for (int descriptor = STDERR_FILENO + 1; descriptor < kLogDescriptor; ++descriptor)
     posix_spawn_file_actions_addclose(&actions, descriptor);
   posix_spawn_file_actions_addclosefrom_np(&actions, kTracerDescriptor + 1);
   std::vector<std::string> environment = make_environment();
@@ -99,6 +109,7 @@ Result<PythonProcess> PythonProcess::start(const std::string& name,
         ErrorCode::kInvalidArgument,
         "PARAREAL_PYTHON={} cannot run models; expected Python 3.10 or later with NumPy", program);
   }
+  process.open_log_.start_tracing(/*is_solver=*/false);
   process.description_ = process.exchange_messages({{"method", "import"}}).header;
   if (!process.description_.contains("error")) return process;
   wait_for_status(process.process_id_);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "worker/open_log.h"
 
 namespace parareal {
 
@@ -23,6 +24,8 @@ class PythonProcess {
 
   // The result of describe_model in python_adapter.py.
   const nlohmann::json& get_description() const { return description_; }
+  // Tracing has been started before the import.
+  const OpenLog& get_open_log() const { return open_log_; }
   // False after a fork.
   bool is_own_child() const;
   // Sends a message and returns the child's next one. If the child has ended, this process ends in
@@ -41,6 +44,7 @@ class PythonProcess {
   pid_t parent_process_id_ = -1;
   FileDescriptor socket_;
   FileDescriptor process_descriptor_;
+  OpenLog open_log_;
   nlohmann::json description_;
 };
 

@@ -1,50 +1,143 @@
 #include "worker/solver_probe.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <numeric>
+#include <optional>
 #include <thread>
 #include <utility>
 
+#include "common/file.h"
 #include "scheme/problem/problem.h"
 
 namespace parareal {
 namespace {
 
 constexpr int64_t kMaxProbeStepCount = 3;
+constexpr int64_t kStateSampleCount = 32;
 
-Result<Digest> solve_first_steps(ModelInstance& model, const pb::Problem& problem) {
-  std::vector<double> state(model.get_info().value_count);
-  RETURN_IF_ERROR(model.write_initial_state(state));
-  const StepRange steps = get_step_range(problem, 0);
-  RETURN_IF_ERROR(model.advance_fine_checked(state, steps.first_step_index,
-                                             std::min(steps.step_count, kMaxProbeStepCount)));
-  return compute_digest(state);
+// The read calls of this thread before this function's own one, plus the page faults of the ended
+// child processes. Empty if the kernel does not count the former.
+std::optional<int64_t> count_file_uses() {
+  constexpr std::string_view kLabel = "syscr: ";
+  const Result<FileDescriptor> file = open_file("/proc/thread-self/io", O_RDONLY);
+  std::string text(256, '\0');
+  if (!file || read(file->get(), text.data(), text.size()) <= 0) return std::nullopt;
+  const size_t offset = text.find(kLabel);
+  if (offset == std::string::npos) return std::nullopt;
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return std::stoll(text.substr(offset + kLabel.size())) + usage.ru_minflt;
 }
 
 }  // namespace
 
-Result<Digest> compute_probe_digest(ModelInstance& model, const pb::Problem& problem) {
-  // The job has not yet been checked against the nodes' slots.
-  if (std::cmp_greater(model.get_info().slots_per_solve, std::thread::hardware_concurrency())) {
-    return make_error(ErrorCode::kResourceExhausted, "slots_per_solve={} exceeds this host's cores",
-                      model.get_info().slots_per_solve);
-  }
-  Result<Digest> digest = solve_first_steps(model, problem);
-  RETURN_IF_ERROR(digest);
-  RETURN_IF_ERROR(check_probe_digest(model, problem, *digest));
-  return digest;
+Result<SolverProbe::State> SolverProbe::make_initial_state() {
+  State state(model_.get_info().value_count);
+  RETURN_IF_ERROR(model_.write_initial_state(state));
+  return state;
 }
 
-Result<void> check_probe_digest(ModelInstance& model, const pb::Problem& problem,
-                                const Digest& expected_digest) {
-  if (expected_digest.empty()) return {};
-  const Result<Digest> digest = solve_first_steps(model, problem);
+Result<Digest> SolverProbe::solve_first_steps(State state) {
+  const StepRange steps = get_step_range(problem_, 0);
+  const std::optional<int64_t> use_count = count_file_uses();
+  RETURN_IF_ERROR(model_.advance_fine_checked(state, steps.first_step_index,
+                                              std::min(steps.step_count, kMaxProbeStepCount)));
+  has_used_files_ |= !use_count || count_file_uses() != *use_count + 1;
+  return compute_digest(state);
+}
+
+Result<std::vector<int64_t>> SolverProbe::list_sample_extents() {
+  const Result<std::vector<ModelField>> fields = model_.describe_fields();
+  RETURN_IF_ERROR(fields);
+  const int64_t variable_count =
+      std::ranges::count(*fields, PARAREAL_FIELD_STATE, &ModelField::role);
+  std::vector<int64_t> extents;
+  for (const ModelField& variable : std::span(*fields).first(variable_count)) {
+    const int64_t value_count = std::accumulate(variable.shape.begin(), variable.shape.end(),
+                                                int64_t{1}, std::multiplies<>());
+    const int64_t count = std::clamp<int64_t>(kStateSampleCount / variable_count, 1, value_count);
+    for (int64_t index = 0; index < count; ++index)
+      extents.push_back((value_count + index) / count);
+  }
+  return extents;
+}
+
+Result<Digest> SolverProbe::solve_from_samples(const pb::ModelFingerprint& fingerprint) {
+  const Result<std::vector<int64_t>> extents = list_sample_extents();
+  RETURN_IF_ERROR(extents);
+  if (std::ssize(*extents) != fingerprint.state_samples_size())
+    return make_error(ErrorCode::kConflict, "the model's variables have changed");
+  State state;
+  for (int index = 0; index < fingerprint.state_samples_size(); ++index)
+    state.insert(state.end(), (*extents)[index], fingerprint.state_samples(index));
+  return solve_first_steps(std::move(state));
+}
+
+Result<pb::ModelFingerprint> SolverProbe::probe_initial_state() {
+  // The job has not yet been checked against the nodes' slots.
+  if (std::cmp_greater(model_.get_info().slots_per_solve, std::thread::hardware_concurrency())) {
+    return make_error(ErrorCode::kResourceExhausted, "slots_per_solve={} exceeds this host's cores",
+                      model_.get_info().slots_per_solve);
+  }
+  Result<State> state = make_initial_state();
+  RETURN_IF_ERROR(state);
+  pb::ModelFingerprint fingerprint;
+  fingerprint.set_initial_state_digest(compute_digest(*state));
+  const Result<Digest> digest = solve_first_steps(*std::move(state));
   RETURN_IF_ERROR(digest);
-  if (*digest == expected_digest) return {};
+  fingerprint.set_probe_digest(*digest);
+  RETURN_IF_ERROR(check_solver(fingerprint));
+  return fingerprint;
+}
+
+Result<pb::ModelFingerprint> SolverProbe::probe_state_samples() {
+  const Result<State> state = make_initial_state();
+  RETURN_IF_ERROR(state);
+  const Result<std::vector<int64_t>> extents = list_sample_extents();
+  RETURN_IF_ERROR(extents);
+  pb::ModelFingerprint fingerprint;
+  for (int64_t offset = 0; const int64_t extent : *extents) {
+    fingerprint.add_state_samples((*state)[offset + extent / 2]);
+    offset += extent;
+  }
+  const Result<Digest> digest = solve_from_samples(fingerprint);
+  RETURN_IF_ERROR(digest);
+  fingerprint.set_sample_probe_digest(*digest);
+  return fingerprint;
+}
+
+Result<void> SolverProbe::check_solver(const pb::ModelFingerprint& expected) {
+  Result<State> state = make_initial_state();
+  // Only the first slice needs the initial state, so its file may have changed since.
+  const bool uses_samples = !expected.sample_probe_digest().empty() &&
+                            (!state || compute_digest(*state) != expected.initial_state_digest());
+  if (!uses_samples && !state) return state.error();
+  const Result<Digest> digest =
+      uses_samples ? solve_from_samples(expected) : solve_first_steps(*std::move(state));
+  RETURN_IF_ERROR(digest);
+  if (*digest == (uses_samples ? expected.sample_probe_digest() : expected.probe_digest()))
+    return {};
   return make_error(ErrorCode::kConflict,
                     "the first steps of model {} give other bits than when the job was submitted: "
                     "a program, library or data file has changed, or differs between the nodes; "
                     "restore it, or submit the job again",
-                    problem.model().name());
+                    problem_.model().name());
+}
+
+Result<void> check_initial_state(const pb::TaskResult& result,
+                                 const pb::ModelFingerprint& expected) {
+  if (expected.initial_state_digest().empty() || result.outputs().empty() ||
+      result.outputs(0).digest() == expected.initial_state_digest()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the model's initial state has other bits than when the job was submitted: its "
+                    "file has changed, or differs between the nodes; restore it, or submit the job "
+                    "again");
 }
 
 }  // namespace parareal

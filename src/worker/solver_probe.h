@@ -1,16 +1,44 @@
 // Identifies a fine solver by its output, which also depends on files that no search finds.
 #pragma once
 
+#include <vector>
+
 #include "common/digest.h"
 #include "scheme/model/model_instance.h"
 
 namespace parareal {
 
-// ModelFingerprint.probe_digest. Fails unless two solves agree.
-Result<Digest> compute_probe_digest(ModelInstance& model, const pb::Problem& problem);
+// Solves a job's first steps. `model` and `problem` must outlive it.
+class SolverProbe {
+ public:
+  SolverProbe(ModelInstance& model, const pb::Problem& problem)
+      : model_(model), problem_(problem) {}
 
-// Fails with kConflict if the solver gives another digest. Accepts an empty `expected_digest`.
-Result<void> check_probe_digest(ModelInstance& model, const pb::Problem& problem,
-                                const Digest& expected_digest);
+  // The probe_digest and initial_state_digest. Fails unless two solves agree.
+  Result<pb::ModelFingerprint> probe_initial_state();
+  // The state_samples and sample_probe_digest.
+  Result<pb::ModelFingerprint> probe_state_samples();
+  // Fails with kConflict if the solver gives other bits.
+  Result<void> check_solver(const pb::ModelFingerprint& expected);
+  // Whether the probed steps have read a file or run a program. Else they depend on memory alone.
+  bool has_used_files() const { return has_used_files_; }
+
+ private:
+  using State = std::vector<double>;
+
+  Result<State> make_initial_state();
+  Result<Digest> solve_first_steps(State state);
+  // The count of consecutive state values for which each of the state_samples stands.
+  Result<std::vector<int64_t>> list_sample_extents();
+  Result<Digest> solve_from_samples(const pb::ModelFingerprint& fingerprint);
+
+  ModelInstance& model_;
+  const pb::Problem& problem_;
+  bool has_used_files_ = false;
+};
+
+// Fails with kConflict if `result`, of the task for the initial state, is not the validated one.
+Result<void> check_initial_state(const pb::TaskResult& result,
+                                 const pb::ModelFingerprint& expected);
 
 }  // namespace parareal

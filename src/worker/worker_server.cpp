@@ -146,7 +146,7 @@ class WorkerServer {
         verify_fingerprint();
         return run_task(request.run_task(), response);
       case pb::WorkerRequest::kProbeSolver:
-        return probe_solver(response);
+        return probe_solver(request.probe_solver(), response);
       case pb::WorkerRequest::kCompleteProblem:
         return complete_and_describe_problem(response);
       case pb::WorkerRequest::kSampleSolvers:
@@ -162,7 +162,10 @@ class WorkerServer {
         return {};
       case pb::WorkerRequest::kServeMember:
         verify_fingerprint();
-        return gang_roles_.serve_member(model_, problem_);
+        return gang_roles_.serve_member(model_, problem_, [this] {
+          // Each member repeats the steps of the whole state, which can take longer than its solve.
+          if (probe_ && probe_->has_used_files()) exit_on_failure(check_probe());
+        });
       case pb::WorkerRequest::kCoordinateGang:
         return gang_roles_.serve_coordinator(request.coordinate_gang());
       case pb::WorkerRequest::kProvidedInput:
@@ -176,8 +179,8 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
-    if (request.has_expected_fingerprint())
-      unverified_fingerprint_ = request.expected_fingerprint();
+    expected_fingerprint_ = request.expected_fingerprint();
+    must_verify_fingerprint_ = request.has_expected_fingerprint();
     model_inputs_ = request.inputs();
     // A gang's coordinator has no model.
     if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
@@ -228,11 +231,14 @@ class WorkerServer {
     return {};
   }
 
-  Result<void> probe_solver(pb::WorkerResponse& response) {
+  Result<void> probe_solver(const pb::WorkerRequest::ProbeSolver& request,
+                            pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
-    const Result<Digest> digest = compute_probe_digest(**model_, problem_);
-    RETURN_IF_ERROR(digest);
-    response.mutable_state_description()->mutable_fingerprint()->set_probe_digest(*digest);
+    SolverProbe probe(**model_, problem_);
+    Result<pb::ModelFingerprint> fingerprint =
+        request.uses_state_samples() ? probe.probe_state_samples() : probe.probe_initial_state();
+    RETURN_IF_ERROR(fingerprint);
+    *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
     return {};
   }
 
@@ -242,21 +248,25 @@ class WorkerServer {
     channel_.write_response(notification);
   }
 
+  Result<void> check_probe() {
+    if (!probe_) return {};
+    report_probing(true);
+    Result<void> outcome = probe_->check_solver(expected_fingerprint_);
+    report_probing(false);
+    return outcome;
+  }
+
   // Replaces a model that differs by the error. The probe is a solve, so it waits for the first
   // request that has solve slots.
   void verify_fingerprint() {
-    const auto expected = std::exchange(unverified_fingerprint_, std::nullopt);
-    if (!model_ || !expected) return;
-    const auto check_probe = [this, digest = expected->probe_digest()] {
-      if (digest.empty()) return Result<void>();
-      report_probing(true);
-      Result<void> outcome = check_probe_digest(**model_, problem_, digest);
-      report_probing(false);
-      return outcome;
-    };
+    if (!std::exchange(must_verify_fingerprint_, false) || !model_ ||
+        expected_fingerprint_.accepts_any_model()) {
+      return;
+    }
+    if (!expected_fingerprint_.probe_digest().empty()) probe_.emplace(**model_, problem_);
     // A solver may run or read a file that is not watched.
-    (*model_)->set_solver_check([check_probe] { exit_on_failure(check_probe()); });
-    Result<void> outcome = check_file_fingerprint((*model_)->get_model(), *expected);
+    (*model_)->set_solver_check([this] { exit_on_failure(check_probe()); });
+    Result<void> outcome = check_file_fingerprint((*model_)->get_model(), expected_fingerprint_);
     if (outcome) outcome = check_probe();
     if (!outcome) model_ = outcome.error();
   }
@@ -296,6 +306,8 @@ class WorkerServer {
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
     response.set_cpu_time_s(measure_process_tree().cpu_time_s - start_cpu_time_s);
     RETURN_IF_ERROR(verify_inputs(*inputs));
+    if (request.task().kind() == pb::TASK_KIND_INITIAL_STATE)
+      RETURN_IF_ERROR(check_initial_state(output.result, expected_fingerprint_));
 
     for (int index = 0; index < std::ssize(output.arrays); ++index) {
       const auto checksum = write_blob_file(get_output_path(request.output_path_prefix(), index),
@@ -311,10 +323,12 @@ class WorkerServer {
   const std::filesystem::path temporary_directory_;
   DaemonChannel& channel_;
   pb::Problem problem_;
-  std::optional<pb::ModelFingerprint> unverified_fingerprint_;
+  pb::ModelFingerprint expected_fingerprint_;
+  bool must_verify_fingerprint_ = false;
   WorkerInputs model_inputs_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
+  std::optional<SolverProbe> probe_;  // Use it only while `model_` is valid.
   GangRoles gang_roles_;
 };
 

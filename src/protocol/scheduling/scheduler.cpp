@@ -29,7 +29,7 @@ Scheduler::Scheduler(NodeContext& context, BlobTable& blobs, SlotLedger& ledger,
 
 TaskId Scheduler::submit(ScheduledTask task) {
   CHECK(task.run->has_definition(), "run_id={} has a task but no definition", task.run->get_id());
-  task.job = task.run->get_job();
+  if (!task.job) task.job = task.run->get_job();
   task.submitted_at = context_.runtime.get_time();
   shares_.record_demand(task.job->owner());
   tasks_.emplace(++last_task_id_, std::move(task));

@@ -1,0 +1,64 @@
+#include "worker/data_file_comparison.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+namespace parareal {
+namespace {
+
+using File = pb::ModelFingerprint::File;
+
+// The files that `first` has read without writing them, and that `second` has not.
+std::vector<File> list_exclusive_inputs(const pb::ModelFingerprint& first,
+                                        const pb::ModelFingerprint& second) {
+  std::set<uint64_t> path_hashes;
+  for (const File& file : second.data_files()) {
+    if (!file.is_written()) path_hashes.insert(file.path_hash());
+  }
+  std::vector<File> files;
+  std::ranges::copy_if(first.data_files(), std::back_inserter(files), [&](const File& file) {
+    return !file.is_written() && !path_hashes.contains(file.path_hash());
+  });
+  return files;
+}
+
+// A cache's name may depend on its node, as through the modification time of its source.
+bool is_same_cache(const File& first, const File& second) {
+  return first.path_hash() == second.path_hash() ||
+         (first.source_hash() != 0 && first.source_hash() == second.source_hash());
+}
+
+std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
+                                               const pb::ModelFingerprint& other) {
+  const auto has_written = [](const pb::ModelFingerprint& writer, const File& cache) {
+    return std::ranges::any_of(writer.data_files(), [&](const File& file) {
+      return file.is_written() && is_same_cache(file, cache);
+    });
+  };
+  // A constructor that finds a cache need not read its sources.
+  const std::vector<File> other_inputs = list_exclusive_inputs(other, own);
+  if (std::ranges::any_of(other_inputs, [&](const File& file) { return has_written(own, file); }))
+    return std::nullopt;
+  for (const File& file : list_exclusive_inputs(own, other)) {
+    const auto is_copy = [&](const File& other_file) { return is_same_cache(file, other_file); };
+    if (!file.is_solver_output() && !has_written(other, file) &&
+        std::ranges::none_of(other_inputs, is_copy)) {
+      return file.path_hash();
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& actual,
+                                                 const pb::ModelFingerprint& expected) {
+  if (const auto path_hash = find_unexplained_input(actual, expected)) return path_hash;
+  // A solver's cache has unknown sources.
+  if (std::ranges::any_of(list_exclusive_inputs(actual, expected), &File::is_solver_output))
+    return std::nullopt;
+  return find_unexplained_input(expected, actual);
+}
+
+}  // namespace parareal

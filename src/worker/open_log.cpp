@@ -1,0 +1,86 @@
+#include "worker/open_log.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <sstream>
+
+#include "common/check.h"
+#include "worker/open_tracer.h"
+
+namespace parareal {
+namespace {
+
+namespace fs = std::filesystem;
+
+void add_access(const fs::path& path, int flags, const std::string& write_stamp,
+                FileAccesses& accesses) {
+  if (path.parent_path().filename() == "__pycache__") {
+    // The bytecode stands for its source, which Python then does not open.
+    const std::string name = path.filename();
+    const std::string source_name = name.substr(0, name.find('.')) + ".py";
+    if (path.extension() == ".pyc")
+      accesses[path.parent_path().parent_path() / source_name].is_read = true;
+    return;
+  }
+  FileAccess& access = accesses.try_emplace(path, write_stamp).first->second;
+  const bool is_created = write_stamp.empty() || (flags & O_TRUNC) != 0;
+  const bool is_write = is_created || (flags & (O_WRONLY | O_APPEND)) != 0;
+  access.has_lost_content |=
+      is_write && access.is_read && !access.is_writable && !access.is_created && !access.is_written;
+  access.is_created |= is_created;
+  if (flags == PARAREAL_RENAME_FLAGS) return;
+  (is_write ? access.is_written : access.is_read) = true;
+  access.is_writable |= (flags & O_RDWR) != 0;
+}
+
+}  // namespace
+
+OpenLog::OpenLog() : file_(memfd_create("open_log", MFD_CLOEXEC)) {}
+
+void OpenLog::start_tracing(bool is_solver) const {
+  fchmod(file_.get(), is_solver ? PARAREAL_LOG_MODE_SOLVER : PARAREAL_LOG_MODE_CONSTRUCTOR);
+}
+
+FileAccesses OpenLog::stop_tracing() const {
+  fchmod(file_.get(), S_IRUSR | S_IWUSR);
+  std::string text(lseek(file_.get(), 0, SEEK_END), '\0');
+  if (text.empty()) return {};
+  CHECK(pread(file_.get(), text.data(), text.size(), 0) == std::ssize(text) &&
+            ftruncate(file_.get(), 0) == 0,
+        "cannot consume the log of opened files: errno={}", errno);
+  std::istringstream stream(std::move(text));
+  const auto read_field = [&](std::string& field) { return !!std::getline(stream, field, '\0'); };
+  FileAccesses accesses;
+  for (std::array<std::string, 4> fields; std::ranges::all_of(fields, read_field);) {
+    const auto& [flags_text, write_stamp, base_directory, path] = fields;
+    int flags = 0;
+    std::from_chars(flags_text.data(), flags_text.data() + flags_text.size(), flags);
+    fs::path full_path;
+    for (const fs::path& part : fs::path(base_directory) / path) {
+      if (part != ".") full_path /= part;
+    }
+    add_access(full_path, flags, write_stamp, accesses);
+  }
+  return accesses;
+}
+
+std::set<fs::path> list_mapped_libraries(const std::string& memory_map) {
+  constexpr std::string_view kDeletedSuffix = " (deleted)";
+  std::set<fs::path> paths;
+  std::istringstream stream(memory_map);
+  for (std::string line; std::getline(stream, line);) {
+    const size_t path_offset = line.find('/');
+    if (path_offset == std::string::npos || line.find(" r-xp ") > path_offset) continue;
+    if (line.ends_with(kDeletedSuffix)) line.resize(line.size() - kDeletedSuffix.size());
+    paths.insert(line.substr(path_offset));
+  }
+  return paths;
+}
+
+}  // namespace parareal

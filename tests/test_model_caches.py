@@ -1,0 +1,163 @@
+"""A model's own caches and logs neither fail its runs nor hide a change of its data."""
+
+import os
+
+import numpy as np
+import pytest
+from harness import Client
+from model_builders import SLAB_JOB, write_slab_python_model
+from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+
+TIMESTAMPED_CACHE_HEADER = """
+import netCDF4
+
+def read_cached_flux(compute_flux):
+    if not (path := DIRECTORY / "cache.nc").exists():
+        with netCDF4.Dataset(temporary_path := f"{path}.{os.getpid()}", "w") as cache:
+            cache.flux, cache.history = compute_flux(), str(time.time())
+        os.replace(temporary_path, path)
+    with netCDF4.Dataset(path) as cache:
+        return cache.flux
+"""
+KEYED_CACHE_HEADER = """
+def read_cached_flux():
+    source_path = DIRECTORY / "flux.f64"
+    cache_path = DIRECTORY / f"cache_{source_path.stat().st_mtime_ns}"
+    if not cache_path.exists():
+        np.memmap(source_path, float).tofile(temporary_path := f"{cache_path}.{os.getpid()}")
+        os.replace(temporary_path, cache_path)
+    return np.memmap(cache_path, float)[0]
+"""
+
+
+@pytest.fixture(autouse=True)
+def require_extended_attributes(tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError as error:
+        pytest.skip(f"{tmp_path} has no extended attributes: {error}")
+
+
+@pytest.fixture
+def start_paused_run(start_cluster, model_environment, tmp_path):
+    return lambda: PausedRun(start_cluster, model_environment, tmp_path)
+
+
+@pytest.fixture
+def fill_cache(model_environment, make_job, tmp_path):
+    client = Client(environment=model_environment | {"PAUSE_PATH": tmp_path / "absent"})
+    return lambda: client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "serial")
+
+
+def test_copies_of_a_cache_may_differ_in_their_timestamp(start_paused_run, model_directory):
+    init_body = "self.flux = read_cached_flux(lambda: 1)"
+    write_flux_model(model_directory, header=TIMESTAMPED_CACHE_HEADER, init_body=init_body)
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    (model_directory / "cache.nc").unlink()  # As on a node with its own model directory.
+    run.assert_completion()
+
+
+@pytest.mark.parametrize("is_edited", [False, True], ids=["same_source", "edited_source"])
+@pytest.mark.parametrize("is_external", [False, True], ids=["local", "external"])
+def test_rebuilt_cache_must_have_the_same_sources(
+    start_paused_run, fill_cache, model_directory, tmp_path, is_external, is_edited
+):
+    source_path = (tmp_path if is_external else model_directory) / "flux.f64"
+    np.array([1.0]).tofile(source_path)
+    init_body = f'self.flux = read_cached_flux(lambda: np.memmap("{source_path}", float)[0])'
+    write_flux_model(model_directory, header=TIMESTAMPED_CACHE_HEADER, init_body=init_body)
+    fill_cache()
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    (model_directory / "cache.nc").unlink()
+    if is_edited:
+        np.array([100.0]).tofile(source_path)
+        run.assert_failure("cache.nc was edited")
+    else:
+        run.assert_completion()
+
+
+@pytest.mark.parametrize("change", ["modification_time", "content", "content_of_foreign_cache"])
+def test_source_of_existing_keyed_cache_is_covered(
+    start_paused_run, fill_cache, model_directory, change
+):
+    source_path = model_directory / "flux.f64"
+    np.array([1.0]).tofile(source_path)
+    init_body = "self.flux = read_cached_flux()"
+    write_flux_model(model_directory, header=KEYED_CACHE_HEADER, init_body=init_body)
+    if change == "content_of_foreign_cache":
+        np.array([1.0]).tofile(model_directory / f"cache_{source_path.stat().st_mtime_ns}")
+    else:
+        fill_cache()
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    if change == "modification_time":
+        source_path.touch()
+        run.assert_completion()
+    else:
+        np.array([100.0]).tofile(source_path)
+        run.assert_failure("after the job was submitted")
+
+
+@pytest.mark.parametrize("writer", ["constructor", "solver"])
+def test_edit_of_a_file_that_the_model_created_is_refused(
+    start_paused_run, fill_cache, model_directory, writer
+):
+    creation = "(PATH.exists() or np.ones(1).tofile(PATH) or True)"
+    flux = 'np.memmap(PATH, float, "r")[0] if PATH.exists() else 1'
+    write_flux_model(
+        model_directory,
+        f"({creation} and self.flux)",
+        header='PATH = DIRECTORY / "flux.f64"',
+        init_body=f"{creation if writer == 'constructor' else 'pass'}; self.flux = {flux}",
+    )
+    fill_cache()
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    np.array([100.0]).tofile(model_directory / "flux.f64")
+    run.assert_failure("flux.f64 was edited")
+
+
+def test_solver_may_store_a_cache_after_the_probed_steps(start_paused_run, model_directory):
+    write_flux_model(
+        model_directory,
+        '(CACHE_PATH.open("a").close() or 1)',
+        header='CACHE_PATH = DIRECTORY / "weights.bin"',
+        first_step_index=2,
+        # The condition on PAUSE_PATH lets the run reach its pause.
+        init_body='os.path.exists(os.environ["PAUSE_PATH"]) or CACHE_PATH.read_bytes()',
+    )
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    run.assert_completion()
+
+
+def test_solver_may_store_a_cache_for_constructors(
+    start_cluster, model_environment, model_directory
+):
+    write_slab_python_model(
+        model_directory,
+        'heat += 1; CACHE_PATH.exists() or CACHE_PATH.open("a").close()',
+        init_body="CACHE_PATH.exists() and CACHE_PATH.read_bytes()",
+        header='CACHE_PATH = DIRECTORY / "weights.bin"',
+    )
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
+    status = cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete", "failed")
+    assert status["state"] == "complete", status["error"]
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_added_data_file_is_refused_although_the_constructor_writes_a_log(
+    start_paused_run, model_directory, mode
+):
+    np.array([1.0]).tofile(model_directory / "flux_1.f64")
+    init_body = (
+        f'(DIRECTORY / "model.log").open("{mode}").close();'
+        ' self.flux = np.memmap(max(DIRECTORY.glob("flux_*.f64")), float)[0]'
+    )
+    write_flux_model(model_directory, init_body=init_body)
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    np.array([100.0]).tofile(model_directory / "flux_2.f64")
+    run.assert_failure("flux_2.f64 was added")
