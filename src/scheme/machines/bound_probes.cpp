@@ -43,4 +43,28 @@ std::vector<pb::Task> make_probe_tasks(const pb::Problem& problem, int slice_ind
   return tasks;
 }
 
+std::optional<pb::Task> make_screening_task(const pb::Problem& problem, int slice_index,
+                                            const pb::Blob& state) {
+  // An exact start state has no error that could grow.
+  if (!problem.scheme().probes_growth_bound() || !problem.scheme().screens_growth_bound() ||
+      slice_index == 0 || get_budget(problem, slice_index) == 0) {
+    return std::nullopt;
+  }
+  pb::Task task = make_chain_task(pb::TASK_KIND_PROBE, slice_index, {state});
+  task.mutable_probe()->set_slice_index(slice_index);
+  task.mutable_probe()->set_uses_coarse_solver(true);
+  return task;
+}
+
+std::vector<pb::Task> make_confirmation_tasks(int slice_index, const pb::Blob& state) {
+  std::vector<pb::Task> tasks;
+  for (const pb::Perturbation perturbation : {pb::PERTURBATION_UNIFORM, pb::PERTURBATION_RANDOM}) {
+    pb::Task& task = tasks.emplace_back(make_chain_task(pb::TASK_KIND_PROBE, slice_index, {state}));
+    task.mutable_probe()->set_slice_index(slice_index);
+    task.mutable_probe()->set_long_perturbation(perturbation);
+    task.set_is_chain(false);
+  }
+  return tasks;
+}
+
 }  // namespace parareal

@@ -1,6 +1,7 @@
 // Policy: where a run probes its model's growth bound.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "scheme/scheme.pb.h"
@@ -11,5 +12,12 @@ namespace parareal {
 // accepted output of its predecessor.
 std::vector<pb::Task> make_probe_tasks(const pb::Problem& problem, int slice_index,
                                        const pb::Blob& state);
+
+// The probe of the coarse solver over the whole slice, from the start state of its first fine
+// solve.
+std::optional<pb::Task> make_screening_task(const pb::Problem& problem, int slice_index,
+                                            const pb::Blob& state);
+// The probes of the fine solver that confirm or refute a suspicion of that task.
+std::vector<pb::Task> make_confirmation_tasks(int slice_index, const pb::Blob& state);
 
 }  // namespace parareal

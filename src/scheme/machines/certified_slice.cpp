@@ -36,16 +36,18 @@ void CertifiedSlice::advance(TaskSource& tasks) {
   if (has_ended()) return;
   poll_background_tasks(context);
   collect_iterate_outputs(context);
-  if (iterate_) iterate_->poll(context);
+  const bool is_solved = iterate_ && iterate_->poll(context);
   // A probe must not delay the start of a sweep.
   if (phase_ == AcceptancePhase::kStartingSweep) return;
   for (PendingTask& probe : probes_) probe.poll(context);
+  if (screening_ && is_solved) screening_->poll(context);
 }
 
 std::vector<pb::Blob> CertifiedSlice::get_live_blobs() const {
   std::vector<pb::Blob> blobs;
   if (has_ended()) return blobs;
   if (iterate_) iterate_->append_live_blobs(blobs);
+  if (screening_) screening_->append_live_blobs(blobs);
   for (const std::shared_ptr<FineIterate>& iterate : unfinished_iterates_) {
     if (iterate) iterate->append_live_blobs(blobs);
   }
@@ -170,13 +172,30 @@ bool CertifiedSlice::wait_for_probes(TaskContext& context) {
   return true;
 }
 
+bool CertifiedSlice::wait_for_screening(const pb::SliceMessage& message, double jump,
+                                        TaskContext& context) {
+  if (!screening_) return true;
+  if (!screening_->poll(context)) return false;
+  // A second fine solve has tested the bound already.
+  if (!screening_->get_contradiction().empty() && work_log_.get_fine_solve_count() == 1 &&
+      compute_bound(message, jump) > 0) {
+    for (pb::Task& task : make_confirmation_tasks(slice_index_, message.blobs(0)))
+      probes_.emplace_back(std::move(task));
+  }
+  screening_.reset();
+  return true;
+}
+
 double CertifiedSlice::compute_bound(const pb::SliceMessage& message, double jump) const {
   return compute_error_bound(get_growth_bound(problem_, slice_index_), message.error_bound(), jump);
 }
 
 bool CertifiedSlice::accept_iterate(const pb::SliceMessage& message, double jump,
                                     TaskContext& context) {
-  if (!poll_background_tasks(context) || !wait_for_probes(context)) return false;
+  if (!poll_background_tasks(context) || !wait_for_screening(message, jump, context) ||
+      !wait_for_probes(context)) {
+    return false;
+  }
   const double error_bound = compute_bound(message, jump);
   if (!(error_bound <= get_budget(problem_, slice_index_))) {
     // compute_budgets rules this out, so the problem's budgets came from elsewhere.
@@ -221,6 +240,10 @@ void CertifiedSlice::start_iterate(const pb::Blob& state, double jump, TaskConte
 
 void CertifiedSlice::replace_iterate(const pb::Blob& state, double jump,
                                      std::optional<int> sweep_end_index, TaskContext& context) {
+  if (!iterate_) {
+    if (auto task = make_screening_task(problem_, slice_index_, state))
+      screening_.emplace(*std::move(task));
+  }
   const TaskSequence sequence = sweep_end_index ? TaskSequence(*sweep_end_index) : segment_;
   iterate_ = std::make_shared<FineIterate>(problem_, slice_index_, state, iterate_, jump, sequence);
   iterate_->poll(context);

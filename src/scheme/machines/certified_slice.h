@@ -89,6 +89,8 @@ class CertifiedSlice : public SliceMachine {
   // Returns whether all probes have finished. Fails the slice, and never returns true, if one of
   // them contradicts the model's growth bound.
   bool wait_for_probes(TaskContext& context);
+  // Returns whether the screening has finished, and adds the probes that its result calls for.
+  bool wait_for_screening(const pb::SliceMessage& message, double jump, TaskContext& context);
   double compute_bound(const pb::SliceMessage& message, double jump) const;
   bool accept_iterate(const pb::SliceMessage& message, double jump, TaskContext& context);
   void fail_slice(std::string code, std::string message);
@@ -108,6 +110,7 @@ class CertifiedSlice : public SliceMachine {
   double accepted_jump_ = 0;
   bool may_keep_iterate_ = false;
   std::vector<PendingTask> probes_;
+  std::optional<PendingTask> screening_;
   pb::WindowHistory history_;
   WorkLog work_log_;
   SliceOutput output_;

@@ -17,6 +17,10 @@ using State = std::vector<double>;
 
 // Of split_steps: the first three steps.
 constexpr size_t kShortPartCount = 2;
+// Relative to a fine solve, so that a screening adds at most 1/32 to the work ratio.
+constexpr double kMaxScreeningSolveCost = 1.0 / 64;
+// A stable coarse solver may exceed the fine solver's bound by a small factor.
+constexpr double kSuspiciousGrowthFactor = 2;
 constexpr std::array<const char*, pb::Perturbation_ARRAYSIZE> kPerturbationNames = {
     "last-bit", "uniform", "single-value", "random", "evolved"};
 // Each maps a value of the start state to the sign of its perturbation.
@@ -26,6 +30,35 @@ constexpr std::array<double (*)(double), 3> kFallbackSigns = {
 
 double compute_norm(const pb::Problem& problem, std::span<const double> state) {
   return compute_weighted_distance(problem, state, State(state.size()));
+}
+
+double choose_perturbation_size(const pb::Problem& problem, double magnitude) {
+  return std::max({problem.tolerance(), 1e-9 * magnitude, 1e-30});
+}
+
+std::optional<int> choose_screening_solver(ModelInstance& model, StepRange steps) {
+  std::optional<int> solver_index;
+  double max_work = kMaxScreeningSolveCost * static_cast<double>(steps.step_count);
+  for (int index = 0; index < model.get_coarse_solver_count(); ++index) {
+    const auto estimate = model.estimate_coarse(index, steps.first_step_index, steps.step_count);
+    if (!estimate || estimate->work > max_work) continue;
+    solver_index = index;
+    max_work = estimate->work;
+  }
+  return solver_index;
+}
+
+Result<State> solve_coarse(ModelInstance& model, int solver_index, StepRange steps,
+                           std::span<const double> start_state, double& total_work) {
+  const bool is_reduced = model.get_reduced_value_count(solver_index) > 0;
+  Result<State> state = is_reduced ? model.restrict_state(solver_index, start_state)
+                                   : State(start_state.begin(), start_state.end());
+  RETURN_IF_ERROR(state);
+  const Result<double> work =
+      model.advance_coarse(solver_index, *state, steps.first_step_index, steps.step_count);
+  RETURN_IF_ERROR(work);
+  total_work += *work;
+  return is_reduced ? model.prolong_state(solver_index, *state) : state;
 }
 
 class GrowthProbe {
@@ -41,7 +74,7 @@ class GrowthProbe {
         bound_(get_growth_bound(problem, slice_index)),
         parts_(split_steps(get_step_range(problem, slice_index))),
         magnitude_(compute_norm(problem, start_state)),
-        size_(std::max({problem.tolerance(), 1e-9 * magnitude_, 1e-30})) {}
+        size_(choose_perturbation_size(problem, magnitude_)) {}
 
   GrowthProbeResult run_perturbations() {
     const size_t count = start_state_.size();
@@ -156,6 +189,36 @@ GrowthProbeResult probe_growth(ModelInstance& model, const pb::Problem& problem,
                                const std::vector<pb::Perturbation>& long_perturbations) {
   return GrowthProbe(model, problem, slice_index, start_state, long_perturbations)
       .run_perturbations();
+}
+
+GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                                std::span<const double> start_state) {
+  GrowthProbeResult result;
+  const StepRange steps = get_step_range(problem, slice_index);
+  const std::optional<int> solver_index = choose_screening_solver(model, steps);
+  if (!solver_index) return result;
+  const double size = choose_perturbation_size(problem, compute_norm(problem, start_state));
+  std::mt19937_64 engine(slice_index);
+  State state(start_state.begin(), start_state.end());
+  auto value = state.begin();
+  // The sum of a uniform and a random perturbation.
+  for (const VariableSpan& variable : list_variable_spans(problem, std::ssize(state))) {
+    for (int64_t index = 0; index < variable.value_count; ++index)
+      *value++ += size * variable.scale * (engine() % 2 == 0 ? 1 : 0.5);
+  }
+  clamp_state(state, model.get_value_range());
+  const Result<State> reference =
+      solve_coarse(model, *solver_index, steps, start_state, result.work);
+  if (!reference) return result;
+  const Result<State> output = solve_coarse(model, *solver_index, steps, state, result.work);
+  if (output &&
+      contradicts_growth_bound(
+          get_growth_bound(problem, slice_index),
+          compute_jump(compute_weighted_distance(problem, state, start_state)),
+          compute_weighted_distance(problem, *output, *reference) / kSuspiciousGrowthFactor)) {
+    result.violation = "the coarse solver magnifies a perturbation";
+  }
+  return result;
 }
 
 std::vector<StepRange> split_steps(StepRange steps) {

@@ -26,6 +26,11 @@ GrowthProbeResult probe_growth(ModelInstance& model, const pb::Problem& problem,
                                std::span<const double> start_state,
                                const std::vector<pb::Perturbation>& long_perturbations);
 
+// Solves the slice twice with the cheapest coarse solver, unless that is too expensive. A violation
+// is only a suspicion: a perturbation grew to several times the fine solver's bound.
+GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem, int slice_index,
+                                std::span<const double> start_state);
+
 // Divides `steps` into up to four consecutive parts of uneven length. The first has one step.
 std::vector<StepRange> split_steps(StepRange steps);
 

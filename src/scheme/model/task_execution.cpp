@@ -170,7 +170,9 @@ class TaskExecution {
     std::vector<pb::Perturbation> long_perturbations;
     if (probe.has_long_perturbation()) long_perturbations.push_back(probe.long_perturbation());
     const GrowthProbeResult result =
-        probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
+        probe.uses_coarse_solver()
+            ? screen_growth(model_, problem_, probe.slice_index(), inputs_[0])
+            : probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
     add_work(result.work);
     output_.result.set_contradiction(result.violation.value_or(""));
     return {};

@@ -252,6 +252,9 @@ class MethodChooser {
     if (scheme->coarse_solver_index() < 0) return scheme;
     scheme->set_predicted_parallel_work_ratio(prediction.work_ratio);
     scheme->set_probes_growth_bound(!has_proved_model(problem_));
+    // An unsplit coarse solve can take longer than a split fine one.
+    scheme->set_screens_growth_bound(scheme->probes_growth_bound() &&
+                                     problem_.max_tile_count() == 0);
     return scheme;
   }
 
