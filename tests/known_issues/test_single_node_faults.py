@@ -2,25 +2,7 @@
 
 from model_builders import SLAB_JOB, compile_slab_plugin
 
-from .support import FINAL_STATES, RECOVERY_TIMEOUT_S, assert_promise, known_issue, submit_to_node
-
-
-@known_issue("promise-1")
-def test_node_with_replaced_model_file_does_not_refuse_job_finally(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
-):
-    """Until its restart, check_model_files answers with a conflict, so no client fails over."""
-    other_directory = tmp_path / "other-models"
-    compile_slab_plugin(model_directory)
-    compile_slab_plugin(other_directory)
-    cluster = start_cluster(3, environment=model_environment)
-    cluster.kill_node(2)
-    cluster.configure_node(2, model_directory=str(other_directory))
-    cluster.start_nodes()
-    compile_slab_plugin(other_directory, "state[0] -= step_count;")
-    arguments = ["submit", make_job(**SLAB_JOB), "--retry-timeout", RECOVERY_TIMEOUT_S]
-    process = cluster.make_client(2).run(*arguments, exit_code=None)
-    assert_promise(process.returncode != 2, process.stderr)
+from .support import FINAL_STATES, assert_promise, known_issue, submit_to_node
 
 
 @known_issue("hang-20", is_race=True)

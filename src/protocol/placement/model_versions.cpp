@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/model_errors.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
 
@@ -37,10 +38,10 @@ Result<void> check_model_files(const Membership& membership, const pb::Problem& 
   const std::string required_id = get_model_id(problem);
   const std::string& name = problem.model().name();
   if (find_version_failure(membership, problem)) {
-    return make_error(ErrorCode::kConflict,
-                      "the files of model.name={:?} changed after the nodes started; restart the "
-                      "nodes to run model_id={}",
-                      name, required_id);
+    // The files of the other nodes may be intact.
+    return make_error(ErrorCode::kUnavailable,
+                      "the files of model.name={:?} {}; restart the nodes to run model_id={}", name,
+                      kReplacedModelDescription, required_id);
   }
   // A live node outweighs all dead ones, which only break a tie.
   const Members roster = membership.get_roster();
