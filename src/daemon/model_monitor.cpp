@@ -6,13 +6,14 @@
 #include <boost/asio/io_context.hpp>
 #include <ranges>
 
+#include "worker/worker_pool.h"
+
 namespace parareal {
 namespace {
 
 // In heartbeat intervals.
 constexpr int kMinRetryIntervalCount = 2;
 constexpr int kMaxRetryIntervalCount = 60;
-constexpr int kMountTimeoutIntervalCount = 600;
 
 bool is_complete(const Result<ModelIdentity>& identity) {
   return identity && !identity->has_missing_files;
@@ -29,6 +30,7 @@ ModelMonitor::ModelMonitor(const boost::asio::any_io_executor& executor, WorkerC
   boost::asio::io_context io_context;
   identify_models(io_context.get_executor(), [] {});
   io_context.run();
+  initial_ids_ = list_model_ids();
   schedule_retry();
 }
 
@@ -36,6 +38,10 @@ std::vector<std::string> ModelMonitor::list_model_ids() const {
   std::vector<std::string> ids;
   for (const auto& [name, identity] : identities_) {
     if (identity) ids.insert(ids.end(), identity->model_ids.begin(), identity->model_ids.end());
+  }
+  // A later identification may have taken a solver's temporary file for a mounted one.
+  for (const std::string& id : initial_ids_) {
+    if (std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
   return ids;
 }

@@ -33,6 +33,7 @@ class ModelMonitor {
   const std::function<void()> handle_change_;
   boost::asio::steady_timer retry_timer_;
   std::map<std::string, Result<ModelIdentity>> identities_;
+  std::vector<std::string> initial_ids_;
   int pending_count_ = 0;
   int elapsed_interval_count_ = 0;
 };

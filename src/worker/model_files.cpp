@@ -125,7 +125,8 @@ Result<std::set<fs::path>> ModelFiles::list_data_directory() {
       (is_bytecode ? bytecode_paths_ : paths).insert(*entry);
     } else {
       const std::string& write_stamp = listing_stamps_[*entry] = read_write_stamp(*entry);
-      has_missing_files_ |= write_stamp.empty();
+      std::error_code ignored_error;
+      has_missing_files_ |= write_stamp.empty() || fs::is_empty(*entry, ignored_error);
     }
   }
   // A compiler's dependency file has the same name.

@@ -45,7 +45,7 @@ class ModelFiles {
   // Without the probes.
   pb::ModelFingerprint compute_fingerprint() const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
-  // A link has no target, or NAME.d/ is empty, as before a file system is mounted.
+  // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.
   bool has_missing_files() const { return has_missing_files_; }
 
   // Fails if a file was written since it was collected or last passed check_contents.

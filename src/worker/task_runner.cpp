@@ -30,6 +30,13 @@ TaskFailure classify_error(const Error& error) {
   return is_local ? TaskFailure::kLocal : TaskFailure::kWorkerDied;
 }
 
+// Whether the model refused a job, which validation has accepted, for a missing file.
+bool is_missing_file_refusal(const Error& error) {
+  return error.code == ErrorCode::kInvalidArgument &&
+         (error.message.find("FileNotFoundError") != std::string::npos ||
+          error.message.find("No such file or directory") != std::string::npos);
+}
+
 bool has_full_state_output(const pb::Task& task) {
   return task.kind() == pb::TASK_KIND_COARSE || task.kind() == pb::TASK_KIND_CORRECTION ||
          task.kind() == pb::TASK_KIND_LIFT;
@@ -248,7 +255,8 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
     }
     asio::post(event_loop_, [this, weak_task, cause] {
       if (const TaskPointer task = weak_task.lock()) {
-        fail_task(task, classify_error(cause), cause.message);
+        const bool awaits_mount = pool_.may_await_mount() && is_missing_file_refusal(cause);
+        fail_task(task, awaits_mount ? TaskFailure::kLocal : classify_error(cause), cause.message);
       }
     });
   });

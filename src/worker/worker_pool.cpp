@@ -123,6 +123,11 @@ void WorkerPool::evict_workers() {
   }
 }
 
+bool WorkerPool::may_await_mount() const {
+  return Clock::now() - start_time_ <
+         kMountTimeoutIntervalCount * options_.command.heartbeat_interval;
+}
+
 WorkerPoolStatistics WorkerPool::get_statistics() const {
   WorkerPoolStatistics statistics = statistics_;
   statistics.process_count = std::ranges::count_if(

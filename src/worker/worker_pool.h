@@ -13,6 +13,9 @@
 
 namespace parareal {
 
+// In heartbeat intervals since the node's start.
+inline constexpr int kMountTimeoutIntervalCount = 600;
+
 struct WorkerPoolOptions {
   WorkerCommand command{};
   // Past either limit, the least recently used idle workers exit. The memory limit counts busy
@@ -60,6 +63,8 @@ class WorkerPool {
   void provide_input(const BlobHandle& blob);
 
   WorkerPoolStatistics get_statistics() const;
+  // The node has started so recently that a file system may yet be mounted.
+  bool may_await_mount() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -75,6 +80,7 @@ class WorkerPool {
 
   const BlobStore& store_;
   const WorkerPoolOptions options_;
+  const Clock::time_point start_time_ = Clock::now();
   boost::asio::steady_timer idle_timer_;
   std::list<Entry> entries_;  // The idle ones are ordered from least to most recently used.
   std::function<void(const Digest&)> fetch_input_ = [](const Digest&) {};

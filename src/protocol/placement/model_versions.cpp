@@ -50,15 +50,18 @@ Result<void> check_model_files(const Membership& membership, const pb::Problem& 
   size_t node_count = 0;
   std::vector<std::string> other_names;
   for (const pb::Member* member : roster) {
-    for (const std::string& model_id : member->process().models()) {
-      if (!has_model_name(model_id, name)) continue;
+    const auto& model_ids = member->process().models();
+    for (const std::string& listed_id : model_ids) {
+      if (!has_model_name(listed_id, name)) continue;
+      const std::string& model_id =
+          std::ranges::count(model_ids, required_id) > 0 ? required_id : listed_id;
       const bool is_alive = membership.is_alive(*member);
       const size_t weight = is_alive ? roster.size() : 1;
       weights[model_id] += weight;
       total_weight += weight;
       ++node_count;
       if (is_alive && model_id != required_id) other_names.push_back(member->name());
-      break;  // A node's further IDs of this name serve only stored runs.
+      break;  // A node counts once, although it may have several IDs of this name.
     }
   }
   const auto majority = std::ranges::find_if(
