@@ -21,10 +21,10 @@ plug-ins. The period grows from 2 to 60 heartbeat intervals. For the first 600 i
 **Tests.** In `tests/test_model_effects.py`: `test_run_survives_late_mount_of_linked_file`, `test_model_is_available_after_late_mount` and
 `test_solve_is_repeated_after_its_child_process_is_killed`.
 
-**Further forms.** An independent test of this fix, run by a model, found two. An empty mount point within `NAME.d/` is not awaited.
+**Further forms.** An independent test of this fix, run by a model, found two. An empty mount point within `NAME.d/` was not awaited.
 A dangling link outside `NAME.d/` that only `__init__` reads leaves the model ID unchanged, so the
-node takes tasks and fails them. Both stay open, in `tests/known_issues/test_model_digests.py`.
+node took tasks and failed them. Now a model's refusal that names a missing file is a local failure during those 600 intervals. `tests/test_late_mounts.py` has both.
 
-**Tried and reverted.** An empty subdirectory of `NAME.d/` counted as missing files. A further independent test, run by a model, showed that nodes then
+An empty subdirectory of `NAME.d/` counts as missing files. The first such fix was reverted: a further independent test, run by a model, showed that nodes then
 took a solver's temporary file in it into the model ID, which failed the run and refused later jobs
-(`test_temporary_file_in_empty_data_subdirectory_keeps_the_model_id`).
+(`test_temporary_file_in_empty_data_subdirectory_keeps_the_model_id`). A node now also keeps the IDs that it had at its start.

@@ -34,10 +34,6 @@ Model IDs and `problem_sha256` are unchanged, and runs without a fingerprint ski
 member is an unsplit solve of the full state. Each worker hashes the data files, up to 1 GiB of each. A job grows by 20 bytes per file.
 Nodes whose first steps differ in their bits, as through libm, no longer cooperate.
 
-**Open.** A change is still missed if it leaves the first three steps equal, or the job has no probe digest, and the file is outside the
-model directory or is read only by solves outside `NAME.d/`. The same holds for a stale `NAME.build-id`. Split solves do not repeat
-the probe. Hashing installed libraries would fail every run at each update of the operating system.
-
 **Tests.** `tests/test_model_fingerprints.py`. Its file tests change only later steps, so the probe cannot pass them.
 `tests/known_issues/test_model_digests.py` shows the open part.
 
@@ -55,29 +51,54 @@ and the others in `tests/test_model_fingerprints.py`.
 | An urgent job waited for an ensemble's probes. | The models take turns in `JobValidator`. | It still waits for one probe per queued model. |
 | A refreshed cache hid an edit of its source. | A worker searches the model directory for the fingerprint's files that it has not opened. | At most 100,000 entries are listed. |
 
-These stay open, each with a test in `tests/known_issues/test_model_digests.py`. The last three fail a run with an error, whereas removing
-their checks would restore a wrong answer.
-
-- A child process of the constructor is not traced: it may close and reuse the log's descriptor.
-- Copies of a cache that differ in a timestamp look like data files that differ between the nodes.
-- A cache that a solver stores after the probe, or in a job without one, looks like an added data file.
-- Another initial state may as well come from an upgraded library, so it fails the probe.
-
 ## Reverted fixes
 
-A further independent test, run by a model, showed that two more fixes caused other failures. Both are reverted, so the forms that they addressed are open.
+A further independent test, run by a model, showed that two more fixes caused other failures. Both were reverted.
 
 - The audit event `ctypes.dlopen` covered a library that `np.ctypeslib` loads. A constructor that rebuilt it to identical bytes then failed the solves of
-  other workers (`test_loaded_library_may_be_replaced_by_identical_bytes`). An edit of such a library is missed again, as in 8fb0f03.
+  other workers (`test_loaded_library_may_be_replaced_by_identical_bytes`).
 - A write during the probe counted as a solver's cache. A solver's log then hid an added data file, which gave a wrong answer
-  (`test_added_data_file_is_refused_although_the_solver_writes_a_log`). Any cache that a solver first stores for constructors again fails the run, unlike in 8fb0f03.
+  (`test_added_data_file_is_refused_although_the_solver_writes_a_log`).
 
-That test also found a form that stays open: if a cache that is named after its source's modification time exists at submission, the fingerprint lacks the
-source, and a worker that writes the next cache accepts the edit. Any write of a constructor, such as a log, likewise hides an added data file.
-All four open forms have tests in `tests/known_issues/test_model_digests.py`.
+That test also found that the flag "a constructor has written a file" disabled too much: a log hid an added data file, and a new cache
+hid the edit of its source.
 
 A further independent test, run by a model, found that every continuation of a run of 8fb0f03 lacked a fingerprint, because
 its absence marked inherited thread variables. The mark is now `Problem.inherits_thread_variables`, which the validating worker gets too, so
 the probe has the run's threads. Such a continuation has another `problem_sha256` than in 8fb0f03. A continuation and a state file no longer
 copy their predecessor's fingerprint, which could exceed the 4096 bytes of a job's key.
 `tests/upgrade/test_stored_plugins.py` shows it.
+
+## Origins of files, and installed libraries
+
+The flag guessed which files are caches. It is replaced by evidence: the extended attribute `user.parareal.origin` says that this
+model created a file, and is void after any other write. For a constructor's file it has a hash of the data files that this constructor
+read, also outside the model directory. `data_file_comparison.cpp` lets two constructors read different files only where one wrote what the
+other found. The tracer's log moved from Python to `open_log.cpp`.
+
+| Form | Fix | Cost |
+|---|---|---|
+| A log or a keyed cache hid a change. | The comparison above | |
+| Copies of a cache differed in a timestamp. | Equal sources count as equal bytes. | A constructor that writes a file also has its external data files hashed. |
+| A solver stored a cache. | The tracer marks the files that a solver creates, and such a file may be added. | One `stat` per `open` of a Python solver |
+| A child process read a file. | Children of the import and the constructor get the tracer, which opens the log by its path for each entry. | Static programs are not traced. A container prints that it ignores `LD_PRELOAD`. |
+| `np.ctypeslib` loaded a library. | Libraries are found in `/proc/self/maps`. A worker watches the mapped inode, so a rebuild does not end it. | |
+| An installed library changed later steps. | The fingerprint has a hash of each imported package and loaded library, except NumPy and those of the operating system. | A harmless upgrade of one fails unfinished runs, and nodes with other versions take no part, unless `NAME.build-id` exists. Each worker hashes them. |
+| A file changed during a split solve. | Members repeat the probe after each split fine solve, if its steps made a `read` call or ran a program. | Three unsplit steps per solve, for such models only |
+| The file of the initial state changed. | A worker with another initial state probes a piecewise constant state from 32 stored samples, and refuses only the task for the initial state. | Three more steps per validation, and 330 bytes per job |
+
+A recomputation of a lost output skips the fingerprint and its probes, since the output's digest is known. So an upgrade that keeps the bits cannot lose data.
+
+**Rejected.** Letting a worker with other files contribute once it reproduces a saved slice: in each form above, the change begins after the
+saved slices. A probe of all the run's steps would be the serial solve.
+
+**Open.** These have no fix short of that solve, or of a run-wide record of every file that any solve reads:
+
+- A change that leaves the first three steps equal, in a data file outside the model directory, in a file that only solves read or run,
+  in NumPy or the operating system, or behind `NAME.build-id`. Hashing external data would fail runs whose forcing archive only grows.
+  `tests/known_issues/test_model_digests.py` shows it.
+- A cache whose source is no file, such as a download, counts as equal to its rebuilt copy.
+- Without extended attributes, and for caches that 8fb0f03 wrote, copies must have equal bytes, and a solver's cache counts as added.
+- A Python model's file of the initial state must stay readable, because `OSError` ends the worker.
+
+**Tests.** `tests/test_model_caches.py` and `tests/test_model_dependencies.py`.
