@@ -5,10 +5,26 @@
 **Symptom.** In seed 41002295, a run stays degraded. In seed 41013786, a submit, cancel or delete is never answered.
 No seed reported a safety violation.
 
-**Cause.** Not traced. It is not known whether 8fb0f03 has these bugs too.
+## A hung node kept an ended run degraded
 
-**Fix.** None has been tried.
+**Cause.** The workers of one of two nodes hung, and both copies of many states were corrupt. Repairs were never hedged, so each
+replayed slice of that node waited for a slot behind the previous hung task, and then for its stall timeout. A decline of an
+ended run's slice expires after 10 minutes, so the first slices returned to the hung node before the replay reached the last.
+
+**Fix.** A repair is hedged once it counts as possibly hung: at the third expiry of its deadline, by its active time.
+
+**Cost.** Such a hedge has the priority of an ordinary solve.
+
+**Test.** `RepairTest.ReplayOfAnEndedRunFinishesDespiteAHungNode`.
+
+## A request ID stayed unavailable
+
+**Cause.** An undecided creation named a voter's disk that every roster had lost, or had never seen. A node retires only those
+of its former disks that the roster knows, so this one was neither alive nor retired. Restarted voters waited for it in their
+catch-up, and granted no vote.
+
+**Fix.** A replica adds the disks that its register names to the roster's known disks, and their nodes retire them.
 
 **Cost.** None.
 
-**Test.** `tests/known_issues/test_simulated_liveness.py` replays both seeds.
+**Test.** `RecordQuorumTest.VoterDiskThatNoRosterKnowsIsRetired`.

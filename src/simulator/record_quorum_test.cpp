@@ -188,6 +188,32 @@ TEST_F(RecordQuorumTest, VoteThatARollbackUndidDecidesNoCreation) {
   cluster_.get_network().set_filter({});
 }
 
+TEST_F(RecordQuorumTest, VoterDiskThatNoRosterKnowsIsRetired) {
+  form_cluster(3, 3);
+  // The other nodes learn of n2's second disk only from its vote requests.
+  std::vector<NetworkMessage> requests;
+  cluster_.get_network().set_filter([&](const NetworkMessage& message) {
+    if (!parse_envelope(message).has_vote_request()) return true;
+    requests.push_back(message);
+    return false;
+  });
+  ASSERT_TRUE(is_retryable(submit_run(2)));
+  crash_nodes({2});
+  cluster_.get_network().set_filter({});
+  pb::Envelope request = parse_envelope(requests.at(0));
+  for (pb::NodeReference& voter :
+       *request.mutable_vote_request()->mutable_base()->mutable_summary()->mutable_holders()) {
+    if (voter.name() == "n2") voter.set_disk_id(voter.disk_id() + 1);
+  }
+  for (const int index : {0, 1}) scenario_.get_node(index).receive_message(request.SerializeAsString());
+  run_for(1s);
+  crash_nodes({0, 1});
+  restore_disks({2});
+  start_nodes({0, 1});
+  run_for(20s);
+  EXPECT_EQ(submit_run(0).error_message(), "");
+}
+
 TEST_F(RecordQuorumTest, RestartedNodeAsksMembersThatAreNotItsNeighbours) {
   form_cluster(24, 3);
   std::set<int> asked_indexes;

@@ -104,6 +104,21 @@ TEST(RepairTest, SurvivingCopiesAreCopiedWhileRecomputationsCannotRun) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// A stall timeout for each slice of the hung node would outlast the first slice's decline.
+TEST(RepairTest, ReplayOfAnEndedRunFinishesDespiteAHungNode) {
+  RepairScenario scenario({.node_count = 2,
+                           .problem = {.step_count = 4000, .slice_count = 40},
+                           .solve_duration = 200ms});
+  scenario.get_node(1).set_worker_defect(WorkerDefect::kHangs);
+  for (const pb::SavedSlice& slice : scenario.status.slices()) {
+    for (const BlobRole role : list_blob_roles(slice.certificate())) {
+      scenario.corrupt_copies(get_blob(slice.certificate(), role));
+    }
+  }
+  scenario.wait_until_repaired(20min);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RepairTest, DrainCopiesTheStartStatesOfNodesThatWereUnreachable) {
   RepairScenario scenario({.problem = {.step_count = 4000, .slice_count = 40}});
   SimulatedCluster& cluster = scenario.get_cluster();

@@ -32,6 +32,18 @@ std::optional<pb::Failure> find_majority_version_failure(const Membership& membe
   return find_version_failure(membership, problem);
 }
 
+// A node retires only those of its former disks that the roster knows. A register can outlive all
+// roster entries of a disk, which would then be awaited forever.
+void announce_holder_disks(Membership& membership, const pb::RunSummary& summary) {
+  for (const pb::NodeReference& holder : summary.holders()) {
+    const pb::Member* known = membership.find(holder.name());
+    if (!known || std::ranges::count(known->known_disk_ids(), holder.disk_id()) > 0) continue;
+    pb::Member member = *known;
+    member.add_known_disk_ids(holder.disk_id());
+    membership.merge(member, /*is_rumor=*/true);
+  }
+}
+
 }  // namespace
 
 RecordReplica::RecordReplica(NodeContext& context, BlobTable& blobs, BlobRestorer& copies,
@@ -166,6 +178,7 @@ bool RecordReplica::has_expired() const {
 
 void RecordReplica::advance() {
   commit_batch_if_due();
+  announce_holder_disks(context_.membership, state_.get_summary());
   // First, since all background work depends on it.
   sync_.check_catch_up();
   const bool may_maintain = !context_.catalog.has_ended(state_.get_run_id()) ||

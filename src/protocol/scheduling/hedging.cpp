@@ -15,7 +15,12 @@ constexpr double kLateRemainingRatio = 1e6;
 
 bool needs_hedge(const Runtime& runtime, const ScheduledTask& task, const TaskCopies& copies,
                  Duration elapsed_time) {
-  if (!task.can_be_hedged || task.is_repair || elapsed_time < Duration(0)) return false;
+  if (!task.can_be_hedged || elapsed_time < Duration(0)) return false;
+  // No client awaits a repair, so it is hedged only once it may be hung.
+  if (task.is_repair) {
+    return task.get_deadline(runtime, copies.solve_time_ratio)
+        .has_expired(copies.active_time, kYieldExpiryCount + task.hedge_count);
+  }
   // The hedge of a gang's task is late from the start.
   const int expiry_count = task.hedge_count + (!task.is_hedge || task.has_started());
   if (expiry_count == 0) return true;
