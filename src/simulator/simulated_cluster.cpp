@@ -40,9 +40,7 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
   config.address = config.name;
   config.api_url = "http://" + config.name;
   config.failure_domain = options.failure_domain.empty() ? config.name : options.failure_domain;
-  // As with `cluster up`, the founder has no seeds at its first start.
-  const bool is_founder = nodes_.empty();
-  if (!is_founder) config.seed_addresses = {options.seed_address};
+  config.seed_addresses = {options.seed_address};
   config.solve_slot_count = options.solve_slot_count;
   config.models = model_ids_;
   config.heartbeat_interval = options_.heartbeat_interval;
@@ -55,7 +53,6 @@ SimulatedNode& SimulatedCluster::add_node(const NodeOptions& options) {
     }
   }
   added.start();
-  if (is_founder) added.add_seed_address(options.seed_address);
   return added;
 }
 

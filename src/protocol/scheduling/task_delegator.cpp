@@ -142,7 +142,9 @@ void TaskDelegator::handle_tick() {
   for (auto grant = grants_.begin(); grant != grants_.end();) {
     const auto [grant_id, value] = *grant++;
     const ScheduledTask* task = scheduler_.find_task(value.task_id);
+    // A thief with bad links keeps renewing a grant whose states it cannot transfer.
     if (!task || task->run->should_bypass(value.thief_name) ||
+        context_.membership.has_bad_links(value.thief_name) ||
         context_.runtime.has_elapsed(value.renewed_at, kSuspicionTimeout)) {
       revoke_grant(grant_id);
     }
