@@ -40,3 +40,17 @@ that remember one. Excluding them would have to be a change of the roster, which
 
 **Tests.** `RecordQuorumTest.OldDisksOfOneDomain*`, `DisksThatLackAKnownStart*` and `RestartOfAllNodes*`;
 `QuorumTest.SilentVotersAndTheRestartedOnesOfOneDomainAreNoMajority`. The simulator's seeds now roll back whole domains.
+
+## From 64 nodes on
+
+**Cause.** A restarted node asked only its neighbours, and counted every other live member as an answer. A domain's old disks
+could then count as caught up without having asked any node that knew a new run, and deny it with another domain.
+
+**Fix.** Only direct answers count, at every size. From 64 nodes on, a node sends one such query per tick, since a restart of all
+nodes connects every pair.
+
+**Cost.** A restarted node of 512 catches up in about 2 minutes instead of a second, and opens four connections per second
+meanwhile. It votes and serves during that time, under the rule for restarted holders.
+
+**Tests.** `RecordQuorumTest.OldDisksOfOneDomainDoNotForgetARunInALargeCluster` and
+`RestartedNodeOfALargeClusterAsksFourMembersPerSecond`.

@@ -57,6 +57,10 @@ class RecordQuorumTest : public testing::Test {
     return cluster_.execute_request(scenario_.get_node(node_index),
                                     make_cancel_request(scenario_.get_run_id()));
   }
+  pb::ClientResponse list_runs(int node_index, const std::string& referenced_node_name = "") {
+    return cluster_.execute_request(scenario_.get_node(node_index),
+                                    make_list_request(referenced_node_name));
+  }
   pb::ClientResponse submit_run(int node_index) {
     return cluster_.execute_request(scenario_.get_node(node_index),
                                     make_submit_request("scenario", scenario_.get_job()));
@@ -205,7 +209,8 @@ TEST_F(RecordQuorumTest, VoterDiskThatNoRosterKnowsIsRetired) {
        *request.mutable_vote_request()->mutable_base()->mutable_summary()->mutable_holders()) {
     if (voter.name() == "n2") voter.set_disk_id(voter.disk_id() + 1);
   }
-  for (const int index : {0, 1}) scenario_.get_node(index).receive_message(request.SerializeAsString());
+  for (const int index : {0, 1})
+    scenario_.get_node(index).receive_message(request.SerializeAsString());
   run_for(1s);
   crash_nodes({0, 1});
   restore_disks({2});
@@ -226,6 +231,57 @@ TEST_F(RecordQuorumTest, RestartedNodeAsksMembersThatAreNotItsNeighbours) {
   });
   run_for(5s);
   EXPECT_EQ(asked_indexes.size(), 23);
+}
+
+// Only the run's holders hear of it, and those of domain 0 are then slow to answer about it.
+TEST_F(RecordQuorumTest, OldDisksOfOneDomainDoNotForgetARunInALargeCluster) {
+  constexpr int kNodeCount = 96;
+  form_cluster(kNodeCount, 3);
+  NodeIndexes restored_indexes;
+  for (int index = 1; index < kNodeCount; index += 3) restored_indexes.push_back(index);
+  take_snapshots(restored_indexes);
+  std::set<int> informed_indexes;
+  bool is_restored = false;
+  cluster_.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (!envelope.rumors().runs().empty()) return false;
+    if (is_restored) {
+      return !informed_indexes.contains(message.source_index) || envelope.has_heartbeat();
+    }
+    if (envelope.run_id().empty() || envelope.has_run_reservation_request()) return true;
+    if (message.destination_index % 3 == 2) return false;
+    if (envelope.has_vote_request() && message.destination_index % 3 == 0) {
+      informed_indexes.insert({0, message.destination_index});
+    }
+    return envelope.has_vote_request() || envelope.has_record_sync() ||
+           envelope.has_forwarded_request();
+  });
+  ASSERT_EQ(submit_run(0).error_message(), "");
+  run_for(1s);
+  is_restored = true;
+  restore_disks(restored_indexes);
+  run_for(8s);
+  EXPECT_TRUE(is_retryable(get_run(1)));
+  cluster_.get_network().set_filter({});
+}
+
+TEST_F(RecordQuorumTest, RestartedNodeOfALargeClusterAsksFourMembersPerSecond) {
+  form_cluster(64, 3);
+  std::set<int> asked_indexes;
+  crash_nodes({0});
+  start_nodes({0});
+  cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+    if (message.source_index == 0 && parse_envelope(message).has_handover_query()) {
+      asked_indexes.insert(message.destination_index);
+    }
+  });
+  run_for(3s);
+  EXPECT_LE(asked_indexes.size(), 12);
+  run_for(15s);
+  EXPECT_GE(asked_indexes.size(), 63 - 7);
+  asked_indexes.clear();
+  run_for(10s);
+  EXPECT_EQ(asked_indexes.size(), 0);
 }
 
 TEST_F(RecordQuorumTest, RestartOfAllNodesToleratesTwoDeadHoldersInThreeDomains) {

@@ -50,9 +50,8 @@ bool RosterHandover::is_needed() const {
   return context_.is_ready && !(context_.settled_roster.is_current() && context_.is_caught_up);
 }
 
-bool RosterHandover::is_queried(const std::string& name) const {
-  return is_full_mesh() || name == context_.runtime.get_name() || neighbours_.contains(name) ||
-         (is_catch_up_direct_ && !context_.is_caught_up);
+bool RosterHandover::is_settlement_peer(const std::string& name) const {
+  return is_full_mesh() || name == context_.runtime.get_name() || neighbours_.contains(name);
 }
 
 bool RosterHandover::needs_answer(const std::string& name, bool should_repeat) const {
@@ -67,9 +66,8 @@ void RosterHandover::follow_roster() {
   if (std::exchange(roster_hash_, roster_hash) == roster_hash) return;
   roster_ = context_.membership.get_roster();
   // A small group relies on one voter that has caught up.
-  is_catch_up_direct_ =
-      !context_.is_caught_up &&
-      (roster_.size() < kLargeRosterSize || choose_group(roster_).size() <= kMaxSmallGroupSize);
+  is_catch_up_throttled_ = !context_.is_caught_up && roster_.size() >= kLargeRosterSize &&
+                           choose_group(roster_).size() > kMaxSmallGroupSize;
   answers_.assign(roster_.size(), kNoAnswer);
   direct_senders_by_name_.clear();
   collected_runs_by_content_.clear();
@@ -85,19 +83,34 @@ void RosterHandover::query_members(bool should_repeat) {
   message.mutable_handover_query()->set_roster_hash(roster_hash_);
   *message.mutable_handover_query()->mutable_run_bucket_hashes() =
       context_.catalog.get_table().get_bucket_hashes();
-  for (size_t count = 0; count < roster_.size() && pending_names_.size() < kMaxPendingQueryCount;
-       ++count) {
-    const std::string& name = roster_[next_query_index_++ % roster_.size()]->name();
-    if (!is_queried(name) || !context_.membership.is_alive(name) ||
-        !needs_answer(name, should_repeat) || !pending_names_.insert(name).second) {
-      continue;
+  const bool asks_all_members = !context_.is_caught_up && !is_catch_up_throttled_;
+  if (asks_all_members || !context_.settled_roster.is_current()) {
+    for (size_t count = 0; count < roster_.size() && pending_names_.size() < kMaxPendingQueryCount;
+         ++count) {
+      const std::string& name = roster_[next_query_index_++ % roster_.size()]->name();
+      if (asks_all_members || is_settlement_peer(name)) query_member(name, message, should_repeat);
     }
-    const auto end_query = [this, name](const pb::Envelope* reply) {
-      pending_names_.erase(name);
-      if (reply) handle_reply(*reply);
-    };
-    context_.messenger.call(name, message, await_catalog_pages(context_, end_query));
   }
+  if (context_.is_caught_up || !is_catch_up_throttled_) return;
+  // One query per tick: after a restart of all nodes, each connects to every other one.
+  for (size_t count = 0; count < roster_.size(); ++count) {
+    const std::string& name = roster_[next_catch_up_index_++ % roster_.size()]->name();
+    if (query_member(name, message, should_repeat)) return;
+  }
+}
+
+bool RosterHandover::query_member(const std::string& name, const pb::Envelope& query,
+                                  bool should_repeat) {
+  if (!context_.membership.is_alive(name) || !needs_answer(name, should_repeat) ||
+      !pending_names_.insert(name).second) {
+    return false;
+  }
+  const auto end_query = [this, name](const pb::Envelope* reply) {
+    pending_names_.erase(name);
+    if (reply) handle_reply(*reply);
+  };
+  context_.messenger.call(name, query, await_catalog_pages(context_, end_query));
+  return true;
 }
 
 void RosterHandover::handle_query(const pb::Envelope& message) {
@@ -154,10 +167,12 @@ void RosterHandover::handle_reply(const pb::Envelope& reply) {
       reply.sender(),
       sender != roster_.end() && handover.answers()[sender - roster_.begin()] == kAnsweredCaughtUp,
       handover.starts_hash() == context_.membership.hash_starts()};
-  if (direct_senders_by_name_.insert_or_assign(reply.sender().name(), answer).second) {
+  const auto [entry, is_new_sender] = direct_senders_by_name_.try_emplace(reply.sender().name());
+  if (is_new_sender || (answer.knows_same_starts && !entry->second.knows_same_starts)) {
     progress_time_ = context_.runtime.get_time();
-    check_catch_up();
   }
+  entry->second = answer;
+  if (is_new_sender && !is_catch_up_throttled_) check_catch_up();
   if (!has_new_answer) return;
   progress_time_ = context_.runtime.get_time();
   if (roster_.size() < kLargeRosterSize) check_settlement();
@@ -183,20 +198,10 @@ void RosterHandover::check_settlement() {
   }
 }
 
-// Relayed answers may be older than the vote that this node forgot, so only direct ones count. In a
-// large cluster with large groups, the neighbours stand for the other members that are not
-// suspected.
+// Relayed answers may be older than the vote that this node forgot, so only direct ones count.
 void RosterHandover::check_catch_up() {
   if (context_.is_caught_up || (!is_full_mesh() && !neighbours_.is_current())) return;
-  const Membership& membership = context_.membership;
-  std::vector<Quorum::Voter> voters = context_.settled_roster.get_voters();
-  for (Quorum::Voter& voter : voters) {
-    const std::string& name = voter.node.name();
-    voter.has_answered = voter.is_caught_up = !is_queried(name) &&
-                                              membership.is_alive(voter.node) &&
-                                              !membership.find(name)->process().is_suspected();
-  }
-  Quorum quorum = context_.settled_roster.make_quorum(std::move(voters));
+  Quorum quorum = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
   for (const auto& [name, answer] : direct_senders_by_name_) {
     quorum.add_answer(answer.sender, answer.is_caught_up, answer.knows_same_starts);
   }

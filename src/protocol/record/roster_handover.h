@@ -1,6 +1,6 @@
 // Collects the runs that the other members know. That settles a changed roster, and lets a
-// restarted node, whose disk may be an old one, count fully in the creation of runs again. A node
-// usually asks only its neighbours, which pass on what they have collected.
+// restarted node, whose disk may be an old one, count fully in the creation of runs again. For the
+// former a node asks only its neighbours, which pass on what they have collected.
 #pragma once
 
 #include <map>
@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/limits.h"
 #include "protocol/gossip/neighbours.h"
 #include "protocol/placement/placement.h"
 #include "protocol/record/record_service.h"
@@ -29,11 +30,14 @@ class RosterHandover {
 
   bool is_needed() const;
   bool is_full_mesh() const { return roster_.size() <= kMaxFullMeshSize; }
-  bool is_queried(const std::string& name) const;
+  // Whether the member is asked to settle the roster.
+  bool is_settlement_peer(const std::string& name) const;
   // Discards what was collected under another roster.
   void follow_roster();
   // With `should_repeat`, also asks the members whose next answer may add something.
   void query_members(bool should_repeat);
+  // Returns whether it has sent the query.
+  bool query_member(const std::string& name, const pb::Envelope& query, bool should_repeat);
   bool needs_answer(const std::string& name, bool should_repeat) const;
   void handle_query(const pb::Envelope& message);
   void handle_reply(const pb::Envelope& reply);
@@ -48,8 +52,8 @@ class RosterHandover {
 
   uint64_t roster_hash_ = 0;
   Members roster_;
-  // Whether a catch-up asks all members, and not only the neighbours.
-  bool is_catch_up_direct_ = false;
+  // Whether a catch-up asks only one member per tick.
+  bool is_catch_up_throttled_ = false;
   // As Handover.answers.
   std::string answers_;
   std::map<std::string, DirectAnswer> direct_senders_by_name_;
@@ -57,6 +61,8 @@ class RosterHandover {
 
   std::set<std::string> pending_names_;
   size_t next_query_index_ = 0;  // Modulo the roster's size.
+  // Likewise. Nodes that restart together begin at different members.
+  size_t next_catch_up_index_ = compute_hash(context_.runtime.get_name()) % kMaxNodeCount;
   Instant progress_time_ = kDistantPast;
   Instant last_retry_time_ = kDistantPast;
   DeferredCall query_call_;
