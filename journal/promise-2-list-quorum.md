@@ -20,6 +20,28 @@ nodes that form such a quorum suffice to attempt the list.
 list, so the alert for unavailable runs never fired. They promise no complete list, and again need only a majority of the nodes
 (`test_metrics_and_plan_need_only_a_majority_of_the_nodes`).
 
-**Open.** `list` and the drain status fail although every stored run answers, if the absent nodes are half of a possible
-group, or fewer after a restart of the others. If those nodes are only partitioned, they may have acknowledged a run. Undoing the fix
-would omit that run silently, which is worse than an error that names the nodes. `tests/known_issues/test_run_lists.py` shows it.
+## Lists that can be proven complete
+
+The first fix demanded a creation's quorum of a list too, and so refused lists that were provably complete.
+
+- A list need only intersect each creation's quorum, not another list's. Groups other than those of three and five create a run
+  with more than a bare majority or are even, so 4 of 7 answers suffice, and 3 of 7 or 3 of 6 that have caught up. A node
+  in a minority still answers 503 if any run is unavailable to it, so that the client tries another.
+- A drain asks only what one node stores. If that node answers and has no data of a run outside its catalog, no
+  other run matters.
+- The answers now include accepted creations, whose holders may differ from the group. Those holders must answer too.
+
+The simulator checks every such list of up to 17 nodes for completeness. It used to check only those to which all nodes had
+contributed. **Tests.** `RecordQuorumTest.BareMajorityOfALargeOddGroupListsTheRuns`, `HalfOfTheNodesListTheRunsThatTheyServe` and
+`ReferencesOfAnAnsweringNodeNeedNoCompleteList`.
+
+## Open: lists that cannot
+
+Take domains of 5, 1 and 1 nodes, where a of the first and c of the third are silent. For a fifth of the request IDs they are a
+majority of the group. In one history they are down. In another they are cut off together, and have acknowledged such a run. The
+other five receive the same messages in both, so any list that they give omits an acknowledged run in the second. The same holds
+if only a is silent, and c has since restarted or lost its disk: they may have created the run before that, and c may have forgotten it.
+
+The only remedy is to forbid that creation, by requiring one cluster-wide quorum for all acknowledgements. Every such quorum
+refuses submissions that succeed today, since here it must exclude either {a, c} or the other five. We kept the
+submissions, and the error that names the silent nodes. `tests/known_issues/test_run_lists.py` shows it.

@@ -284,6 +284,48 @@ TEST_F(RecordQuorumTest, RestartedNodeOfALargeClusterAsksFourMembersPerSecond) {
   EXPECT_EQ(asked_indexes.size(), 0);
 }
 
+TEST_F(RecordQuorumTest, BareMajorityOfALargeOddGroupListsTheRuns) {
+  form_cluster(7, 7);
+  scenario_.submit_job();
+  separate_nodes(cluster_, 4);
+  run_for(20s);
+  const pb::ClientResponse list = list_runs(0);
+  EXPECT_EQ(list.runs_size(), 1);
+  EXPECT_FALSE(list.has_cluster());
+  EXPECT_TRUE(is_retryable(list_runs(4)));
+}
+
+TEST_F(RecordQuorumTest, HalfOfTheNodesListTheRunsThatTheyServe) {
+  form_cluster(6, 6);
+  scenario_.submit_job();
+  drain_nodes({4, 5});
+  run_for(20s);
+  crash_nodes({3, 4, 5});
+  run_for(20s);
+  const pb::ClientResponse list = list_runs(0);
+  ASSERT_EQ(list.runs_size(), 1);
+  EXPECT_FALSE(list.runs(0).is_unavailable());
+  EXPECT_FALSE(list.has_cluster());
+}
+
+// n0 and n3 are a majority of a group, and n0 may have forgotten a run that they created.
+TEST_F(RecordQuorumTest, ReferencesOfAnAnsweringNodeNeedNoCompleteList) {
+  form_cluster(3, 3);
+  for (int count = 0; count < 2; ++count) cluster_.add_node({.failure_domain = "domain2"});
+  run_for(10s);
+  scenario_.submit_job();
+  crash_nodes({3});
+  run_for(30s);
+  crash_nodes({0});
+  start_nodes({0});
+  run_for(10s);
+  EXPECT_TRUE(list_runs(1).has_cluster());
+  EXPECT_TRUE(list_runs(1, "n3").has_cluster());
+  const pb::ClientResponse list = list_runs(1, "n4");
+  EXPECT_EQ(list.runs_size(), 1);
+  EXPECT_FALSE(list.has_cluster());
+}
+
 TEST_F(RecordQuorumTest, RestartOfAllNodesToleratesTwoDeadHoldersInThreeDomains) {
   form_cluster(16, 3);
   scenario_.submit_job();

@@ -41,6 +41,12 @@ bool BlobTable::is_pinned(const std::string& run_id, const Digest& digest) const
   return blob != blobs_.end() && blob->second.pinning_run_ids.contains(run_id);
 }
 
+bool BlobTable::has_unpublished_pins() const {
+  return std::ranges::any_of(pins_by_run_id_, [&](const auto& entry) {
+    return !entry.second.empty() && !context_.catalog.find(entry.first);
+  });
+}
+
 void BlobTable::touch(const Digest& digest) {
   touch(digest, context_.runtime.get_duration(kUnusedBlobLifetime));
 }

@@ -23,6 +23,8 @@ class BlobTable {
   bool is_pinned(const std::string& run_id, const Digest& digest) const;
   // Such a blob counts as absent and unpinned, but its file and its stored pins are kept.
   bool is_unreadable(const Digest& digest) const { return suspended_pins_.contains(digest); }
+  // Whether a run that the catalog lacks pins a blob.
+  bool has_unpublished_pins() const;
 
   // Keeps a blob, if present, for `duration` from now.
   void touch(const Digest& digest);

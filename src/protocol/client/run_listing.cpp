@@ -16,26 +16,33 @@ bool is_full_mesh(const NodeContext& context) {
   return context.membership.get_roster().size() <= kMaxFullMeshSize;
 }
 
-// With failure domains of unequal sizes, half of the nodes or fewer can be one.
-bool are_live_nodes_a_quorum(const NodeContext& context) {
+Quorum make_live_quorum(const NodeContext& context) {
   std::vector<Quorum::Voter> voters = context.settled_roster.get_voters();
   for (Quorum::Voter& voter : voters) {
     voter.has_answered = voter.is_caught_up = context.membership.is_alive(voter.node);
   }
-  return context.settled_roster.make_quorum(std::move(voters)).is_met();
+  return context.settled_roster.make_quorum(std::move(voters));
+}
+
+pb::ClientResponse make_minority_response(const NodeContext& context, size_t reached_count) {
+  return make_error_response(make_error(
+      ErrorCode::kUnavailable, "node {} reaches only {} of {} nodes; expected a majority",
+      context.runtime.get_name(), reached_count, context.membership.get_roster().size()));
 }
 
 // Merges the neighbours' catalogs, then collects every run's status, a bounded number at a time.
-// If the nodes that did not answer may have created a run, the response's `cluster` names them.
+// If the list may lack a run, the response's `cluster` names the nodes that did not answer. With a
+// `referenced_node_name`, only the runs of which that node stores something count.
 class Listing : public std::enable_shared_from_this<Listing> {
  public:
   Listing(NodeContext& context, const pb::ClientRequest::ListRuns& request,
-          const std::vector<std::string>& unpublished_run_ids, ResponseHandler handler)
+          const pb::RunList& own_answer, bool is_in_minority, ResponseHandler handler)
       : context_(context),
         handler_(std::move(handler)),
         omits_ended_runs_(request.omit_ended_runs()),
-        run_ids_(unpublished_run_ids.begin(), unpublished_run_ids.end()) {
+        is_in_minority_(is_in_minority) {
     request_.mutable_get_run()->set_referenced_node_name(request.referenced_node_name());
+    add_answer(context.membership.get_self_reference(), own_answer);
   }
 
   void ask_neighbours(const std::vector<std::string>& names) {
@@ -54,35 +61,45 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
  private:
+  struct Answer {
+    pb::NodeReference sender;
+    bool is_caught_up;
+  };
+
   void merge_neighbour(const pb::Envelope* reply) {
-    if (reply && reply->has_run_list()) {
-      const pb::RunList& list = reply->run_list();
-      ++answered_count_;
-      quorum_.add_answer(reply->sender(), list.is_sender_caught_up());
-      have_equal_rosters_ &= list.roster_hash() == context_.membership.get_table().get_hash();
-      for (const pb::RunSummary& summary : list.runs()) {
-        context_.catalog.merge(summary, /*is_rumor=*/false);
-      }
-      run_ids_.insert(list.unpublished_run_ids().begin(), list.unpublished_run_ids().end());
-    }
+    if (reply && reply->has_run_list()) add_answer(reply->sender(), reply->run_list());
     if (--pending_count_ == 0) start_queries();
   }
 
-  void start_queries() {
-    // A node that was just cut off or paused still believes that the others are alive.
-    quorum_.add_answer(context_.membership.get_self_reference(), context_.is_caught_up);
-    const bool has_quorum = is_full_mesh(context_) && quorum_.is_met();
-    if (!has_quorum && 2 * (answered_count_ + 1) <= asked_count_ + 1) {
-      handler_(make_error_response(make_error(
-          ErrorCode::kUnavailable,
-          "node {} reaches only {} other nodes; expected a majority of every run's holders",
-          context_.runtime.get_name(), answered_count_)));
-      return;
+  void add_answer(const pb::NodeReference& sender, const pb::RunList& list) {
+    answers_.push_back({sender, list.is_sender_caught_up()});
+    have_equal_rosters_ &= list.roster_hash() == context_.membership.get_table().get_hash();
+    for (const pb::RunSummary& summary : list.runs()) {
+      context_.catalog.merge(summary, /*is_rumor=*/false);
     }
-    if (!has_quorum && is_full_mesh(context_)) add_missing_voters();
+    run_ids_.insert(list.unpublished_run_ids().begin(), list.unpublished_run_ids().end());
+    std::ranges::copy(list.undecided_runs(), std::back_inserter(undecided_runs_));
+    if (sender.name() == request_.get_run().referenced_node_name()) {
+      covers_referenced_node_ = list.undecided_runs().empty() && !list.has_unpublished_blobs();
+    }
+  }
+
+  Quorum add_answers(Quorum quorum) const {
+    for (const Answer& answer : answers_) quorum.add_answer(answer.sender, answer.is_caught_up);
+    return quorum;
+  }
+
+  void start_queries() {
+    const Quorum quorum = add_answers(empty_quorum_);
+    // A node that was just cut off or paused still believes that the others are alive.
+    is_in_minority_ |=
+        2 * answers_.size() <= asked_count_ + 1 && !(is_full_mesh(context_) && quorum.is_met());
+    if (is_full_mesh(context_)) check_completeness(quorum);
+    if (is_in_minority_ && (!is_full_mesh(context_) || response_.has_cluster())) {
+      return handler_(make_minority_response(context_, answers_.size()));
+    }
     response_.set_is_list_exhaustive(!omits_ended_runs_ && have_equal_rosters_ &&
-                                     answered_count_ + 1 ==
-                                         context_.membership.get_roster().size());
+                                     answers_.size() == context_.membership.get_roster().size());
     if (omits_ended_runs_) {
       for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
         run_ids_.insert(run_id);
@@ -95,9 +112,19 @@ class Listing : public std::enable_shared_from_this<Listing> {
     advance_queries();
   }
 
-  void add_missing_voters() {
+  void check_completeness(const Quorum& quorum) {
+    if (!quorum.covers_creations()) add_missing_voters(quorum);
+    // A run is acknowledged only once a majority of its holders knows of the decision.
+    for (const pb::RunSummary& summary : undecided_runs_) {
+      if (context_.catalog.find(summary.run_id()) || run_ids_.contains(summary.run_id())) continue;
+      const Quorum holders = add_answers({context_.membership, summary});
+      if (!holders.is_met()) add_missing_voters(holders);
+    }
+  }
+
+  void add_missing_voters(const Quorum& quorum) {
     pb::ClusterStatus& cluster = *response_.mutable_cluster();
-    for (const Quorum::Voter& voter : quorum_.get_voters()) {
+    for (const Quorum::Voter& voter : quorum.get_voters()) {
       if (voter.has_answered || context_.membership.is_retired(voter.node)) continue;
       cluster.add_members()->set_name(voter.node.name());
     }
@@ -112,6 +139,12 @@ class Listing : public std::enable_shared_from_this<Listing> {
     }
     if (pending_count_ > 0 || !handler_) return;
     auto& runs = *response_.mutable_runs();
+    if (std::ranges::none_of(runs, &pb::RunStatus::is_unavailable)) {
+      if (covers_referenced_node_) response_.clear_cluster();
+    } else if (is_in_minority_) {
+      // The error makes the client try a node that may reach those runs.
+      return std::exchange(handler_, nullptr)(make_minority_response(context_, answers_.size()));
+    }
     std::sort(runs.pointer_begin(), runs.pointer_end(), [](const auto* first, const auto* second) {
       return std::pair(first->submitted_at_ms(), first->run_id()) <
              std::pair(second->submitted_at_ms(), second->run_id());
@@ -133,11 +166,15 @@ class Listing : public std::enable_shared_from_this<Listing> {
   NodeContext& context_;
   ResponseHandler handler_;
   bool omits_ended_runs_;
+  bool is_in_minority_;
   pb::ClientRequest request_;
   std::set<std::string> run_ids_;
-  Quorum quorum_ = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
+  std::vector<pb::RunSummary> undecided_runs_;
+  const Quorum empty_quorum_ =
+      context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
   size_t asked_count_ = 0;
-  size_t answered_count_ = 0;
+  std::vector<Answer> answers_;  // Includes this node's.
+  bool covers_referenced_node_ = false;
   bool have_equal_rosters_ = true;
   size_t pending_count_ = 0;
   pb::ClientResponse response_;
@@ -157,11 +194,12 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   const size_t live_count = std::ranges::count_if(roster, [&](const pb::Member* member) {
     return context_.membership.is_alive(member->name());
   });
-  if (2 * live_count <= roster.size() && !are_live_nodes_a_quorum(context_)) {
-    handler(make_error_response(make_error(
-        ErrorCode::kUnavailable, "node {} reaches only {} of {} nodes; expected a majority",
-        context_.runtime.get_name(), live_count, roster.size())));
-    return;
+  // With failure domains of unequal sizes, half of the nodes or fewer can be a quorum.
+  const bool is_in_minority =
+      2 * live_count <= roster.size() && !make_live_quorum(context_).is_met();
+  if (is_in_minority &&
+      !(is_full_mesh(context_) && make_live_quorum(context_).covers_creations())) {
+    return handler(make_minority_response(context_, live_count));
   }
   std::vector<std::string> names;
   if (is_full_mesh(context_)) {
@@ -173,22 +211,35 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
   } else {
     names = neighbours_.get_live_names();
   }
-  std::make_shared<Listing>(context_, request, records_.get_unpublished_run_ids(),
+  std::make_shared<Listing>(context_, request, describe_unpublished_runs(), is_in_minority,
                             std::move(handler))
       ->ask_neighbours(names);
+}
+
+pb::RunList RunLister::describe_unpublished_runs() const {
+  pb::RunList list;
+  list.set_is_sender_caught_up(context_.is_caught_up);
+  list.set_roster_hash(context_.membership.get_table().get_hash());
+  list.set_has_unpublished_blobs(records_.has_unpublished_blobs());
+  for (const pb::RunSummary& summary : records_.get_unpublished_runs()) {
+    if (is_created(summary)) {
+      list.add_unpublished_run_ids(summary.run_id());
+    } else {
+      *list.add_undecided_runs() = summary;
+    }
+  }
+  for (const pb::RunSummary& summary : context_.settled_roster.get_value().unpublished_runs()) {
+    if (!context_.catalog.find(summary.run_id())) *list.add_undecided_runs() = summary;
+  }
+  return list;
 }
 
 void RunLister::handle_query(const pb::Envelope& message) {
   pb::Envelope reply;
   if (context_.is_ready) {
-    pb::RunList& list = *reply.mutable_run_list();
-    list.set_is_sender_caught_up(context_.is_caught_up);
-    list.set_roster_hash(context_.membership.get_table().get_hash());
+    pb::RunList& list = *reply.mutable_run_list() = describe_unpublished_runs();
     reply.set_catalog_cursor(context_.catalog.get_table().collect_differences(
         message.run_list_query().run_bucket_hashes(), *list.mutable_runs()));
-    for (std::string& run_id : records_.get_unpublished_run_ids()) {
-      list.add_unpublished_run_ids(std::move(run_id));
-    }
   }
   context_.messenger.reply(Caller(message), std::move(reply));
 }

@@ -16,6 +16,8 @@ class RunLister {
   void list_runs(const pb::ClientRequest::ListRuns& request, ResponseHandler handler);
 
  private:
+  // This node's answer, without its catalog.
+  pb::RunList describe_unpublished_runs() const;
   void handle_query(const pb::Envelope& message);
 
   NodeContext& context_;

@@ -100,7 +100,7 @@ void Quorum::add_answer(const pb::NodeReference& node, bool is_caught_up, bool k
   }
 }
 
-bool Quorum::covers_all_groups(bool trusts_caught_up_voters) const {
+bool Quorum::covers_all_groups(Purpose purpose) const {
   if (std::ranges::all_of(voters_, [&](const Voter& voter) {
         return voter.has_answered || membership_->is_retired(voter.node);
       })) {
@@ -110,18 +110,23 @@ bool Quorum::covers_all_groups(bool trusts_caught_up_voters) const {
   for (int count = 0; count < std::ssize(bounds_); ++count) {
     const RosterBounds& bounds = bounds_[count];
     for (int size = std::max(bounds.min_group_size, 1); size <= bounds.max_group_size; ++size) {
-      // A catch-up can miss a vote that is still in transit, so only a group that could not
-      // tolerate a loss otherwise relies on it.
-      const bool may_share_one_voter = trusts_caught_up_voters && size <= kMaxSmallGroupSize;
-      if (compute_margin(count, size, has_usable_answer) < 2 &&
-          !(may_share_one_voter && compute_margin(count, size, has_caught_up_answer) >= 1)) {
+      // Other groups create a run only with a margin of 2, or 3 if their size is odd.
+      const bool has_spare_vote =
+          purpose == Purpose::kListing && (size > kMaxSmallGroupSize || size % 2 == 0);
+      // A catch-up can miss a vote that is still in transit, so a creation relies on it only in a
+      // group that could not tolerate a loss otherwise.
+      const bool may_share_one_voter =
+          has_spare_vote || (purpose != Purpose::kDenial && size <= kMaxSmallGroupSize);
+      if (compute_margin(count, size, has_usable_answer) < (has_spare_vote ? 1 : 2) &&
+          !(may_share_one_voter &&
+            compute_margin(count, size, has_caught_up_answer) >= (has_spare_vote ? -1 : 1))) {
         return false;
       }
       for (const std::set<const Voter*>& old_disks : old_disk_sets) {
         const auto is_reliable = [&](const Voter& voter) {
           return has_usable_answer(voter) && !old_disks.contains(&voter);
         };
-        if (compute_margin(count, size, is_reliable) < 0) return false;
+        if (compute_margin(count, size, is_reliable) < (has_spare_vote ? -1 : 0)) return false;
       }
     }
   }

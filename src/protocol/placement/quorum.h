@@ -47,11 +47,16 @@ class Quorum {
   // Whether every majority contains an answering voter that cannot have forgotten its vote. Of the
   // voters that have not caught up, those of any one failure domain may have, as may those whose
   // disks are known to be old. Also true once all surviving voters have answered.
-  bool is_met() const { return covers_all_groups(/*trusts_caught_up_voters=*/true); }
+  bool is_met() const { return covers_all_groups(Purpose::kCreation); }
   // As is_met, but every majority must contain two answering voters, even in a small group.
-  bool tolerates_old_disk() const { return covers_all_groups(/*trusts_caught_up_voters=*/false); }
+  bool tolerates_old_disk() const { return covers_all_groups(Purpose::kDenial); }
+  // Whether an answering voter remembers each creation that is_met has allowed. That takes fewer
+  // answers than is_met, since two such sets need not intersect each other.
+  bool covers_creations() const { return covers_all_groups(Purpose::kListing); }
 
  private:
+  enum class Purpose { kCreation, kDenial, kListing };
+
   // Bounds on the rosters that have a given number of domains without a stable voter.
   struct RosterBounds {
     DomainSizes min_domain_sizes;
@@ -59,7 +64,7 @@ class Quorum {
     int max_group_size;
   };
 
-  bool covers_all_groups(bool trusts_caught_up_voters) const;
+  bool covers_all_groups(Purpose purpose) const;
   // The sets of voters that may have forgotten their votes together, except those of one voter.
   std::vector<std::set<const Voter*>> list_old_disk_sets() const;
   // A lower bound on the size of such a group minus twice the number of its missing voters.

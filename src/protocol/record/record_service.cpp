@@ -73,14 +73,6 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
   return runs;
 }
 
-std::vector<std::string> RecordService::get_unpublished_run_ids() const {
-  std::vector<std::string> run_ids;
-  for (const pb::RunSummary& summary : get_unpublished_runs()) {
-    if (is_created(summary)) run_ids.push_back(summary.run_id());
-  }
-  return run_ids;
-}
-
 void RecordService::recover_votes(const pb::RunSummary& summary) {
   pb::Register base;
   *base.mutable_summary() = summary;

@@ -20,10 +20,9 @@ class RecordService {
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
-  // The IDs of those above version 0.
-  std::vector<std::string> get_unpublished_run_ids() const;
+  bool has_unpublished_blobs() const { return blobs_.has_unpublished_pins(); }
   // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
-  // nothing if this node has no replica of it and is none of its holders.
+  // nothing if this node has no replica of it and is none of its voters.
   void recover_votes(const pb::RunSummary& summary);
   void handle_tick();
 
