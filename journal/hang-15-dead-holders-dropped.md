@@ -18,6 +18,18 @@ did for new ones. If it loses more than half before that, its active runs fail.
 **Tests.** `RecordQuorumTest.SevenLossesDuringTwoRebootsLeaveTheRunAvailable`.
 `ReconfigurationTest.RecordWithoutSpareNodesKeepsDeadHoldersUntilTheirRemoval` replaces the test of the shrinking.
 
+## A holder that missed the creation
+
+**Found by** an independent test with a history checker, run by a model. One of three nodes was cut off during a run, and another
+failed. The run answered 503 although the two live nodes had never restarted.
+
+**Cause.** Every replica that began with a decided register had to catch up, which needs both other holders.
+
+**Fix.** A first holder needs no catch-up for a run that is newer than its node's own catch-up. It cannot have forgotten an
+acknowledgement, and replaces no other holder. This has no cost.
+
+**Tests.** `RecordQuorumTest.HolderThatMissedTheCreationInAPartitionNeedsNoCatchUp` and `HolderThatForgotTheCreationNeedsACatchUp`.
+
 ## Still open: a restart while one of three holders is down
 
 R is down, and Q restarts. P cannot tell that from this history: P is cut off for a moment, Q and R decide a cancel, R dies, and Q is
@@ -28,3 +40,11 @@ undo an acknowledged cancel with one old disk, so the run answers 503 until R re
 An independent check, run by a model, narrowed this. It holds only if Q restarts before P and Q can agree on R's absence. After that
 they could drop R, as `cluster drain` does, and stored runs would survive Q's restart. Doing so automatically is the fault above:
 if R returns and P dies, two of three nodes are up and the run is unavailable. It would not help submissions either.
+
+No rule serves both. Consider any time at which R has been silent to P and Q, for however long. Either Q and R may then decide
+without P, or they may not. If they may, P and a restarted Q must wait for R, by the history above. If they may not, a partition
+that moves from R to P stops a run although two of three nodes are connected and none has restarted, which breaks guarantee 7.
+
+The larger forms are the same history with domains for nodes. With 3 of 9 holders silent, they and 2 restarted ones of one domain
+are a majority, as are 6 of 16 and 3. That majority may have decided a cancel just before the domain was restored from snapshots.
+Answering would let the old disks of one failure domain outvote an acknowledged decision.

@@ -219,6 +219,39 @@ TEST_F(RecordQuorumTest, VoterDiskThatNoRosterKnowsIsRetired) {
   EXPECT_EQ(submit_run(0).error_message(), "");
 }
 
+TEST_F(RecordQuorumTest, HolderThatMissedTheCreationInAPartitionNeedsNoCatchUp) {
+  form_cluster(3, 3);
+  isolate_node(cluster_, 2);
+  ASSERT_TRUE(submit_run(0).has_run());
+  ASSERT_TRUE(cancel_run(0).has_run());
+  run_for(20s);
+  crash_nodes({0});
+  cluster_.get_network().unblock_all();
+  run_for(20s);
+  EXPECT_EQ(get_run(2).run().state(), pb::RUN_STATE_CANCELLED);
+}
+
+// n1 catches up with the list of runs, but gets no register before the other voter fails.
+TEST_F(RecordQuorumTest, HolderThatForgotTheCreationNeedsACatchUp) {
+  form_cluster(3, 3);
+  take_snapshots({1});
+  scenario_.submit_job();
+  run_for(1s);
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return (message.source_index != 2 && message.destination_index != 2) ||
+           parse_envelope(message).run_id().empty();
+  });
+  ASSERT_TRUE(cancel_run(0).has_run());
+  cluster_.get_network().set_filter(
+      [](const NetworkMessage& message) { return parse_envelope(message).run_id().empty(); });
+  restore_disks({1});
+  run_for(5s);
+  crash_nodes({0});
+  cluster_.get_network().set_filter({});
+  run_for(20s);
+  EXPECT_TRUE(is_retryable(get_run(1)));
+}
+
 TEST_F(RecordQuorumTest, RestartedNodeAsksMembersThatAreNotItsNeighbours) {
   form_cluster(24, 3);
   std::set<int> asked_indexes;

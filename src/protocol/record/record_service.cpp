@@ -13,6 +13,11 @@ namespace {
 
 constexpr Intervals kActivityTimeout{1};
 
+// The version that decides the outcome keeps the holders.
+bool has_first_holders(const pb::RunSummary& summary) {
+  return summary.version() <= (summary.state() == pb::RUN_STATE_RUNNING ? 1 : 2);
+}
+
 }  // namespace
 
 RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirectory& runs,
@@ -43,10 +48,11 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   set_handler(pb::Envelope::kForwardedRequest, &RecordService::handle_forwarded_request);
   context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
     const std::string& run_id = summary.run_id();
-    if (replicas_.contains(run_id) || lacks_register(run_id)) maintenance_.enqueue(run_id);
+    if (lacks_register(run_id)) return request_register(run_id);
+    if (replicas_.contains(run_id)) maintenance_.enqueue(run_id);
   });
   for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
-    if (lacks_register(run_id)) maintenance_.enqueue(run_id);
+    if (lacks_register(run_id)) request_register(run_id);
   }
   runs.set_record_reader(std::bind_front(&RecordService::read_record, this));
 }
@@ -140,6 +146,11 @@ bool RecordService::lacks_register(const std::string& run_id) {
   return !replica || is_newer_summary(*published, replica->get_state().get_summary());
 }
 
+void RecordService::request_register(const std::string& run_id) {
+  if (!context_.is_caught_up) recovered_run_ids_.insert(run_id);
+  maintenance_.enqueue(run_id);
+}
+
 void RecordService::fetch_register(const std::string& run_id) {
   std::vector<std::string> names =
       get_live_holder_names(context_.membership, context_.catalog.find(run_id)->holders());
@@ -176,10 +187,16 @@ RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::
         !is_holder(*published, context_.membership.get_self_reference())))) {
     return nullptr;
   }
-  // Before version 1 there is nothing to catch up with.
-  auto replica = std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
-                                                 RecordState(context_.metadata, decided),
-                                                 !is_created(decided.summary()));
+  // Before version 1 there is nothing to catch up with. Nor is there for one of the first holders
+  // of a run that is newer than the node's catch-up: it has been in no majority, and replaces
+  // nobody.
+  const bool is_caught_up =
+      !is_created(decided.summary()) ||
+      (context_.is_caught_up && !recovered_run_ids_.contains(run_id) &&
+       has_first_holders(decided.summary()) && (!published || has_first_holders(*published)));
+  auto replica =
+      std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
+                                      RecordState(context_.metadata, decided), is_caught_up);
   return (replicas_[run_id] = std::move(replica)).get();
 }
 

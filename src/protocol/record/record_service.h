@@ -36,6 +36,7 @@ class RecordService {
   void maintain_record(const std::string& run_id);
   // Whether the catalog names this disk as a holder of a register that it lacks.
   bool lacks_register(const std::string& run_id);
+  void request_register(const std::string& run_id);
   // Asks one other holder for that register. Nobody else sends it to the first live holder.
   void fetch_register(const std::string& run_id);
 
@@ -56,6 +57,8 @@ class RecordService {
   TickSchedule ticks_{context_};
   MaintenanceQueue maintenance_{context_, std::bind_front(&RecordService::maintain_record, this)};
   std::set<std::string> fetching_run_ids_;
+  // The runs whose registers this node lacked during its catch-up. An old disk may have lost them.
+  std::set<std::string> recovered_run_ids_;
   Instant active_runs_checked_at_ = kDistantPast;
   std::map<std::string, std::unique_ptr<RecordReplica>> replicas_;
 };
