@@ -18,3 +18,24 @@ count for 5 s.
 
 **Tests.** `RecordMaintenanceTest.HolderWithoutTheInputDoesNotBlockTheRefillOfAReplacedDisk`.
 `RegressionTest.InputsFollowTheRecordToNewHolders` still guards the other direction.
+
+## A drain left an input with one copy
+
+**Found by** an independent test with a history checker, run by a model. With one of three nodes full, a drain ended before the
+added node had the input. One disk replacement then lost it.
+
+**Cause.** The replacing holder counted as a copy, since only holders copy inputs.
+
+**Fix.** It now joins first, and a live holder leaves once two others have the input. **Cost.** The drain waits for that copy.
+
+**Test.** `FullDiskTest.DrainingHolderStaysUntilAnInputHasTwoOtherCopies`.
+
+## A nearly full holder delayed unrelated repairs
+
+**Found by** the same test. A node had 8 MiB free and lacked the 10 MB input of 300 runs. Other runs' outputs kept one copy for 220 s.
+
+**Cause.** Each of those records kept its admission to the maintenance queue for a transfer that could never be stored.
+
+**Fix.** A holder requests only inputs that fit. This has no cost.
+
+**Test.** `LargeInputTest.NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput`.

@@ -5,26 +5,32 @@
 #include "common/run_id.h"
 #include "scheme/oracles/in_process_executor.h"
 #include "simulator/client_requests.h"
+#include "simulator/scenario.h"
 #include "simulator/simulated_cluster.h"
 #include "simulator/test_jobs.h"
 
 namespace parareal::simulator {
 namespace {
 
-TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
+// Each part has 16 MB.
+pb::Job make_job_with_parts(ReferenceSet& references, int part_count) {
   constexpr int64_t kValueCount = 2'000'000;
   pb::Problem problem = make_test_problem({});
   InProcessRun run = *run_in_process(get_test_model(), problem);
-  for (int index = 0; index < 114; ++index) {
+  for (int index = 0; index < part_count; ++index) {
     pb::ModelInput& input = *problem.mutable_model()->add_inputs();
     input.set_name(format_part_name("forcing", index));
     input.add_shape(kValueCount);
     input.mutable_blob()->set_digest(compute_digest(input.name()));
     input.mutable_blob()->set_size_bytes(kValueCount * sizeof(double));
   }
+  return make_job(references.add_reference(problem, std::move(run)).get_problem(),
+                  std::chrono::seconds(1));
+}
+
+TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
   ReferenceSet references;
-  const pb::Job job = make_job(references.add_reference(problem, std::move(run)).get_problem(),
-                               std::chrono::seconds(1));
+  const pb::Job job = make_job_with_parts(references, 114);
   SimulatedCluster cluster(references, {});
   for (int index = 0; index < 3; ++index) cluster.add_node();
   cluster.wait_until_formed();
@@ -36,6 +42,33 @@ TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
         return cluster.execute_request(make_get_request(compute_run_id("large"))).error_message();
       },
       std::chrono::seconds(120));
+  EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
+}
+
+TEST(LargeInputTest, NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput) {
+  ReferenceSet references;
+  const pb::ClientRequest request =
+      make_submit_request("large", make_job_with_parts(references, 1));
+  SimulatedCluster cluster(references, {});
+  for (int index = 0; index < 3; ++index) cluster.add_node().get_disk().set_free_bytes(8 << 20);
+  SimulatedNode& added_node = cluster.add_node();
+  cluster.get_loop().run_for(std::chrono::seconds(20));
+  const pb::ClientResponse refusal = cluster.execute_request(added_node, request);
+  EXPECT_TRUE(has_error(refusal, ErrorCode::kResourceExhausted));
+  EXPECT_NE(refusal.error_message().find("n0, n1, n2 are full"), std::string::npos)
+      << refusal.error_message();
+
+  cluster.add_node();
+  cluster.get_loop().run_for(std::chrono::seconds(20));
+  ASSERT_EQ(cluster.execute_request(added_node, request).error_message(), "");
+  cluster.execute_request(make_cancel_request(compute_run_id("large")));
+  cluster.get_loop().run_for(std::chrono::minutes(1));
+  int request_count = 0;
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    request_count += parse_envelope(message).has_blob_request();
+  });
+  cluster.get_loop().run_for(std::chrono::minutes(1));
+  EXPECT_EQ(request_count, 0);
   EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
 }
 

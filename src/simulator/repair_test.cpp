@@ -119,6 +119,16 @@ TEST(RepairTest, ReplayOfAnEndedRunFinishesDespiteAHungNode) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// A status awaits only a majority of the holders.
+TEST(RepairTest, EveryInfrequentStatusCountsALostInput) {
+  RepairScenario scenario({.node_count = 9, .has_input = true});
+  scenario.corrupt_copies(scenario.get_job().problem().model().inputs(0).blob());
+  for (int count = 0; count < 3; ++count) {
+    scenario.get_loop().run_for(1min);
+    EXPECT_EQ(scenario.get_status().degraded_input_count(), 1);
+  }
+}
+
 TEST(RepairTest, DrainCopiesTheStartStatesOfNodesThatWereUnreachable) {
   RepairScenario scenario({.problem = {.step_count = 4000, .slice_count = 40}});
   SimulatedCluster& cluster = scenario.get_cluster();

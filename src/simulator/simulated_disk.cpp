@@ -28,7 +28,7 @@ int SimulatedDisk::get_destroyed_copy_count(const Digest& digest) const {
 bool SimulatedDisk::write_blob(const pb::Blob& blob) {
   const StoredBlob* existing = find_blob(blob.digest());
   if (existing != nullptr && !existing->is_corrupt) return true;
-  if (is_full_) return false;
+  if (is_full_ || blob.size_bytes() > free_bytes_) return false;
   image_.blobs[blob.digest()] = {.size_bytes = blob.size_bytes(), .file_id = next_file_id_++};
   return true;
 }

@@ -47,6 +47,9 @@ class SimulatedDisk {
 
   bool is_full() const { return is_full_; }
   void set_full(bool is_full) { is_full_ = is_full; }
+  // Limits the size of each new blob. Metadata has reserved space.
+  int64_t get_free_bytes() const { return is_full_ ? 0 : free_bytes_; }
+  void set_free_bytes(int64_t free_bytes) { free_bytes_ = free_bytes; }
   void corrupt_blob(const Digest& digest);
   // Leaves what MetadataDatabase salvages: the rows whose keys are not `is_damaged`. The node is
   // not running.
@@ -65,6 +68,7 @@ class SimulatedDisk {
   std::unordered_map<Digest, int> destroyed_copy_counts_;
   uint64_t next_file_id_ = 1;
   bool is_full_ = false;
+  int64_t free_bytes_ = int64_t{1} << 40;
 };
 
 }  // namespace parareal::simulator

@@ -3,9 +3,7 @@
 
 namespace parareal::simulator {
 
-int64_t SimulatedNode::get_free_disk_bytes() const {
-  return disk_.is_full() ? 0 : int64_t{1} << 40;
-}
+int64_t SimulatedNode::get_free_disk_bytes() const { return disk_.get_free_bytes(); }
 
 Duration SimulatedNode::draw_sync_duration() {
   Random& random = loop_.get_random();

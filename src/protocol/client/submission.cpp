@@ -37,19 +37,31 @@ Result<void> check_failure_domains(const Membership& membership) {
       eligible_domains.size(), kRequiredCopyCount);
 }
 
-Result<void> check_input_space(const Membership& membership, const pb::RunSummary& summary) {
+bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Member* member) {
+  // A queued run gets its initial state as an input.
+  int64_t size_bytes = job.awaits_predecessor() ? job.problem().state_size_bytes() : 0;
+  for (const pb::ModelInput& input : job.problem().model().inputs()) {
+    size_bytes += input.blob().size_bytes();
+  }
+  return size_bytes > 0 && (member->process().is_disk_full() ||
+                            loads.get_sample(*member).free_disk_bytes() < size_bytes);
+}
+
+Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
+                               const pb::Register& value) {
   std::vector<std::string> full_names;
-  for (const pb::NodeReference& holder : summary.holders()) {
-    if (membership.is_alive(holder) && membership.find(holder.name())->process().is_disk_full()) {
+  for (const pb::NodeReference& holder : value.summary().holders()) {
+    if (membership.is_alive(holder) &&
+        lacks_input_space(loads, value.definition().job(), membership.find(holder.name()))) {
       full_names.push_back(holder.name());
     }
   }
-  if (2 * std::ssize(full_names) < summary.holders_size()) return {};
+  if (2 * std::ssize(full_names) < value.summary().holders_size()) return {};
   std::ranges::sort(full_names);
   return make_error(ErrorCode::kResourceExhausted,
                     "the job's inputs need space on a majority of its {} record holders, but the "
                     "nodes {} are full; delete runs or add nodes",
-                    summary.holders_size(), fmt::join(full_names, ", "));
+                    value.summary().holders_size(), fmt::join(full_names, ", "));
 }
 
 Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
@@ -124,7 +136,9 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
                       job.problem().slice_count(), get_model_id(job.problem()));
   }
   pb::RunSummary& summary = *value.mutable_summary();
-  summary = choose_first_holders(context.membership, run_id);
+  summary =
+      choose_first_holders(context.membership, run_id,
+                           std::bind_front(lacks_input_space, std::cref(loads), std::cref(job)));
   summary.set_version(1);
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
   RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes()));
@@ -135,9 +149,10 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
 // holder confirm it.
 class Creation : public std::enable_shared_from_this<Creation> {
  public:
-  Creation(NodeContext& context, pb::Register value, pb::ClientRequest request,
-           ResponseHandler handler)
+  Creation(NodeContext& context, const LoadTable& loads, pb::Register value,
+           pb::ClientRequest request, ResponseHandler handler)
       : context_(context),
+        loads_(loads),
         value_(std::move(value)),
         request_(std::move(request)),
         handler_(std::move(handler)) {}
@@ -156,7 +171,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) return propose(/*round=*/1);
-    if (const auto space = check_input_space(context_.membership, value_.summary()); !space) {
+    if (const auto space = check_input_space(context_.membership, loads_, value_); !space) {
       return handler_(make_error_response(space.error()));
     }
     handler_(make_unavailable_response(context_.membership, value_.summary()));
@@ -185,6 +200,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   }
 
   NodeContext& context_;
+  const LoadTable& loads_;
   pb::Register value_;
   pb::ClientRequest request_;
   ResponseHandler handler_;
@@ -206,7 +222,7 @@ void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
     handler(make_error_response(value.error()));
     return;
   }
-  std::make_shared<Creation>(context, std::move(*value), request, std::move(handler))
+  std::make_shared<Creation>(context, loads, std::move(*value), request, std::move(handler))
       ->start(reservations);
 }
 

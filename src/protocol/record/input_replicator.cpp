@@ -38,6 +38,11 @@ void InputReplicator::request_missing_inputs() {
   }
   for (const int input_index : sync_.list_missing_inputs()) {
     const Digest& digest = get_input(input_index).blob().digest();
+    // A transfer that cannot be stored never ends, and would keep the record's admission.
+    if (!sync_.can_store_input(input_index)) {
+      refusals_.erase(digest);
+      continue;
+    }
     requested_digests_.insert(digest);
     copies_.make_copy(state_.get_run_id(), make_request(digest), /*must_persist=*/true,
                       guard_.wrap(std::bind_front(&InputReplicator::handle_result, this, digest)));
@@ -51,14 +56,37 @@ bool InputReplicator::needs_inputs() const {
 int InputReplicator::count_degraded_inputs() const {
   int degraded_count = 0;
   for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
-    const auto may_have_copy = [&](const pb::NodeReference& holder) {
-      return context_.membership.is_alive(holder) &&
-             sync_.get_input_presence(holder, index) != InputPresence::kMissing;
-    };
-    degraded_count += std::cmp_less(
-        std::ranges::count_if(state_.get_summary().holders(), may_have_copy), kRequiredCopyCount);
+    degraded_count += is_degraded(index, state_.get_summary());
   }
   return degraded_count;
+}
+
+bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    if (is_degraded(index, next)) return true;
+  }
+  return false;
+}
+
+bool InputReplicator::is_degraded(int input_index, const pb::RunSummary& summary) const {
+  const auto may_have_copy = [&](const pb::NodeReference& holder) {
+    return is_holder(summary, holder) && context_.membership.is_alive(holder) &&
+           !sync_.was_input_missing(holder, input_index);
+  };
+  return std::cmp_less(std::ranges::count_if(state_.get_summary().holders(), may_have_copy),
+                       kRequiredCopyCount);
+}
+
+void InputReplicator::set_awaited_input_name(const std::string& name) {
+  awaited_input_name_ = name;
+  input_awaited_at_ = context_.runtime.get_time();
+}
+
+std::string InputReplicator::get_awaited_input_name() const {
+  return context_.runtime.has_elapsed(input_awaited_at_, kInputLossTimeout) ||
+                 sync_.list_missing_inputs().empty()
+             ? ""
+             : awaited_input_name_;
 }
 
 bool InputReplicator::has_overdue_input() const {
@@ -156,7 +184,9 @@ bool InputReplicator::can_release_input(int input_index, const pb::NodeReference
   }
   // A full or dead holder makes no copy, so waiting for it would only block the new holder's.
   const int copy_count = remaining_count + (leaving_presence == InputPresence::kStored);
-  return std::cmp_greater_equal(remaining_count + is_replaced, kRequiredCopyCount) &&
+  // A live holder stays until its replacement has the copy, since an operator may then erase it.
+  const bool counts_replacement = is_replaced && !membership.is_alive(leaving_holder);
+  return std::cmp_greater_equal(remaining_count + counts_replacement, kRequiredCopyCount) &&
          (2 * copy_count > state_.get_summary().holders_size() || !is_copy_pending);
 }
 

@@ -21,9 +21,11 @@ class InputReplicator {
   bool is_copying() const { return !requested_digests_.empty(); }
   // Whether this node lacks an input for which it may have disk space.
   bool needs_inputs() const;
-  // The inputs with fewer than two copies on live holders. One that has not answered may have a
-  // copy.
+  // The inputs with fewer than two copies on live holders, by their latest answers.
   int count_degraded_inputs() const;
+  // As RecordReport.awaited_input_name. The name is empty once the reports have ceased.
+  void set_awaited_input_name(const std::string& name);
+  std::string get_awaited_input_name() const;
 
   // Whether the sources have refused an input for so long that it may be lost.
   bool has_overdue_input() const;
@@ -32,6 +34,8 @@ class InputReplicator {
   std::optional<pb::Failure> find_loss() const;
   // Whether the inputs stay safe if `next`, which omits at most one holder, replaces the summary.
   bool allows_holder_change(const pb::RunSummary& next) const;
+  // Whether the holders that `next` retains have fewer than two copies of an input.
+  bool needs_new_copies(const pb::RunSummary& next) const;
 
  private:
   // A series of refusals during which every surviving holder was alive.
@@ -43,6 +47,8 @@ class InputReplicator {
   const pb::ModelInput& get_input(int input_index) const;
   pb::CopyRequest make_request(const Digest& digest) const;
   void handle_result(const Digest& digest, bool is_present);
+  // Whether fewer than two of the live holders that `summary` also names may have the input.
+  bool is_degraded(int input_index, const pb::RunSummary& summary) const;
   bool is_overdue(int input_index) const;
   bool can_release_input(int input_index, const pb::NodeReference& leaving_holder,
                          bool is_replaced) const;
@@ -54,6 +60,8 @@ class InputReplicator {
   BlobRestorer::Handler result_listener_;
   std::set<Digest> requested_digests_;
   std::map<Digest, Refusals> refusals_;
+  std::string awaited_input_name_;
+  Instant input_awaited_at_ = kDistantPast;
   CallbackGuard guard_;
 };
 

@@ -76,7 +76,7 @@ Members choose_target_group(const pb::RunSummary& summary, const Membership& mem
   }
   // A bare majority after the loss of domains is all that one holder per domain would leave.
   GroupLimits retention_limits = kRecordLimits;
-  retention_limits.max_size = summary.holders_size();
+  retention_limits.max_size = std::min<int>(summary.holders_size(), kMaxRecordHolderCount);
   retention_limits.min_margin = 1;
   const Members retained_group = choose_group(candidates, retention_limits);
   return retained_group.size() > usable_group.size() ? retained_group : usable_group;

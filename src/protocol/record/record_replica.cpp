@@ -97,6 +97,9 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
 
 void RecordReplica::handle_report(const pb::Envelope& message) {
   const pb::RecordReport& report = message.record_report();
+  if (!report.awaited_input_name().empty()) {
+    return inputs_.set_awaited_input_name(report.awaited_input_name());
+  }
   // This holder has not learned of the start yet, so the sender must call another one.
   if (state_.get_job().awaits_predecessor()) return context_.messenger.reply(Caller(message), {});
   bool may_end_run = true;
@@ -402,9 +405,17 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
 }
 
 bool RecordReplica::change_holders(pb::Register& value) const {
-  if (!reconfigure_replicas(value, context_.membership) ||
-      !inputs_.allows_holder_change(value.summary())) {
-    return false;
+  if (!reconfigure_replicas(value, context_.membership)) return false;
+  if (!inputs_.allows_holder_change(value.summary())) {
+    const auto& holders = state_.get_summary().holders();
+    if (value.summary().holders_size() < holders.size() ||
+        !inputs_.needs_new_copies(value.summary())) {
+      return false;
+    }
+    // Only holders copy the inputs, so the new one joins before the one that it replaces leaves.
+    const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
+    for (const pb::NodeReference& holder : next.holders())
+      add_holder(*value.mutable_summary(), holder);
   }
   // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
   const int responsive_count = sync_.count_responsive_holders(value.summary());

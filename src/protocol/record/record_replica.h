@@ -29,6 +29,7 @@ class RecordReplica {
   bool is_caught_up() const { return sync_.is_caught_up(); }
   int get_confirmed_count() const { return sync_.get_confirmed_count(); }
   int count_degraded_inputs() const { return inputs_.count_degraded_inputs(); }
+  std::string get_awaited_input_name() const { return inputs_.get_awaited_input_name(); }
 
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();

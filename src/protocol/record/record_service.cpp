@@ -82,6 +82,11 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
 void RecordService::recover_votes(const pb::RunSummary& summary) {
   pb::Register base;
   *base.mutable_summary() = summary;
+  // The group votes even if full disks have made other nodes the holders.
+  const pb::RunSummary group = choose_first_holders(context_.membership, summary.run_id());
+  if (is_holder(group, context_.membership.get_self_reference())) {
+    add_holder(*base.mutable_summary(), context_.membership.get_self_reference());
+  }
   if (RecordReplica* replica = open_replica(summary.run_id(), base)) replica->restart_catch_up();
 }
 
@@ -294,8 +299,10 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
       return;
     }
     pb::ClientResponse response = answer_request(replica->get_state(), saved_count, request);
-    if (response.has_run())
+    if (response.has_run()) {
       response.mutable_run()->set_degraded_input_count(replica->count_degraded_inputs());
+      response.mutable_run()->set_awaited_input_name(replica->get_awaited_input_name());
+    }
     if (request.get_run().include_activity() && response.has_run() &&
         response.run().state() == pb::RUN_STATE_RUNNING && !response.run().is_queued() &&
         *saved_count < response.run().slice_count()) {

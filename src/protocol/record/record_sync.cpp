@@ -54,6 +54,12 @@ const Digest& RecordSync::get_input_digest(int input_index) const {
   return state_.get_job().problem().model().inputs(input_index).blob().digest();
 }
 
+bool RecordSync::can_store_input(int input_index) const {
+  const pb::Blob& blob = state_.get_job().problem().model().inputs(input_index).blob();
+  return blobs_.contains(blob.digest()) ||
+         blob.size_bytes() <= context_.runtime.get_environment().get_free_disk_bytes();
+}
+
 bool RecordSync::is_input_unverified(int input_index) const {
   const Digest& digest = get_input_digest(input_index);
   if (!blobs_.is_pinned(state_.get_run_id(), digest)) return blobs_.is_unreadable(digest);
@@ -97,6 +103,15 @@ InputPresence RecordSync::get_input_presence(const pb::NodeReference& holder,
   return std::ranges::binary_search(peer.missing_input_indexes, input_index)
              ? InputPresence::kMissing
              : InputPresence::kStored;
+}
+
+bool RecordSync::was_input_missing(const pb::NodeReference& holder, int input_index) const {
+  if (is_same_disk(holder, context_.membership.get_self_reference())) {
+    return !blobs_.is_pinned(state_.get_run_id(), get_input_digest(input_index));
+  }
+  const auto entry = peers_by_disk_id_.find(holder.disk_id());
+  return entry != peers_by_disk_id_.end() &&
+         std::ranges::binary_search(entry->second.missing_input_indexes, input_index);
 }
 
 void RecordSync::adopt_register(const pb::Register& decided) {

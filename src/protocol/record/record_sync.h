@@ -48,6 +48,8 @@ class RecordSync {
   std::vector<int> list_missing_inputs() const;
   // kUnknown unless the holder's current process has answered within kQuorumTimeout.
   InputPresence get_input_presence(const pb::NodeReference& holder, int input_index) const;
+  // Whether the holder lacked a readable copy in its latest answer, of any age.
+  bool was_input_missing(const pb::NodeReference& holder, int input_index) const;
 
   // Does nothing unless `decided` is newer. A replica that may have missed certificates
   // while it was no holder, or lost them with an old disk, catches up again.
@@ -59,6 +61,8 @@ class RecordSync {
   // Sends `reply` once the replica's changes so far are fsynced.
   void reply_when_durable(Caller caller, pb::Envelope reply);
   const Digest& get_input_digest(int input_index) const;
+  // Whether this node has a file of the input, or the disk space for one.
+  bool can_store_input(int input_index) const;
   // Whether this node can neither confirm nor deny its copy of the input.
   bool is_input_unverified(int input_index) const;
   // Starts the verification of all such inputs, and returns their indexes.

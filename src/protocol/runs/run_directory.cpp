@@ -132,17 +132,37 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
   return has_inputs;
 }
 
+FetchState Run::fetch_part(const Digest& digest, DeferredCall& call) {
+  // A gang's members need a part at the same time, and ask different holders.
+  std::vector<std::string> names = get_holder_names();
+  sort_by_rendezvous_hash(names, context_.runtime.get_name() + digest, std::identity());
+  return exchange_.fetch(digest, names, call, /*can_recompute=*/false);
+}
+
 bool Run::fetch_parts(Intervals min_age, DeferredCall& call) {
   bool has_parts = true;
   for (const auto& [digest, requested_at] : part_request_times_) {
     if (!context_.runtime.has_elapsed(requested_at, min_age) || blobs_.contains(digest)) continue;
-    // A gang's members need a part at the same time, and ask different holders.
-    std::vector<std::string> names = get_holder_names();
-    sort_by_rendezvous_hash(names, context_.runtime.get_name() + digest, std::identity());
-    exchange_.fetch(digest, names, call);
+    fetch_part(digest, call);
     has_parts = false;
   }
   return has_parts;
+}
+
+void Run::report_unavailable_part(DeferredCall& call) {
+  if (part_request_times_.empty()) return;
+  const std::vector<std::string> names = get_holder_names();
+  for (const pb::ModelInput& input : get_problem().model().inputs()) {
+    const Digest& digest = input.blob().digest();
+    if (!part_request_times_.contains(digest) || blobs_.contains(digest) ||
+        fetch_part(digest, call) != FetchState::kExhausted) {
+      continue;
+    }
+    pb::Envelope message = make_envelope(0);
+    message.mutable_record_report()->set_awaited_input_name(input.name());
+    for (const std::string& name : names) context_.messenger.send(name, message);
+    return;
+  }
 }
 
 void Run::merge_progress(const pb::RunProgress& progress) {
@@ -303,6 +323,7 @@ void RunDirectory::maintain() {
       for (const auto& input : run.get_problem().model().inputs()) {
         blobs_.touch(input.blob().digest());
       }
+      run.report_unavailable_part(part_fetch_call_);
     }
     return false;
   });

@@ -75,8 +75,11 @@ class Run {
   friend class RunDirectory;
 
   std::vector<std::string> get_holder_names(size_t max_count = SIZE_MAX) const;
+  FetchState fetch_part(const Digest& digest, DeferredCall& call);
   // Returns whether every part that was requested at least `min_age` ago is here.
   bool fetch_parts(Intervals min_age, DeferredCall& call);
+  // Tells the live holders of a requested part that none of them can supply.
+  void report_unavailable_part(DeferredCall& call);
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
