@@ -66,7 +66,8 @@ bool has_stored_outcome(SimulatedNode& node, const std::string& run_id) {
 std::string find_unattended_run(SimulatedCluster& cluster,
                                 const std::set<std::string>& excluded_names) {
   for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
-    if (!run.knowledge.is_known || run.may_be_deleted) continue;
+    if (!run.knowledge.is_known || run.may_be_deleted || cluster.get_checker().may_be_lost(run_id))
+      continue;
     if (std::ranges::none_of(cluster.get_nodes(), [&](SimulatedNode& node) {
           return has_stored_outcome(node, run_id);
         })) {
@@ -115,7 +116,7 @@ std::string find_pending_repair(SimulatedCluster& cluster, const std::string& ru
   if (response.error_code() != 0) return "";
   const pb::RunStatus& status = response.run();
   // A clock that was ahead when the run ended postpones its expiry.
-  if (status.job().retention_days() > 0 &&
+  if (status.job().retention_days() > 0 && status.job().retention_days() < kLongRetentionDays &&
       status.finished_at_ms() <= cluster.get_nodes()[0].get_wall_time_ms()) {
     return fmt::format("run {} does not expire", run_id);
   }
@@ -145,7 +146,8 @@ std::string find_unlisted_run(SimulatedCluster& cluster) {
   const pb::ClientResponse list = cluster.execute_request(make_list_request());
   for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
     const auto status = std::ranges::find(list.runs(), run_id, &pb::RunStatus::run_id);
-    if (!run.may_be_deleted && (status == list.runs().end() || status->is_unavailable())) {
+    if (!run.may_be_deleted && !cluster.get_checker().may_be_lost(run_id) &&
+        (status == list.runs().end() || status->is_unavailable())) {
       return fmt::format("run {} is not listed", run_id);
     }
   }
@@ -201,6 +203,7 @@ void wait_for_recovery(SimulatedCluster& cluster, const std::set<std::string>& e
   if (checker.is_record_loss_allowed()) return;
   for (const auto& entry : checker.get_runs()) {
     const std::string& run_id = entry.first;
+    if (checker.may_be_lost(run_id)) continue;
     cluster.wait_until_clear([&] { return find_pending_repair(cluster, run_id, excluded_names); },
                              timeout_scale * get_repair_timeout(cluster));
     fetch_states(cluster, run_id, excluded_names);
@@ -217,7 +220,9 @@ void wait_for_unattended_recovery(SimulatedCluster& cluster,
 
 void wait_for_cleanup(SimulatedCluster& cluster) {
   const HistoryChecker& checker = cluster.get_checker();
-  if (checker.is_record_loss_allowed()) return;
+  if (std::ranges::any_of(checker.get_runs(),
+                          [&](const auto& entry) { return checker.may_be_lost(entry.first); }))
+    return;
   const std::set<Digest> saved_digests = get_saved_digests(checker);
   cluster.wait_until_clear([&] { return find_leak(cluster, saved_digests); },
                            get_repair_timeout(cluster));

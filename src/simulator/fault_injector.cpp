@@ -81,9 +81,6 @@ void FaultInjector::start(Duration max_fault_duration) {
   do {
     intact_node_ = &draw_node();
   } while (excluded_names_.contains(intact_node_->get_name()));
-  for (SimulatedNode& node : cluster_.get_nodes()) {
-    if (&node != intact_node_) node.add_seed_address(intact_node_->get_config().address);
-  }
   may_exceed_assumptions_ = random_.draw_boolean(0.08);
   data_loss_node_ = nullptr;
   if (!enabled_faults_.empty()) schedule_fault(random_.draw_skewed_duration(8s, 4));
@@ -128,11 +125,6 @@ void FaultInjector::wait_for_modes() {
 bool FaultInjector::needs_operator() const {
   return cluster_.get_checker().is_record_loss_allowed() ||
          min_domain_count_ <= kMinRedundantDomainCount;
-}
-
-bool FaultInjector::needs_record_repair() const {
-  return data_loss_node_ != nullptr || (min_domain_count_ <= kMinRedundantDomainCount &&
-                                        count_active_domains(nullptr) > min_domain_count_);
 }
 
 void FaultInjector::schedule(Duration delay, Action action) {

@@ -31,8 +31,6 @@ class FaultInjector {
   // four.
   bool needs_operator() const;
 
-  // Whether records must replace a holder or gain one before they tolerate the next data loss.
-  bool needs_record_repair() const;
   // The nodes that are destroyed, removed or drained, and so hold nothing once repairs are done.
   const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
   bool may_stop(const std::string& name) const {
@@ -104,8 +102,7 @@ class FaultInjector {
   // The fewest active failure domains at any time since `start`.
   int min_domain_count_ = 0;
   bool may_exceed_assumptions_ = false;
-  // A seed of every node. It is never destroyed or removed, and keeps its disk when the faults
-  // exceed the assumptions.
+  // It is never destroyed or removed, and keeps its disk when the faults exceed the assumptions.
   const SimulatedNode* intact_node_ = nullptr;
   const SimulatedNode* data_loss_node_ = nullptr;
   const SimulatedNode* disconnected_node_ = nullptr;

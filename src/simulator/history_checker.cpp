@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/membership/membership.h"
 #include "protocol/node.h"
 #include "protocol/slices/saved_blobs.h"
 #include "simulator/client_requests.h"
@@ -30,6 +31,11 @@ void HistoryChecker::add_disk(const std::string& node_name, const std::string& f
   disks_[node_name] = {failure_domain, &disk};
 }
 
+void HistoryChecker::end_record_loss() {
+  if (!std::exchange(is_record_loss_allowed_, false)) return;
+  for (const auto& [run_id, run] : runs_) exempt_run_ids_.insert(run_id);
+}
+
 void HistoryChecker::record_worker_death(const std::string& run_id, int node_index) {
   runs_[run_id].worker_death_node_indexes.insert(node_index);
   ++runs_[run_id].worker_death_count;
@@ -48,7 +54,8 @@ KnowledgeSnapshot HistoryChecker::record_request(const pb::ClientRequest& reques
     const ReferenceRun* reference = &references_.get_reference(request.submit().job().problem());
     if (std::ranges::count(run.candidates, reference) == 0) run.candidates.push_back(reference);
     run.serialized_jobs.insert(request.submit().job().SerializeAsString());
-    run.may_be_deleted |= request.submit().job().retention_days() > 0;
+    const double retention_days = request.submit().job().retention_days();
+    run.may_be_deleted |= retention_days > 0 && retention_days < kLongRetentionDays;
     for (const pb::ModelInput& input : reference->get_problem().model().inputs()) {
       input_digests_.insert(input.blob().digest());
     }
@@ -64,7 +71,17 @@ void HistoryChecker::check_response(const pb::ClientRequest& request,
   if (response.error_code() != 0) return check_error(request, snapshot, response);
   const std::string run_id = get_request_run_id(request);
   const pb::RunStatus& status = response.run();
-  if (request.has_list_runs()) return check_list(snapshot, response);
+  if (request.has_list_runs()) {
+    check_list(snapshot, response);
+    const bool is_complete = response.is_list_exhaustive() ||
+                             (disks_.size() <= kMaxFullMeshSize && !response.has_cluster());
+    if (!is_complete || request.list_runs().omit_ended_runs()) return;
+    for (const auto& [known_id, earlier] : snapshot) {
+      if (std::ranges::count(response.runs(), known_id, &pb::RunStatus::run_id) == 0)
+        check_absence(known_id, earlier);
+    }
+    return;
+  }
   if (request.has_delete_run()) runs_[run_id].knowledge.is_deleted = true;
   if (!request.has_submit() && !request.has_get_run() && !request.has_cancel_run()) return;
 
@@ -88,7 +105,7 @@ void HistoryChecker::check_error(const pb::ClientRequest& request,
                                  const KnowledgeSnapshot& snapshot,
                                  const pb::ClientResponse& response) {
   const std::string run_id = get_request_run_id(request);
-  if (run_id.empty() || is_retryable(response) || is_record_loss_allowed_) return;
+  if (run_id.empty() || is_retryable(response) || may_be_lost(run_id)) return;
   const RunHistory& run = runs_[run_id];
   if (has_error(response, ErrorCode::kNotFound)) {
     return check_absence(run_id, get_knowledge(snapshot, run_id));
@@ -108,15 +125,10 @@ void HistoryChecker::check_list(const KnowledgeSnapshot& snapshot,
                   status.run_id());
     if (!status.is_unavailable()) check_status(status, snapshot);
   }
-  for (const auto& [run_id, earlier] : snapshot) {
-    if (response.is_list_exhaustive() && !listed_run_ids.contains(run_id)) {
-      check_absence(run_id, earlier);
-    }
-  }
 }
 
 void HistoryChecker::check_absence(const std::string& run_id, const RunKnowledge& earlier) {
-  if (!earlier.is_known || is_record_loss_allowed_) return;
+  if (!earlier.is_known || may_be_lost(run_id)) return;
   RunHistory& run = runs_[run_id];
   loop_.require(run.may_be_deleted, "guarantee 6: acknowledged run {} is unknown", run_id);
   run.knowledge.is_deleted = true;
@@ -125,7 +137,7 @@ void HistoryChecker::check_absence(const std::string& run_id, const RunKnowledge
 void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSnapshot& snapshot) {
   RunHistory& run = runs_[status.run_id()];
   if (is_lost_record(status)) {
-    loop_.require(is_record_loss_allowed_, "guarantee 6: the record of run {} is lost",
+    loop_.require(may_be_lost(status.run_id()), "guarantee 6: the record of run {} is lost",
                   status.run_id());
     return;
   }
@@ -142,7 +154,7 @@ bool HistoryChecker::check_identity(const pb::RunStatus& status, RunHistory& run
     return false;
   }
   if (run.reference != *candidate) {
-    loop_.require(run.reference == nullptr || is_record_loss_allowed_,
+    loop_.require(run.reference == nullptr || may_be_lost(status.run_id()),
                   "guarantee 6: run {} has changed its problem", status.run_id());
     run.reference = *candidate;
     run.knowledge.accepted_count = 0;
@@ -163,7 +175,8 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   if (status.state() != pb::RUN_STATE_FAILED) return;
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
-  loop_.require(run.reference->has_failure() || is_record_loss_allowed_ || run.has_split_mismatch ||
+  loop_.require(run.reference->has_failure() || may_be_lost(status.run_id()) ||
+                    run.has_split_mismatch ||
                     (run.worker_death_count >= kMinFatalWorkerDeathCount &&
                      run.worker_death_node_indexes.size() > 1),
                 "guarantee 6: run {} failed without cause: {}: {}", status.run_id(),
@@ -175,7 +188,7 @@ void HistoryChecker::check_progress(const pb::RunStatus& status, const RunKnowle
   const std::string& run_id = status.run_id();
   RunKnowledge& knowledge = run.knowledge;
   const bool is_running = status.state() == pb::RUN_STATE_RUNNING;
-  if (!is_record_loss_allowed_) {
+  if (!may_be_lost(run_id)) {
     loop_.require(!earlier.is_deleted, "guarantee 6: deleted run {} is back", run_id);
     loop_.require(status.accepted_count() >= earlier.accepted_count,
                   "guarantee 3: accepted_count of run {} went back from {} to {}", run_id,
@@ -221,7 +234,6 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
   const auto [begin, end] = saved_outputs_.equal_range(digest);
   for (auto entry = begin; entry != end; ++entry) {
     const auto& [run_id, slice_index] = entry->second;
-    if (is_record_loss_allowed_) break;
     check_copies(run_id, slice_index, digest);
   }
 }
@@ -229,7 +241,7 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
 // Only a fault may leave a saved output with fewer than two fsynced copies.
 void HistoryChecker::check_copies(const std::string& run_id, int slice_index,
                                   const Digest& digest) {
-  if (runs_[run_id].may_be_deleted || is_record_loss_allowed_) return;
+  if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) return;
   std::set<std::string_view> failure_domains;
   for (const auto& [node_name, entry] : disks_) {
     if (entry.disk->has_durable_blob(digest) || entry.disk->get_destroyed_copy_count(digest) > 0) {

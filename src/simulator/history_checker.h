@@ -12,6 +12,8 @@
 namespace parareal::simulator {
 
 inline constexpr int kRequiredCopyCount = 2;
+// Longer than any simulation, so only a wrong clock could make such a run expire.
+inline constexpr double kLongRetentionDays = 30;
 
 // What clients have been told about a run. No later request may get an older answer.
 struct RunKnowledge {
@@ -47,7 +49,12 @@ class HistoryChecker {
   // Faults have exceeded the assumptions of the guarantees for the runs submitted so far and later.
   // They may fail, be forgotten or go back, but their certificates must still be right.
   void allow_record_loss() { is_record_loss_allowed_ = true; }
+  // The cluster has recovered, so all guarantees hold for the runs that are submitted from now on.
+  void end_record_loss();
   bool is_record_loss_allowed() const { return is_record_loss_allowed_; }
+  bool may_be_lost(const std::string& run_id) const {
+    return is_record_loss_allowed_ || exempt_run_ids_.contains(run_id);
+  }
   void record_worker_death(const std::string& run_id, int node_index);
   void record_split_mismatch(const std::string& run_id) { runs_[run_id].has_split_mismatch = true; }
 
@@ -86,6 +93,7 @@ class HistoryChecker {
   std::unordered_multimap<Digest, std::pair<std::string, int>> saved_outputs_;
   std::set<Digest> input_digests_;
   bool is_record_loss_allowed_ = false;
+  std::set<std::string> exempt_run_ids_;
 };
 
 }  // namespace parareal::simulator

@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 constexpr Duration kRequestTimeout = 300s;
 // Large enough that not all nodes are neighbours.
 constexpr int kSparseNodeCount = 20;
-// Clients cannot see whether a record holder has caught up, so the next data loss waits this long.
-constexpr Duration kRecordRepairTime = 30s;
 
 ClusterOptions draw_cluster_options(uint64_t seed, std::FILE* log_file) {
   Random random(~seed);
@@ -89,12 +87,16 @@ SeedResult run_seed(uint64_t seed, std::FILE* log_file) {
   Workload workload(cluster, catalog);
   FaultInjector injector(cluster);
   form_cluster(cluster);
+  // More ended runs than a node maintains at once.
+  if (loop.get_random().draw_boolean(0.05) && cluster.get_nodes().size() < kSparseNodeCount) {
+    workload.build_history(loop.get_random().draw_integer(10, 40));
+  }
   run_fault_period(cluster, workload, injector, /*has_lasting_faults=*/false);
   bool has_lasting_faults = false;
   while (!loop.get_violation() && !has_lasting_faults) {
     has_lasting_faults = !loop.get_random().draw_boolean(0.2);
     if (has_lasting_faults && !loop.get_random().draw_boolean(0.25)) break;
-    if (injector.needs_record_repair()) loop.run_for(kRecordRepairTime);
+    cluster.get_checker().end_record_loss();
     run_fault_period(cluster, workload, injector, has_lasting_faults);
   }
   wait_for_cleanup(cluster);

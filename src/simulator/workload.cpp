@@ -2,6 +2,7 @@
 
 #include "common/run_id.h"
 #include "simulator/client_requests.h"
+#include "simulator/convergence.h"
 
 namespace parareal::simulator {
 
@@ -11,7 +12,17 @@ void Workload::start(Duration duration, Duration max_serial_time) {
   max_serial_time_ = max_serial_time;
   end_time_ = loop_.get_time() + duration;
   for (int64_t count = random_.draw_integer(1, 3); count > 0; --count) schedule_run(duration);
-  schedule_read(random_.draw_skewed_duration(2s, 4));
+  // A read starts a record's catch-up and repair, which must also happen without one.
+  if (random_.draw_boolean(0.8)) schedule_read(random_.draw_skewed_duration(2s, 4));
+}
+
+void Workload::build_history(int64_t run_count) {
+  const pb::Problem& problem = *std::ranges::min(catalog_.problems, {}, &pb::Problem::slice_count);
+  for (int64_t index = 0; index < run_count; ++index) {
+    cluster_.execute_request(
+        make_submit_request(fmt::format("history-{}", index), make_job(problem, 1ms)));
+  }
+  wait_for_outcomes(cluster_, /*timeout_scale=*/1);
 }
 
 pb::Job Workload::draw_job() {
@@ -23,6 +34,7 @@ pb::Job Workload::draw_job() {
       make_job(problem, random_.draw_skewed_duration(max_serial_time_, 6) / problem.slice_count());
   job.set_priority(random_.draw_element(kPriorities));
   job.set_owner(fmt::format("analyst-{}", random_.draw_integer(0, 1)));
+  if (random_.draw_boolean(0.3)) job.set_retention_days(kLongRetentionDays);
   if (random_.draw_boolean(0.05)) job.set_retention_days(10 * random_.draw_fraction() / kDayS);
   return job;
 }

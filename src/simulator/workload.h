@@ -17,6 +17,8 @@ class Workload {
   // Schedules a few runs, and requests about them and earlier ones, over the next `duration`.
   // No job takes longer than `max_serial_time` on one slot.
   void start(Duration duration, Duration max_serial_time);
+  // Submits `run_count` short runs, and returns once they have ended.
+  void build_history(int64_t run_count);
   // The submissions, cancels and deletes that are still being retried.
   int get_pending_count() const { return pending_count_; }
 
