@@ -36,3 +36,9 @@ off-centre stamp ambiguous, and without bounds a mean of the records' spacing in
 although 8fb0f03 read those with bounds correctly; instants can have the same metadata. `test_processed_cdo_mean_of_instants_needs_time_stamp` shows it.
 
 xarray's means with `keep_attrs=True` stay misdated. Their file equals a valid file of instants, so a refusal would reject all of those.
+
+## Instants read as means
+
+An independent test of the clients, run by a model, found records of `cdo inttime`, `selhour` and `selday` moved by half their spacing, like
+means. These operators in the history now make a stamp ambiguous if a rule would move it. Cost: a later mean of such records that has no bounds needs
+`time_stamp` too. `test_records_that_cdo_sampled_need_time_stamp` shows it.

@@ -265,3 +265,31 @@ def test_daily_climatology_may_start_in_a_leap_year(solver):
     starts = np.delete(np.datetime64("1992-01-01T00") + 24 * np.arange(366), 59)
     solver.write_input(make_records(starts + 12, 10 + np.arange(365) / 10, [starts, DAYS[1:366]]))
     assert solver.read_forcing("2030-02-28 12:00") == 15.8
+
+
+@pytest.mark.parametrize(
+    ("spacing_hours", "operator", "is_refused"),
+    [
+        (24, "inttime,2019-01-01,00:00:00,1mon", True),
+        (48, "inttime,2019-01-01,00:00:00,1day", True),
+        (48, "intntime,2", True),
+        (6, "selhour,0", True),
+        (24, "selday,1", True),
+        (24, "selday,1/31", False),
+    ],
+)
+def test_records_that_cdo_sampled_need_time_stamp(
+    solver, tmp_path, spacing_hours, operator, is_refused
+):
+    hours = np.arange(0, 100 * 24, spacing_hours)
+    solver.write_input(
+        make_records(np.datetime64("2019-01-01T00") + hours, 10 + hours / 240), "all.nc"
+    )
+    subprocess.run(["cdo", "-s", operator, "all.nc", "input.nc"], cwd=tmp_path, check=True)
+    if is_refused:
+        assert "time_stamp" in solver.read_refusal({"surface_temperature": make_input()})
+        assert solver.read_forcing("2019-02-01", time_stamp="centre") == pytest.approx(
+            13.1, abs=0.01
+        )
+    else:
+        assert solver.read_forcing("2019-02-01 12:00") == pytest.approx(13.1, abs=0.01)

@@ -76,21 +76,27 @@ std::string find_time_cell_method(const Variable& variable, const Variable& time
 // `ncks -A` moves the history of its source to this attribute.
 constexpr const char* kAppendedHistoryName = "history_of_appended_files";
 
-// Whether a word of the history is one of cdo's operators for a mean, such as "-monmean" for the
-// prefix "mon".
-bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
-                  const char* attribute_name = "history") {
+// Whether a word of the history, without its hyphen and arguments, satisfies `is_operator`.
+bool has_cdo_operator(const Variable& variable, const char* attribute_name,
+                      const std::function<bool(const std::string&)>& is_operator) {
   std::istringstream words(variable.get_global_attribute(attribute_name));
   for (std::string word; words >> word;) {
     word = word.substr(0, word.find(','));
     if (word.starts_with('-')) word.erase(0, 1);
-    for (const std::string_view prefix : prefixes) {
-      if (word.starts_with(prefix) && is_one_of(word.substr(prefix.size()), {"mean", "avg"})) {
-        return true;
-      }
-    }
+    if (is_operator(word)) return true;
   }
   return false;
+}
+
+// Whether the history has one of cdo's operators for a mean, such as "-monmean" for the prefix
+// "mon".
+bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
+                  const char* attribute_name = "history") {
+  return has_cdo_operator(variable, attribute_name, [&](const std::string& word) {
+    return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
+      return word.starts_with(prefix) && is_one_of(word.substr(prefix.size()), {"mean", "avg"});
+    });
+  });
 }
 
 bool has_cdo_time_mean(const Variable& variable, const char* attribute_name) {
@@ -150,6 +156,16 @@ bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
   return spacing_days < 32
              ? has_cdo_mean(variable, {"timsel", "mon", "ymon"})
              : has_cdo_mean(variable, {"timsel", "mon", "seas", "yseas", "year", "yearmon"});
+}
+
+bool has_cdo_sampling_of_spacing(const Variable& variable, double spacing_days) {
+  const auto is_sampling = [&](const std::string& word) {
+    const bool is_monthly = spacing_days > 27;
+    return is_one_of(word, {"inttime", "intntime"}) || (is_monthly && word == "selday") ||
+           (spacing_days > 0.99 && is_one_of(word, {"selhour", "seltime"}));
+  };
+  return has_cdo_operator(variable, "history", is_sampling) ||
+         has_cdo_operator(variable, kAppendedHistoryName, is_sampling);
 }
 
 bool has_incomplete_cdo_history(const Variable& variable) {

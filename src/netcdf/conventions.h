@@ -36,6 +36,8 @@ bool may_have_stale_cell_methods(const Variable& variable);
 // Whether the history names a mean of cdo that can give records `spacing_days` apart (0 if
 // unknown).
 bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days);
+// The same for an interpolation, or a selection of records that are shorter than that spacing.
+bool has_cdo_sampling_of_spacing(const Variable& variable, double spacing_days);
 // Whether cdo wrote the file and may have omitted a mean of `variable` from the history.
 bool has_incomplete_cdo_history(const Variable& variable);
 // Whether cdo processed the file, but no history shows that it summed the records.

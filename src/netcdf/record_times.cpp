@@ -176,21 +176,22 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       .constant_spacing_days = compute_constant_spacing(*values) * stamps->unit_days};
   std::optional<Variable> bounds = time.find_bounds_variable("climatology");
   if (!bounds) bounds = time.find_bounds_variable("bounds");
+  const double spacing_days =
+      values->size() < 2 ? 0 : std::abs((*values)[1] - values->front()) * stamps->unit_days;
   TimeMethod method = identify_time_method(variable, time, options);
   if (stamps->are_centres) {
     method = TimeMethod::kInstant;
   } else if (method == TimeMethod::kInstant && !bounds && !options.uses_earlier_rules &&
-             has_cdo_mean_of_spacing(
-                 variable, values->size() < 2
-                               ? 0
-                               : std::abs((*values)[1] - values->front()) * stamps->unit_days)) {
+             has_cdo_mean_of_spacing(variable, spacing_days)) {
     method = TimeMethod::kGribInstant;
   }
   const StampConvention convention = identify_stamp_convention(variable, time);
   const bool may_be_stale = may_have_stale_cell_methods(variable) ||
                             (!stamps->are_centres && has_incomplete_cdo_history(variable));
+  const bool may_be_sample = has_cdo_sampling_of_spacing(variable, spacing_days);
   for (const double stamp : stamps->day_numbers) {
-    times.records.push_back({stamp, {}, method, convention, stamps->zone_days, may_be_stale});
+    times.records.push_back(
+        {stamp, {}, method, convention, stamps->zone_days, may_be_stale, may_be_sample});
   }
 
   if (!bounds) return times;

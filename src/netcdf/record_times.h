@@ -20,6 +20,7 @@ struct RecordTime {
   StampConvention stamp_convention;
   double zone_days;  // Local time minus UTC, in which the times are.
   bool may_have_stale_method;
+  bool may_be_sample;  // It may stand for less than the spacing of the records.
 };
 
 struct RecordTimes {
