@@ -131,3 +131,17 @@ def test_snapshots_of_another_job_do_not_remain_beside_means(client, make_job, t
     job_path = make_job(**TINY_JOB | {"steps": 80, "output": output})
     process = client.run("serial", job_path, "--output", means_path, exit_code=None)
     assert not snapshots_path.exists() or snapshots_path.name in process.stderr, process
+
+
+def test_step_index_axis_is_not_marked_as_cf_time(
+    model_directory, model_environment, make_job, tmp_path
+):
+    compile_slab_plugin(model_directory)
+    result_path = tmp_path / "result.nc"
+    Client(environment=model_environment).run(
+        "serial", make_job(**SLAB_JOB), "--output", result_path
+    )
+    with netCDF4.Dataset(result_path) as result:
+        assert "axis" not in result["time"].ncattrs()
+        cdo_output = subprocess.check_output(["cdo", "-s", "ntime", result_path])
+        assert int(cdo_output.split()[-1]) == len(result["time"])

@@ -5,9 +5,11 @@ import http.client
 import ipaddress
 import json
 import random
+import socket
+import threading
 import time
-from collections.abc import Callable, Sequence
-from contextlib import closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -16,6 +18,7 @@ from parareal.errors import ClusterUnavailableError, ConfigurationError, Refused
 
 _CONNECT_TIMEOUT_S = 5.0
 _RESPONSE_TIMEOUT_S = 20.0
+_PROBE_INTERVAL_S = 5.0
 # Even past the retry timeout, so that one paused node cannot use it all up.
 _MIN_ATTEMPT_COUNT = 3
 _RETRY_PAUSE_S = 0.5
@@ -96,7 +99,9 @@ class Transport:
             if body is not None:
                 headers["Content-Type"] = "application/json"
             connection.request(method, target, body, headers)
-            response = connection.getresponse()
+            # Only a submission has a timeout that is too long for a paused node.
+            with self._probe_node(url, connection.sock) if method == "POST" else nullcontext():
+                response = connection.getresponse()
             content = response.read()
         if response.status == 200:
             return content
@@ -106,6 +111,29 @@ class Transport:
             # Not a node's response: a proxy or another server has answered.
             raise _NodeError(f"unexpected response with HTTP status {response.status}") from error
         raise _NodeError(message) if response.status >= 500 else RefusedError(message)
+
+    @contextmanager
+    def _probe_node(self, url: str, request_socket: socket.socket) -> Iterator[None]:
+        """Shuts `request_socket` down if the node stops answering its health endpoint."""
+        is_finished = threading.Event()
+
+        def send_probes() -> None:
+            try:
+                while not is_finished.wait(_PROBE_INTERVAL_S):
+                    with closing(self._create_connection(url)) as connection:
+                        connection.request("GET", "/v1/health")
+                        connection.getresponse().read()
+            except (OSError, http.client.HTTPException):
+                if not is_finished.is_set():
+                    with suppress(OSError):
+                        # SSLSocket.shutdown would remove the TLS state that the reader uses.
+                        socket.socket.shutdown(request_socket, socket.SHUT_RDWR)
+
+        threading.Thread(target=send_probes, daemon=True).start()
+        try:
+            yield
+        finally:
+            is_finished.set()
 
     def _create_connection(self, url: str) -> http.client.HTTPConnection:
         parts = urlsplit(url)

@@ -13,12 +13,12 @@ from parareal._executable import Executable
 from parareal._jobs import format_job_file, needs_executable, normalize_job
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
-from parareal.errors import RefusedError, SubmissionWarning
+from parareal.errors import ClusterUnavailableError, RefusedError, SubmissionWarning
 from parareal.records import RunStatus
 from parareal.run import Run
 
-# A submission waits for its model to be created, possibly behind other submissions.
-_VALIDATION_TIMEOUT_S = 60.0
+# A submission waits for its model to be created, for up to 120 s, possibly behind others.
+_VALIDATION_TIMEOUT_S = 280.0
 
 
 class Client:
@@ -124,10 +124,16 @@ class Client:
                 path = Path(directory, "job.toml")
                 path.write_text(format_job_file(job), encoding="utf-8")
                 return self._submit_file(path, request_id, allows_ensemble)
-        body = json.dumps({"request_id": request_id or str(uuid.uuid4()), "job": job}).encode()
-        answer = self._transport.request_json(
-            "POST", "/v1/runs", body, extra_timeout_s=_VALIDATION_TIMEOUT_S
-        )
+        request_id = request_id or str(uuid.uuid4())
+        body = json.dumps({"request_id": request_id, "job": job}).encode()
+        try:
+            answer = self._transport.request_json(
+                "POST", "/v1/runs", body, extra_timeout_s=_VALIDATION_TIMEOUT_S
+            )
+        except ClusterUnavailableError as error:
+            raise ClusterUnavailableError(
+                f"{error}; to retry without a duplicate run, give request_id={request_id!r}"
+            ) from error
         for message in answer.get("warnings", []):
             warn_caller(message, SubmissionWarning)
         return [answer]

@@ -3,9 +3,11 @@
 import contextlib
 import hashlib
 import json
+import socket
 import ssl
 import threading
-from http.server import BaseHTTPRequestHandler, HTTPServer
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 import parareal
 import pytest
@@ -124,3 +126,35 @@ def test_missing_executable_names_the_remedy(tmp_path):
     python_client = make_client(tmp_path, "https://node.example", executable=tmp_path / "absent")
     with pytest.raises(parareal.ConfigurationError, match="PARAREAL_EXECUTABLE"):
         python_client.submit_job("job.toml")
+
+
+def test_silent_node_delays_a_submission_by_at_most_30_s(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = make_client(
+            tmp_path, f"http://127.0.0.1:{listener.getsockname()[1]}", retry_timeout_s=0
+        )
+        start_time = time.monotonic()
+        with pytest.raises(parareal.ClusterUnavailableError, match="request_id='night'"):
+            client.submit_job({"steps": 1}, request_id="night")
+        assert time.monotonic() - start_time < 30
+
+
+def test_submission_waits_for_a_node_that_answers_probes(tmp_path):
+    was_probed = threading.Event()
+
+    class ValidatingHandler(ScriptedHandler):
+        def do_GET(self):
+            super().do_GET()
+            was_probed.set()
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            was_probed.wait(60)
+            super().do_GET()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), ValidatingHandler) as server:
+        server.responses = [(200, b"{}"), (200, b'{"run_id": "1234", "state": "queued"}')]
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        client = make_client(tmp_path, f"http://127.0.0.1:{server.server_port}", retry_timeout_s=0)
+        assert client.submit_job({"steps": 1}, request_id="night").run_id == "1234"
+        server.shutdown()

@@ -129,15 +129,15 @@ struct ResultWriter::State {
 
   void define_time_axis() {
     time_dimension = file.define_dimension("time", kUnlimitedLength);
-    time_variable =
-        file.define_variable("time", ValueType::kFloat64, {time_dimension}, {{"axis", "T"}});
+    time_variable = file.define_variable("time", ValueType::kFloat64, {time_dimension}, {});
     if (description.step_duration_s > 0) {
       const ModelField* start_time = find_field(PARAREAL_FIELD_START_TIME);
       const bool has_start_time = start_time != nullptr && !start_time->values.empty();
       if (has_start_time) start_time_s = start_time->values.front();
       file.set_text_attributes(
           time_variable,
-          {{"standard_name", "time"},
+          {{"axis", "T"},
+           {"standard_name", "time"},
            {"units", has_start_time ? start_time->units : "seconds since 0001-01-01 00:00:00"},
            {"calendar", "noleap"}});
     } else {

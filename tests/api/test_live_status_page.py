@@ -167,3 +167,23 @@ def test_runs_behind_an_urgent_run_name_it_and_have_a_finish(browser, start_clus
     browser.wait_for_text("#run-summary", " h ")
     open_run(browser, cluster, low_id)
     browser.wait_for_text("#detail-message", "behind the urgent run storm")
+
+
+def open_overview(browser, cluster):
+    browser.open_page(f"{cluster.nodes[0]['api_url']}/#token={cluster.get_token()}")
+    wait_until(lambda: browser.get_text("#run-rows") and browser.get_text("#node-rows"))
+
+
+def test_drained_and_stopped_node_is_not_down_after_a_reload(browser, start_cluster, make_job):
+    cluster = start_cluster(4, "--heartbeat-interval-ms", 250)
+    cluster.run("cluster", "drain", "node-3")
+    cluster.kill_node(3)
+    cluster.wait_until_connected([0, 1, 2])
+    cluster.complete_run(make_job())
+    open_overview(browser, cluster)
+
+    def is_stopped():
+        assert "Down" not in browser.get_text("#warnings")
+        return browser.get_text("[data-key=node-3] .state") == "stopped"
+
+    wait_until(is_stopped)

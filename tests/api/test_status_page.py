@@ -386,3 +386,18 @@ def test_finish_is_a_lower_bound_while_a_run_has_no_forecast(browser, server):
     del server.runs[1]["expected_finish_at_ms"]
     open_dashboard(browser, server)
     assert browser.get_texts("#run-summary strong")[1].startswith("after ")
+
+
+def test_run_behind_a_higher_priority_is_not_overdue(browser, server):
+    saved_at_ms = 1000 * (time.time() - 600)
+    waiting_run = server.runs[1] | {
+        "accepted_count": 100,
+        "last_saved_at_ms": saved_at_ms,
+        "priority": "normal",
+    }
+    other_run = server.runs[0] | {"state": "running", "priority": "normal"}
+    server.runs = [other_run, waiting_run]
+    open_dashboard(browser, server)
+    browser.wait_for_text("#warnings", "No slice saved")
+    other_run["priority"] = "urgent"
+    wait_until(lambda: "No slice saved" not in browser.get_text("#warnings"))

@@ -1,54 +1,14 @@
-"""Warnings of the status page, and expected finish times, that are false."""
+"""Expected finish times that are false."""
 
-import pytest
-from api.browser import Browser
-from harness import REPOSITORY, SLOW_JOB, poll_until, wait_until
+from harness import REPOSITORY, SLOW_JOB, poll_until
 
 from .support import (
     HEARTBEAT_OPTIONS,
-    RECOVERY_TIMEOUT_S,
-    SLEEPING_JOB,
     TINY_JOB,
     assert_promise,
-    complete_on_node,
     known_issue,
     submit_to_node,
 )
-
-
-@pytest.fixture
-def browser():
-    with Browser() as browser:
-        yield browser
-
-
-def assert_no_warning(browser, cluster, text):
-    browser.open_page(f"{cluster.nodes[0]['api_url']}/#token={cluster.get_token()}")
-    wait_until(lambda: browser.get_text("#run-rows") and browser.get_text("#node-rows"))
-    has_warning = poll_until(lambda: text in browser.get_text("#warnings"), RECOVERY_TIMEOUT_S)
-    assert_promise(not has_warning, browser.get_text("#warnings"))
-
-
-@known_issue("promise-15")
-def test_drained_and_stopped_node_is_not_down(start_cluster, browser):
-    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
-    cluster.run("cluster", "drain", "node-3")
-    cluster.kill_node(3)
-    cluster.wait_until_connected([0, 1, 2])
-    complete_on_node(cluster, 0)
-    assert_no_warning(browser, cluster, "Down")
-
-
-@known_issue("promise-15")
-def test_run_behind_higher_priority_gives_no_warning(start_cluster, browser):
-    cluster = start_cluster(2)
-    waiting_id = submit_to_node(cluster, 0, TINY_JOB | SLOW_JOB | {"priority": "low"})
-    cluster.wait_for_slices(waiting_id, 1)
-    for index in range(4):
-        submit_to_node(cluster, 0, SLEEPING_JOB | {"priority": "urgent"}, f"urgent-{index}")
-    script = "{ const getTime = Date.now; Date.now = () => getTime() + 3600000; }"
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
-    assert_no_warning(browser, cluster, "No slice saved")
 
 
 @known_issue("promise-16")
@@ -67,3 +27,18 @@ def test_expected_finish_of_queued_run_is_as_documented(start_cluster, make_job)
         assert_promise(
             not poll_until(has_expected_finish, 30), "the queued run has an expected finish"
         )
+
+
+@known_issue("promise-15", is_race=True)
+def test_equal_runs_end_together(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS, "--solve-slots", 2)
+    job = TINY_JOB | {
+        "steps": 400,
+        "slices": 20,
+        "splitting": True,
+        "cost": {"mode": "sleep", "step_cost_us": 2e4},
+    }
+    run_ids = [submit_to_node(cluster, 0, job, f"night-{index}") for index in range(12)]
+    runs = [cluster.wait_for_state(run_id, "complete") for run_id in run_ids]
+    durations_ms = [run["finished_at_ms"] - runs[0]["submitted_at_ms"] for run in runs]
+    assert_promise(min(durations_ms) > 0.75 * max(durations_ms), durations_ms)

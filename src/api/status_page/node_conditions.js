@@ -2,6 +2,9 @@
 
 import { fetchJson } from "./api.js";
 
+// A new run's record briefly names a stopped node too, but stores nothing on it.
+const MAX_TRANSIENT_REFERENCE_MS = 30_000;
+
 function describeModes(nodes) {
   return nodes.map((node) => [node.name, node.mode_version, node.mode === "active" && node.alive])
     .join();
@@ -20,11 +23,11 @@ function findDrainStatus(node, nodes, statuses) {
 export async function loadDrainStatuses(nodes, previousStatuses) {
   const loadEntry = async (node) => {
     const previousStatus = findDrainStatus(node, nodes, previousStatuses);
-    // A new run's record briefly names a stopped node too, but stores nothing on it.
     if (!node.alive && previousStatus?.safe_to_stop) return [node.name, previousStatus];
     const status = await fetchJson(`v1/nodes/${encodeURIComponent(node.name)}/drain`);
     const modes = node.alive ? describeModes(nodes) : null;
-    return [node.name, { ...status, modeVersion: node.mode_version, modes }];
+    const firstReadAtMs = previousStatus?.firstReadAtMs ?? Date.now();
+    return [node.name, { ...status, modeVersion: node.mode_version, modes, firstReadAtMs }];
   };
   const drainingNodes = nodes.filter((node) => node.mode === "draining");
   return new Map(await Promise.all(drainingNodes.map(loadEntry)));
@@ -40,11 +43,14 @@ export function acceptsWork(node) {
     node.models.some((model) => !faultyModels.includes(model));
 }
 
-function getCondition(node, isDrained) {
+function getCondition(node, drainStatus) {
   if (node.mode === "removed") return "removed";
-  if (node.mode === "draining" && isDrained) return node.alive ? "drained" : "stopped";
+  if (node.mode === "draining") {
+    if (drainStatus?.safe_to_stop) return node.alive ? "drained" : "stopped";
+    const unsafeDurationMs = drainStatus ? Date.now() - drainStatus.firstReadAtMs : 0;
+    return node.alive || unsafeDurationMs < MAX_TRANSIENT_REFERENCE_MS ? "draining" : "down";
+  }
   if (!node.alive) return "down";
-  if (node.mode === "draining") return "draining";
   if (isDiskFull(node)) return "disk-full";
   if (node.model_faults || node.bad_links) return "faulty";
   return node.relayed_peers ? "relayed" : "up";
@@ -54,7 +60,7 @@ function getCondition(node, isDrained) {
 export function addConditions(nodes, drainStatuses) {
   return nodes.map((node) => {
     const status = findDrainStatus(node, nodes, drainStatuses);
-    const condition = getCondition(node, status?.safe_to_stop);
+    const condition = getCondition(node, status);
     return { ...node, condition, drainObstacle: status?.obstacle?.message };
   });
 }

@@ -10,12 +10,22 @@ import { acceptsWork, isDiskFull } from "./node_conditions.js";
 const MIN_OVERDUE_DURATION_MS = 8 * 60_000;
 const OVERDUE_FACTOR = 8;
 const MAX_LABEL_COUNTS = { node: 16, run: 5 };
+const PRIORITIES = ["low", "normal", "urgent"];
 
-function isOverdue(run) {
+// The last time at which `run` saved a slice or had to leave the slots to a higher priority.
+function getWaitStartMs(run, runs) {
+  const getRank = ({ priority }) => PRIORITIES.indexOf(priority ?? "normal");
+  const getEndMs = (other) =>
+    other.state === "running" && !other.stall_cause ? Date.now() : other.finished_at_ms ?? 0;
+  return runs.filter((other) => getRank(other) > getRank(run))
+    .reduce((timeMs, other) => Math.max(timeMs, getEndMs(other)), run.last_saved_at_ms);
+}
+
+function isOverdue(run, runs) {
   if (!isActive(run) || run.stall_cause || !run.last_saved_at_ms) return false;
   const meanSliceMs = (run.last_saved_at_ms - run.submitted_at_ms) / run.accepted_count;
   const limitMs = Math.max(MIN_OVERDUE_DURATION_MS, OVERDUE_FACTOR * meanSliceMs);
-  return Date.now() - run.last_saved_at_ms > limitMs;
+  return Date.now() - getWaitStartMs(run, runs) > limitMs;
 }
 
 // Returns one warning per distinct result of `getCause`, which is falsy for a healthy item.
@@ -54,7 +64,7 @@ function listRunWarnings(runs) {
   return [
     (run) => run.stall_cause && `Stalled: ${run.stall_cause}`,
     (run) => run.state === "unavailable" && "No majority of the record's holders answers",
-    (run) => isOverdue(run) && overdueCause,
+    (run) => isOverdue(run, runs) && overdueCause,
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
     (run) => run.degraded_input_count > 0 && "Inputs have fewer than two copies",
   ].flatMap((getCause) =>

@@ -141,7 +141,10 @@ Result<nlohmann::json> ClusterClient::call_node(const std::string& node_url,
                                                 const nlohmann::json& body) const {
   const std::string body_text = body.is_null() ? "" : body.dump();
   const Result<std::string> text = send_to_node(
-      node_url, {.method = method, .target = target, .body = std::as_bytes(std::span(body_text))});
+      node_url, {.method = method,
+                 .target = target,
+                 .body = std::as_bytes(std::span(body_text)),
+                 .job_count = body.contains("jobs") ? body["jobs"].size() : body.count("job")});
   RETURN_IF_ERROR(text);
   if (text->empty()) return nlohmann::json();
   nlohmann::json document = nlohmann::json::parse(*text, nullptr, false);

@@ -17,7 +17,10 @@ namespace {
 constexpr long kConnectTimeoutMs = 4000;
 constexpr long kProbeTimeoutMs = 3000;
 constexpr double kProbeIntervalS = 1;
-constexpr double kMaxSilenceS = 120;  // Also for a node that answers probes.
+// Also for a node that answers probes. It takes up to 120 s to validate a job and 30 s to sample
+// it.
+constexpr double kMaxSilenceS = 120;
+constexpr double kMaxSilencePerJobS = 180;
 constexpr long kReceiveBufferSizeBytes = 512 << 10;
 constexpr size_t kMaxBodySizeBytes = size_t{1} << 30;
 
@@ -106,7 +109,9 @@ int check_progress(void* context, curl_off_t /*download_size*/, curl_off_t downl
     transfer.time_since_progress = transfer.time_since_contact = {};
   }
   if (transfer.time_since_contact.get_elapsed_s() < kProbeIntervalS) return 0;
-  if (transfer.time_since_progress.get_elapsed_s() > kMaxSilenceS) return 1;
+  if (transfer.time_since_progress.get_elapsed_s() >
+      kMaxSilenceS + kMaxSilencePerJobS * transfer.request.job_count)
+    return 1;
   if (!is_node_responsive(transfer.node_url, transfer.credentials)) return 1;
   transfer.time_since_contact = {};
   return 0;

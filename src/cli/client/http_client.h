@@ -25,6 +25,7 @@ struct HttpRequest {
   std::span<std::byte> response_buffer{};
   // The response may exceed `response_buffer` by this size. Those bytes become its body.
   size_t max_surplus_size_bytes = 0;
+  size_t job_count = 0;  // The node validates these before it answers.
 };
 
 struct HttpResponse {

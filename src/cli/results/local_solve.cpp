@@ -5,6 +5,7 @@
 
 #include "cli/jobs/model_isolation.h"
 #include "cli/support/console.h"
+#include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "job/certificate_json.h"
 #include "job/initial_error.h"
@@ -79,8 +80,12 @@ Result<void> write_serial_states(ModelInstance& model, const pb::Problem& proble
       RETURN_IF_ERROR(writer.write_diagnostics(*std::move(diagnostics)));
     }
     for (const int64_t step : selection.list_steps(problem, slice_index)) {
-      if (step > state_step) {
-        RETURN_IF_ERROR(model.advance_fine(state, state_step, step - state_step));
+      while (state_step < step) {
+        RETURN_IF_ERROR(check_interrupt());
+        const int64_t end_step =
+            std::min(step, get_end_step_index(problem, find_slice_index(problem, state_step)));
+        RETURN_IF_ERROR(model.advance_fine(state, state_step, end_step - state_step));
+        state_step = end_step;
       }
       state_step = step;
       RETURN_IF_ERROR(writer.write(slice_index, step, state));

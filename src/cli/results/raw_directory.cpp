@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
+#include <cstdio>
 #include <vector>
 
 #include "cli/support/uncached_file.h"
@@ -60,7 +62,7 @@ Result<std::unique_ptr<RawDirectory>> RawDirectory::create(const fs::path& path,
   const fs::path staging_path =
       add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
   RETURN_IF_ERROR(create_directories_durably(staging_path));
-  return std::unique_ptr<RawDirectory>(new RawDirectory(destination, staging_path));
+  return std::unique_ptr<RawDirectory>(new RawDirectory(destination, staging_path, is_single_step));
 }
 
 RawDirectory::~RawDirectory() {
@@ -79,8 +81,15 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
       RETURN_IF_ERROR(replace_file(staging_path_ / kPartialLabelFileName, partial_label));
     }
     RETURN_IF_ERROR(sync_path(staging_path_));
-    fs::rename(staging_path_, path_);
-    return sync_path(path_.parent_path());
+    if (std::rename(staging_path_.c_str(), path_.c_str()) == 0)
+      return sync_path(path_.parent_path());
+    if (errno != ENOTEMPTY && errno != EEXIST) return make_errno_error("rename to", path_);
+    // Another command has created the directory meanwhile.
+    fs::remove(staging_path_ / kPartialLabelFileName);
+    std::set<std::string> file_names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(staging_path_))
+      file_names.insert(entry.path().filename());
+    RETURN_IF_ERROR(check_no_other_states(path_, file_names, is_single_step_));
   }
   const fs::path label_path = path_ / kPartialLabelFileName;
   const std::vector<fs::path> files(fs::directory_iterator(staging_path_), {});

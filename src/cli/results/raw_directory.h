@@ -33,11 +33,14 @@ class RawDirectory {
   Result<void> commit(const std::string& partial_label);
 
  private:
-  RawDirectory(std::filesystem::path path, std::filesystem::path staging_path)
-      : path_(std::move(path)), staging_path_(std::move(staging_path)) {}
+  RawDirectory(std::filesystem::path path, std::filesystem::path staging_path, bool is_single_step)
+      : path_(std::move(path)),
+        staging_path_(std::move(staging_path)),
+        is_single_step_(is_single_step) {}
 
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
+  bool is_single_step_;
 };
 
 }  // namespace parareal::cli

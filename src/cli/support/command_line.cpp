@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <csignal>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <vector>
@@ -155,6 +156,8 @@ int run_command_line(int argument_count, char** arguments,
 
   reserve_standard_output();
   install_interrupt_handlers();
+  // An inherited SIG_IGN would reap a model's processes before their status is read.
+  std::signal(SIGCHLD, SIG_DFL);
   Result<ExitCode> exit_code = run_action(action);
   raise_pending_interrupt();
   if (const Result<void> written = check_standard_output(); exit_code && !written)

@@ -17,6 +17,9 @@ void install_interrupt_handlers(bool is_second_signal_fatal) {
   action.sa_flags = is_second_signal_fatal ? SA_RESETHAND | SA_RESTART : SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
+  // nohup ignores SIGHUP. A closing terminal may send it twice, so a second one is not fatal.
+  action.sa_flags = SA_RESTART;
+  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
 }
 
 Result<void> check_interrupt() {

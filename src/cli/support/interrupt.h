@@ -1,5 +1,5 @@
-// SIGINT and SIGTERM become an error that unwinds the command, so that it removes its temporary
-// files and processes. A second signal ends the process at once.
+// SIGINT, SIGTERM and SIGHUP become an error that unwinds the command, so that it removes its
+// temporary files and processes. A second SIGINT or SIGTERM ends the process at once.
 #pragma once
 
 #include <chrono>

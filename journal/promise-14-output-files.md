@@ -1,0 +1,17 @@
+# promise-14: concurrent commands failed, and a time axis was not CF
+
+**Found by.** An independent test of the clients, run by a model, and the library audit.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Of several commands with one new `--raw` directory, all but the first failed. | Each renamed its staging directory to that path. | After `ENOTEMPTY` the files are checked and moved as for an existing directory. |
+| SIGHUP left a `.tmp` file. | Only SIGINT and SIGTERM unwound the command. | SIGHUP does too, unless it is ignored. |
+| A step index had `axis = "T"`, for which CF requires a unit of time. | The attribute was unconditional. | It needs a step duration. |
+
+**Cost.** None.
+
+**Open.** SIGKILL, and the death of the model process that writes the file, leave it. An unnamed file has not been tried: HDF5 opens
+its file by path.
+
+**Tests.** `tests/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.
+`tests/known_issues/test_output_files.py` shows the open part.

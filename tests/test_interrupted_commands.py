@@ -1,0 +1,88 @@
+"""Commands that receive a signal, or whose output directory appears while they solve."""
+
+import contextlib
+import signal
+
+import pytest
+from harness import Client, wait_until
+from known_issues.support import start_command
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+
+@pytest.fixture
+def start_paused_solve(model_directory, model_environment, make_job, tmp_path):
+    """Starts `serial`, and returns once it solves. The solve waits for the file "resumed"."""
+    fine_body = f"""fclose(fopen("{tmp_path}/solving", "w"));
+                    while (access("{tmp_path}/resumed", F_OK) != 0) usleep(10000);"""
+    compile_slab_plugin(model_directory, fine_body)
+    client = Client(environment=model_environment | {"TMPDIR": tmp_path})
+    with contextlib.ExitStack() as stack:
+
+        def start_solve(*options):
+            process = stack.enter_context(
+                start_command(client, "serial", make_job(**SLAB_JOB), *options)
+            )
+            wait_until((tmp_path / "solving").exists)
+            (tmp_path / "solving").unlink()
+            return process
+
+        yield start_solve
+
+
+def test_concurrent_commands_write_into_one_new_directory(start_paused_solve, tmp_path):
+    processes = [start_paused_solve("--step", step, "--raw", tmp_path / "raw") for step in (3, 5)]
+    (tmp_path / "resumed").touch()
+    errors = [process.communicate()[1] for process in processes]
+    assert [process.returncode for process in processes] == [0, 0], errors
+    assert len(list((tmp_path / "raw").iterdir())) == 2
+
+
+def test_series_is_not_mixed_with_a_concurrent_longer_one(start_paused_solve, tmp_path):
+    process = start_paused_solve("--raw", tmp_path / "raw")
+    (tmp_path / "raw").mkdir()
+    (tmp_path / "raw" / "slice_4000.f64").touch()
+    (tmp_path / "resumed").touch()
+    assert "slice_4000.f64" in process.communicate()[1]
+    assert process.returncode == 2
+    assert len(list((tmp_path / "raw").iterdir())) == 1
+
+
+def test_sighup_leaves_no_temporary_output(start_paused_solve, tmp_path):
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    inherited_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # nohup ignores it.
+    process = start_paused_solve("--output", output_directory / "result.nc")
+    signal.signal(signal.SIGHUP, inherited_handler)
+    process.send_signal(signal.SIGHUP)
+    (tmp_path / "resumed").touch()
+    process.wait()
+    assert {path.name for path in output_directory.iterdir()} <= {"result.nc"}
+
+
+def test_sigterm_ends_serial_solve_of_one_step(
+    model_directory, model_environment, make_job, tmp_path
+):
+    fine_body = f'fclose(fopen("{tmp_path}/solving", "w")); while (step_count--) usleep(10000);'
+    compile_slab_plugin(model_directory, fine_body)
+    job_path = make_job(**SLAB_JOB | {"steps": 40000, "slices": 4000})
+    client = Client(environment=model_environment | {"TMPDIR": tmp_path})
+    with start_command(
+        client, "serial", job_path, "--step", 40000, "--raw", tmp_path / "raw"
+    ) as process:
+        wait_until((tmp_path / "solving").exists)
+        process.terminate()
+        assert process.wait(timeout=5) == -signal.SIGTERM
+
+
+def test_model_waits_for_its_child_although_sigchld_was_ignored(
+    model_directory, model_environment, make_job, tmp_path
+):
+    compile_slab_plugin(model_directory, 'if (system("true") != 0) return 1;')
+    Client(environment=model_environment).run(
+        "serial",
+        make_job(**SLAB_JOB),
+        "--raw",
+        tmp_path / "raw",
+        preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
+    )
+    assert len(list((tmp_path / "raw").iterdir())) == SLAB_JOB["slices"]
