@@ -29,8 +29,6 @@ function(parareal_add_model name)
   target_link_libraries(${name} PRIVATE parareal::model)
   # Reports a missing symbol when the model is linked instead of when a node loads it.
   target_link_options(${name} PRIVATE LINKER:--no-undefined LINKER:--as-needed)
-  # Otherwise a function of libc, such as step, replaces the model's own of that name.
-  target_link_options(${name} PRIVATE LINKER:-Bsymbolic-functions)
   set_target_properties(${name} PROPERTIES
     PREFIX ""
     Fortran_MODULE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/${name}.modules
