@@ -102,6 +102,34 @@ def test_continuation_may_repeat_inputs_that_were_regridded_without_a_margin(clu
     assert "would change the coast" in cluster.run("submit", job_path, exit_code=2).stderr
 
 
+@pytest.mark.parametrize("repeats_grid", [False, True])
+def test_added_forcing_keeps_repeated_input(cluster, make_job, tmp_path, repeats_grid):
+    """The first run has the cell means that 8fb0f03 computed at a width ratio of 1.5."""
+    width = 24 + 1 / 64
+    make_dataset(
+        [8, 8, 8, 16, 8, 8, 8], lat=[-width / 2, width / 2], lon=16 * np.arange(7.0)
+    ).to_netcdf(tmp_path / "input.nc")
+    region = {
+        "longitude": [48 - 1.5 * width, 48 + 1.5 * width],
+        "latitude": [-width, width],
+        "resolution_degrees": width,
+    }
+    inputs = {"initial_temperature": make_input(), "surface_temperature": make_input()}
+    job = json.loads(solve_job(tmp_path, {"region": region, "inputs": inputs}, **JOB)[0].job)
+    cluster.make_client(0).run("plan", tmp_path / "job.toml")  # Uploads the inputs.
+    means = cluster.upload_array([8, (8 * width + 8 * 16) / width, 8] * 2)
+    for name in inputs:
+        job["model"]["inputs"][name]["sha256"] = means["sha256"]
+    first_id = cluster.submit_by_http(job)
+    model = {"region": region, "inputs": inputs | {"boundary_temperature": make_input()}}
+    if not repeats_grid:
+        del model["region"], model["inputs"]["initial_temperature"]
+    run_id = cluster.complete_run(make_job(**JOB, continue_from=first_id, model=model))
+    stored_job = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
+    assert stored_job["model"]["inputs"]["surface_temperature"]["sha256"] == means["sha256"]
+    assert "boundary_temperature" in stored_job["model"]["inputs"]
+
+
 def test_lookups_of_a_batch_skip_an_unreachable_node(start_cluster, tmp_path):
     """The other nodes cannot confirm that an ID is unused, so each lookup tries all nodes."""
     cluster = start_cluster(3)

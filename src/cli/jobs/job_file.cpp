@@ -23,6 +23,7 @@
 #include "common/memory_limit.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
+#include "netcdf/ocean_field.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
 #include "worker/ocean_job_checks.h"
@@ -86,26 +87,53 @@ bool changes_grid(const json& table, const LoadedJob& earlier_job) {
   });
 }
 
-// Reads the inputs of a continuation that may repeat the files from which an earlier release
-// regridded the grid of `earlier_job`. For any other grid, inherit_model refuses the result.
-Result<netcdf::ModelInputs> read_on_earlier_grid(json& table, const fs::path& job_directory,
-                                                 const LoadedJob& earlier_job, BatchCaches& caches,
-                                                 LoadedJob& job) {
-  const netcdf::InputArrays grid = get_inherited_grid(earlier_job);
-  const json unread_table = table;
-  Result<netcdf::ModelInputs> inputs =
-      caches.inputs.read_inputs(table, job_directory, job, grid, /*uses_earlier_rules=*/true);
-  if (!inputs || changes_grid(table, earlier_job)) return inputs;
-  json added_inputs = unread_table.value("inputs", json::object());
-  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs())
-    added_inputs.erase(input.name());
-  if (added_inputs.empty() && find_changed_inputs(table, earlier_job).empty()) return inputs;
+// The inputs of a field are its values, their later parts, its times and its range.
+bool has_input_of_field(const std::set<std::string>& names, std::string_view field_name) {
+  return std::ranges::any_of(names,
+                             [&](const std::string& name) { return name.starts_with(field_name); });
+}
 
-  // New forcing is read with the current rules, on the inherited grid.
-  table = unread_table;
+// Whether an input differs only in its values, as the same file does under other rules.
+bool may_repeat_earlier_file(const json& table, const LoadedJob& earlier_job) {
+  const std::set<std::string> names = find_changed_inputs(table, earlier_job);
+  return std::ranges::any_of(netcdf::kOceanFieldTypes, [&](const netcdf::OceanFieldType& type) {
+    return has_input_of_field(names, type.name) &&
+           !names.contains(fmt::format("{}_times", type.name));
+  });
+}
+
+// A continuation may repeat files that an earlier release read with other rules. Removes the inputs
+// that those rules reproduce from `table`, which is `unread_table` under the current rules, so that
+// they are inherited. For any other grid, inherit_model refuses the result.
+Result<void> remove_repeated_inputs(json unread_table, json& table, const fs::path& job_directory,
+                                    const LoadedJob& earlier_job, BatchCaches& caches,
+                                    LoadedJob& job) {
+  const netcdf::InputArrays grid = get_inherited_grid(earlier_job);
+  json earlier_table = unread_table;
+  if (LoadedJob unused_job; !caches.inputs.read_inputs(earlier_table, job_directory, unused_job,
+                                                       grid, /*uses_earlier_rules=*/true) ||
+                            changes_grid(earlier_table, earlier_job)) {
+    return {};
+  }
+  const std::set<std::string> changed_names = find_changed_inputs(earlier_table, earlier_job);
+  const auto& stored_inputs = earlier_job.get_problem().model().inputs();
+  const auto is_repeated = [&](const auto& entry) {
+    return std::ranges::any_of(netcdf::kOceanFieldTypes, [&](const netcdf::OceanFieldType& type) {
+      return entry.first.starts_with(type.name) && !has_input_of_field(changed_names, type.name) &&
+             std::ranges::count(stored_inputs, type.name, &pb::ModelInput::name) > 0;
+    });
+  };
+  if (!changes_grid(table, earlier_job)) {
+    std::erase_if(table["inputs"].get_ref<json::object_t&>(), is_repeated);
+    return {};
+  }
+  // New forcing is read on the inherited grid.
+  table = std::move(unread_table);
   table.erase("region");
-  for (const auto& [name, array] : grid) table["inputs"].erase(name);
-  return caches.inputs.read_inputs(table, job_directory, job, grid, caches.uses_earlier_rules);
+  std::erase_if(table["inputs"].get_ref<json::object_t&>(), is_repeated);
+  RETURN_IF_ERROR(
+      caches.inputs.read_inputs(table, job_directory, job, grid, caches.uses_earlier_rules));
+  return {};
 }
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
@@ -129,7 +157,7 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       grid = get_inherited_grid(earlier_job);
     }
     const json unread_table = document["model"];
-    Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
+    const Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
         document["model"], path.parent_path(), job, grid, caches.uses_earlier_rules);
     RETURN_IF_ERROR(inputs);
     if (continuation && continuation->earlier_job)
@@ -141,11 +169,9 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       return {};
     }
     if (continuation && continuation->earlier_job && !grid.empty() &&
-        changes_grid(document["model"], *continuation->earlier_job)) {
-      document["model"] = unread_table;
-      inputs = read_on_earlier_grid(document["model"], path.parent_path(),
-                                    *continuation->earlier_job, caches, job);
-      RETURN_IF_ERROR(inputs);
+        may_repeat_earlier_file(document["model"], *continuation->earlier_job)) {
+      RETURN_IF_ERROR(remove_repeated_inputs(unread_table, document["model"], path.parent_path(),
+                                             *continuation->earlier_job, caches, job));
     }
     RETURN_IF_ERROR(continuation && !continuation->earlier_job
                         ? apply_state_file_clock(*inputs, continuation->step_index,
