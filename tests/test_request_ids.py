@@ -164,3 +164,22 @@ def test_queued_job_with_its_own_state_is_refused(cluster, chain_length):
     }
     for _ in range(2):
         assert cluster.send_request(0, "POST", "/v1/runs", body).status == 200
+
+
+@pytest.mark.parametrize("chain_length", [1, 2])
+def test_queued_ocean_job_never_ignores_a_given_state(cluster, chain_length):
+    job = JOB
+    for index in range(chain_length):
+        run_id = cluster.submit_by_http(job)
+        cluster.run("wait", run_id)
+        job = JOB | {"predecessor_run_id": run_id, "awaits_predecessor": True}
+        job["first_step"] = (index + 1) * JOB["steps"]
+    cluster.run("wait", cluster.submit_by_http(job, run_id))
+    inputs = {"initial_state": cluster.upload_array([20] * (16 * 12 * 6))}
+    other_job = job | {"model": job["model"] | {"inputs": inputs}}
+    body = {"request_id": f"new-{run_id}", "job": other_job, "overrides_sha256": "ab" * 32}
+    assert cluster.post_job(other_job, run_id).status == 409
+    assert cluster.send_request(0, "POST", "/v1/runs", body).status == 400
+    cluster.run("delete", run_id)
+    assert cluster.post_job(other_job, run_id).status == 409
+    cluster.submit_by_http(job, run_id)

@@ -4,6 +4,7 @@
 
 #include "job/initial_error.h"
 #include "job/job_conditions.h"
+#include "protocol/record/job_identity.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
@@ -40,18 +41,14 @@ bool starts_from_saved_state(const pb::Job& job, const pb::RunStatus& predecesso
 }
 
 // Whether a queued job gives a state that is neither the predecessor's final state, which replaces
-// it, nor the predecessor's initial state, which a client inherits as a placeholder.
-bool has_unexpected_placeholder(const pb::Job& job, const pb::RunStatus& predecessor) {
-  const pb::Blob* state = find_initial_state(job.problem());
-  const pb::Blob* placeholder = find_initial_state(predecessor.job().problem());
-  return job.awaits_predecessor() && state != nullptr &&
-         !starts_from_saved_state(job, predecessor) &&
-         (placeholder == nullptr || state->digest() != placeholder->digest());
-}
-
-// A continuation's placeholder is replaced when it starts, possibly after a client has read it.
-bool may_have_replaced_placeholder(const pb::RunStatus& run) {
-  return !run.job().predecessor_run_id().empty() && !run.job().awaits_predecessor();
+// it, nor the predecessor's initial state or placeholder, which a client inherits as a placeholder.
+bool has_unexpected_placeholder(const pb::Job& job,
+                                const std::optional<pb::RunStatus>& predecessor) {
+  const Digest digest = get_initial_state_digest(job.problem());
+  if (!job.awaits_predecessor() || digest.empty()) return false;
+  return !predecessor || (!starts_from_saved_state(job, *predecessor) &&
+                          digest != get_initial_state_digest(predecessor->job().problem()) &&
+                          digest != predecessor->job().replaced_state_digest());
 }
 
 // A modified state is valid with a given bound, but the state of another step is not.
@@ -111,12 +108,11 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
   const bool has_saved_state = predecessor && starts_from_saved_state(job, *predecessor);
   const bool has_final_state =
       has_saved_state && job.problem().first_step_index() == get_last_step_index(*predecessor);
-  job.set_has_other_initial_state(!job.awaits_predecessor() && !has_final_state);
+  job.set_has_other_initial_state(
+      job.awaits_predecessor() ? has_unexpected_placeholder(job, predecessor) : !has_final_state);
   // The bound of a queued job is provisional.
   if (job.awaits_predecessor()) job.set_inherited_error_bound(job.inherited_error_bound());
   if (!predecessor) return;
-  if (has_unexpected_placeholder(job, *predecessor) && !may_have_replaced_placeholder(*predecessor))
-    job.set_has_other_initial_state(true);
   *job.mutable_initial_state_description() = get_state_description(predecessor->job());
   job.mutable_problem()->set_inherits_thread_variables(
       inherits_thread_variables(predecessor->job()));
@@ -135,9 +131,7 @@ Result<void> check_initial_state(const pb::Job& job,
                       job.predecessor_run_id());
   }
   if (predecessor) RETURN_IF_ERROR(check_continuity(job, *predecessor));
-  // Only a job file has an overrides_digest, and it cannot give a state beside continue_from.
-  if (predecessor && has_unexpected_placeholder(job, *predecessor) &&
-      (job.overrides_digest().empty() || !may_have_replaced_placeholder(*predecessor))) {
+  if (predecessor && has_unexpected_placeholder(job, predecessor)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "awaits_predecessor would replace model.inputs.initial_state by the final "
                       "state of run {}; expected only one of the two keys",

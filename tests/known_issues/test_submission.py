@@ -3,8 +3,6 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import SMALL_JOB
-
 from .support import (
     SLEEPING_JOB,
     assert_promise,
@@ -44,17 +42,3 @@ def test_batch_with_a_conflicting_request_id_creates_no_run(start_cluster, make_
     cluster.run("submit", *paths, *paths, "--request-id", "night", exit_code=2)
     run_count = len(cluster.read_json("list")["runs"])
     assert_promise(run_count == 2, f"run_count={run_count}")
-
-
-@known_issue("wrong-25")
-def test_request_id_of_third_run_of_a_chain_refuses_a_given_state(start_cluster):
-    cluster = start_cluster(2)
-    job = SMALL_JOB | {"steps": 4, "slices": 2}
-    for step_index in (4, 8):
-        run_id = cluster.submit_by_http(job)
-        cluster.run("wait", run_id)
-        job |= {"predecessor_run_id": run_id, "first_step": step_index, "awaits_predecessor": True}
-    cluster.submit_by_http(job, "night")
-    inputs = {"initial_state": cluster.upload_array([20] * (16 * 12 * 6))}
-    response = cluster.post_job(job | {"model": job["model"] | {"inputs": inputs}}, "night")
-    assert_promise(response.status != 200, "the run ignores the given initial_state")

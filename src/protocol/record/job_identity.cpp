@@ -38,6 +38,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_state_description();
   copy.clear_overrides_digest();
   copy.clear_has_other_initial_state();
+  copy.clear_replaced_state_digest();
   problem.Clear();
   problem.set_first_step_index(original.first_step_index());
   problem.set_step_count(original.step_count());
@@ -108,14 +109,22 @@ bool may_predate_fingerprints(const pb::Job& stored_job) {
          stored_job.problem().inherits_thread_variables();
 }
 
+// Whether the queued `job` gives no other state than `stored_job` starts from or was queued with.
+bool has_valid_placeholder(const pb::Job& job, const pb::Job& stored_job) {
+  const bool was_queued = stored_job.awaits_predecessor() || stored_job.has_replaced_state_digest();
+  if (!was_queued && stored_job.has_other_initial_state()) return false;
+  // Release 8fb0f03 accepted any placeholder, and did not keep it when the run started.
+  if (!was_queued && !stored_job.has_state_description()) return true;
+  const std::string digest = get_initial_state_digest(job.problem());
+  return !job.has_other_initial_state() || digest == stored_job.replaced_state_digest() ||
+         digest == get_initial_state_digest(stored_job.problem());
+}
+
 // A queued job starts from its predecessor's final state, and from no other.
 bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
   const bool has_same_id = job.predecessor_run_id() == stored_job.predecessor_run_id();
-  // Release 8fb0f03 accepted any initial state as the placeholder of a queued job.
-  if (job.awaits_predecessor() && may_predate_fingerprints(stored_job))
-    return has_same_id && !stored_job.has_other_initial_state();
-  if (job.awaits_predecessor() || stored_job.awaits_predecessor())
-    return has_same_id && !job.has_other_initial_state() && !stored_job.has_other_initial_state();
+  if (job.awaits_predecessor()) return has_same_id && has_valid_placeholder(job, stored_job);
+  if (stored_job.awaits_predecessor()) return has_same_id && !job.has_other_initial_state();
   // Release 0dc9f34 stored no predecessor.
   return has_same_id ||
          (stored_job.predecessor_run_id().empty() && !stored_job.has_inherited_error_bound());
@@ -130,6 +139,11 @@ bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
 }
 
 }  // namespace
+
+std::string get_initial_state_digest(const pb::Problem& problem) {
+  const pb::Blob* state = find_initial_state(problem);
+  return state == nullptr ? "" : state->digest();
+}
 
 bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& stored_job) {
   if (!repeats_queued_job_file(submission.job(), stored_job) &&

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/record/job_identity.h"
+
 namespace parareal {
 
 bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
@@ -24,6 +26,7 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
       request.problem().step_count() != job.problem().step_count()) {
     return false;
   }
+  job.set_replaced_state_digest(get_initial_state_digest(job.problem()));
   *job.mutable_problem() = request.problem();
   if (request.has_state_description())
     *job.mutable_state_description() = request.state_description();
