@@ -20,19 +20,21 @@ Result<void> check_job_conditions(const pb::Job& job) {
 }
 
 // The runs of a chain share periods and samples, so all follow the rules of the first.
-Result<void> inherit_period_rules(pb::Job& job) {
+Result<void> inherit_output_rules(pb::Job& job) {
   const pb::StateDescription& earlier = job.initial_state_description();
   if (!earlier.has_clock() || earlier.clock().has_exact_midpoints()) return {};
   job.mutable_state_description()->mutable_clock()->clear_has_exact_midpoints();
-  return clear_period_rules(*job.mutable_problem());
+  return inherit_period_rules(earlier, *job.mutable_problem());
 }
 
 }  // namespace
 
 pb::StateDescription get_state_description(const pb::Job& job) {
-  if (!job.has_state_description()) return describe_stored_state(job.problem());
-  pb::StateDescription description = job.state_description();
+  pb::StateDescription description =
+      job.has_state_description() ? job.state_description() : describe_stored_state(job.problem());
   description.clear_fingerprint();
+  for (const std::string& interval : list_year_zero_intervals(job.problem()))
+    description.add_year_zero_intervals(interval);
   return description;
 }
 
@@ -44,7 +46,7 @@ bool inherits_thread_variables(const pb::Job& stored_job) {
 
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
-  if (checked) checked = inherit_period_rules(job);
+  if (checked) checked = inherit_output_rules(job);
   job.clear_expected_model_id();
   job.clear_initial_state_description();
   return checked;

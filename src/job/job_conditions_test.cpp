@@ -30,21 +30,35 @@ int64_t get_first_boundary(const pb::Job& job) {
       .get_boundary(1);
 }
 
-TEST(JobConditionsTest, ChainKeepsThePeriodsOfItsFirstRun) {
-  for (const bool is_from_earlier_release : {false, true}) {
-    pb::Job earlier_job = make_yearly_job(0);
-    if (is_from_earlier_release) {
-      earlier_job.clear_state_description();
-      earlier_job.mutable_problem()->mutable_output_plan()->mutable_clock()->clear_origin_year();
-    }
-    for (const int year_index : {1, 2}) {
-      pb::Job job = make_yearly_job(year_index);
-      *job.mutable_initial_state_description() = get_state_description(earlier_job);
-      ASSERT_TRUE(consume_job_conditions(job));
-      EXPECT_EQ(get_first_boundary(job), (is_from_earlier_release ? 4 : 5) * 365);
-      earlier_job = job;
-    }
+pb::Job make_job_of_earlier_release(int64_t year_index) {
+  pb::Job job = make_yearly_job(year_index);
+  job.clear_state_description();
+  job.mutable_problem()->mutable_output_plan()->mutable_clock()->clear_origin_year();
+  return job;
+}
+
+// Continues `earlier_job` for four years, one at a time.
+void expect_first_boundary(pb::Job earlier_job, int64_t expected_step_index) {
+  for (int run_index = 0; run_index < 4; ++run_index) {
+    pb::Job job = make_yearly_job(earlier_job.problem().first_step_index() / 365 + 1);
+    *job.mutable_initial_state_description() = get_state_description(earlier_job);
+    ASSERT_TRUE(consume_job_conditions(job));
+    EXPECT_EQ(get_first_boundary(job), expected_step_index);
+    earlier_job = job;
   }
+}
+
+TEST(JobConditionsTest, ChainKeepsThePeriodsOfItsFirstRun) {
+  expect_first_boundary(make_yearly_job(0), 5 * 365L);
+  expect_first_boundary(make_job_of_earlier_release(3), 4 * 365L);
+}
+
+TEST(JobConditionsTest, PeriodsCountFromTheStartYearUnlessAStoredPeriodHasEnded) {
+  expect_first_boundary(make_job_of_earlier_release(2), 5 * 365L);
+  pb::Job monthly_job = make_job_of_earlier_release(3);
+  *monthly_job.mutable_problem()->mutable_output_request()->mutable_means() =
+      parse_interval("month").value_or(pb::OutputInterval());
+  expect_first_boundary(monthly_job, 5 * 365L);
 }
 
 TEST(JobConditionsTest, OnlyPluginChainOfEarlierReleaseInheritsThreadVariables) {

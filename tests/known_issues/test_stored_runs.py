@@ -107,10 +107,10 @@ def test_old_run_is_not_continued_with_edited_step_duration(
 
 @known_issue("wrong-15")
 def test_periods_of_old_chain_count_from_its_first_january(archived_cluster, make_job, tmp_path):
-    """A continuation keeps the periods of its predecessor, which count from the year 0."""
+    """The predecessor has stored a period that counts from the year 0, and ends on day 90."""
     predecessor_id = find_run_id(archived_cluster, "long-periods")
     run_id = archived_cluster.complete_run(
-        make_job(steps=334, slices=1, model={}, continue_from=predecessor_id)
+        make_job(steps=245, slices=1, model={}, continue_from=predecessor_id)
     )
     archived_cluster.run("fetch", run_id, "--chain", "--output", tmp_path / "means.nc")
     bounds_days = (

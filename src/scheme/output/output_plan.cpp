@@ -184,10 +184,41 @@ Result<void> complete_output_plan(const std::vector<ModelField>& fields, double 
   return set_diagnostics_size(problem);
 }
 
-Result<void> clear_period_rules(pb::Problem& problem) {
+std::vector<std::string> list_year_zero_intervals(const pb::Problem& problem) {
+  const pb::OutputRequest& request = problem.output_request();
+  const pb::OutputClock& clock = problem.output_plan().clock();
+  pb::OutputClock current_clock = clock;
+  if (problem.has_output_plan()) set_period_rules(request, current_clock);
+  if (clock.origin_year() == current_clock.origin_year()) return {};
+  std::vector<std::string> intervals;
+  for (const auto* interval : {&request.means(), &request.sampling(), &request.snapshots()}) {
+    if (interval->count() == 0) continue;
+    const auto get_first_boundary = [&](const pb::OutputClock& grid_clock) {
+      const PeriodGrid grid(*interval, grid_clock);
+      return grid.get_boundary(grid.find_period_index(1) + 1);
+    };
+    const auto [first, second] =
+        std::minmax({get_first_boundary(clock), get_first_boundary(current_clock)});
+    // A sample precedes the end of its period. After a change of the step duration, step 0 of this
+    // clock need not be the start of the chain.
+    if (first != second &&
+        (interval == &request.sampling() || clock.start_time_s() >= kSecondsPerDay ||
+         first <= problem.first_step_index() + problem.step_count())) {
+      intervals.push_back(format_interval(*interval));
+    }
+  }
+  return intervals;
+}
+
+Result<void> inherit_period_rules(const pb::StateDescription& earlier, pb::Problem& problem) {
   if (!problem.has_output_plan()) return {};
-  problem.mutable_output_plan()->mutable_clock()->clear_origin_year();
-  problem.mutable_output_plan()->mutable_clock()->clear_has_exact_midpoints();
+  const pb::OutputRequest& request = problem.output_request();
+  pb::OutputClock& clock = *problem.mutable_output_plan()->mutable_clock();
+  for (const auto* interval : {&request.means(), &request.sampling(), &request.snapshots()}) {
+    if (std::ranges::count(earlier.year_zero_intervals(), format_interval(*interval)) > 0)
+      clock.clear_origin_year();
+  }
+  clock.clear_has_exact_midpoints();
   return set_diagnostics_size(problem);
 }
 
