@@ -178,7 +178,7 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
         request_id, given_job.problem().model(),
         predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
         predecessor && inherits_currents(given_job, predecessor->job()), respond};
-    refuse_new_run(service, submission, check_initial_state(bounded_job, predecessor),
+    refuse_new_run(service, submission, check_initial_state(given_job, predecessor),
                    [&service, submission, bounded_job] {
                      validate_and_submit_job(service, submission, bounded_job);
                    });

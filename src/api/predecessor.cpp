@@ -121,8 +121,7 @@ void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job&
     job.set_inherited_error_bound(std::max(job.inherited_error_bound(), *bound));
 }
 
-Result<void> check_initial_state(const pb::Job& job,
-                                 const std::optional<pb::RunStatus>& predecessor) {
+Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>& predecessor) {
   if (!job.predecessor_run_id().empty() && !job.awaits_predecessor() &&
       find_initial_state(job.problem()) == nullptr) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -130,13 +129,20 @@ Result<void> check_initial_state(const pb::Job& job,
                       "expected that input, or awaits_predecessor to start from the final state",
                       job.predecessor_run_id());
   }
-  if (predecessor) RETURN_IF_ERROR(check_continuity(job, *predecessor));
+  if (predecessor) {
+    RETURN_IF_ERROR(check_continuity(job, *predecessor));
+    // They may differ for a run of an earlier release, whose files only the client still has.
+    RETURN_IF_ERROR(check_state_continuity(job.initial_state_description(),
+                                           get_state_description(predecessor->job()),
+                                           job.problem().first_step_index()));
+  }
   if (predecessor && has_unexpected_placeholder(job, predecessor)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "awaits_predecessor would replace model.inputs.initial_state by the final "
                       "state of run {}; expected only one of the two keys",
                       job.predecessor_run_id());
   }
+  apply_predecessor(predecessor, job);
   return require_inherited_error_bound(job);
 }
 

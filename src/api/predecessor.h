@@ -25,8 +25,7 @@ Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecess
 // inherited_error_bound. That bound stays absent if the error of the initial state is unknown.
 void apply_predecessor(const std::optional<pb::RunStatus>& predecessor, pb::Job& job);
 
-// The checks of a submitted job, after apply_predecessor, that need no model.
-Result<void> check_initial_state(const pb::Job& job,
-                                 const std::optional<pb::RunStatus>& predecessor);
+// The checks of a submitted job that need no model.
+Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>& predecessor);
 
 }  // namespace parareal::api

@@ -55,14 +55,24 @@ void PredecessorReader::read_predecessor(const std::string& run_id,
 void PredecessorReader::complete_predecessor(pb::RunStatus run,
                                              const Callback<pb::RunStatus>& callback) {
   add_inherited_error(std::move(run), [this, callback](Result<pb::RunStatus> bounded_run) {
-    // The later parts of split inputs are too large to copy only for a check.
-    if (!bounded_run || bounded_run->job().has_state_description() ||
-        std::ranges::any_of(bounded_run->job().problem().model().inputs(), is_later_part,
-                            &pb::ModelInput::name)) {
-      return callback(std::move(bounded_run));
-    }
-    derive_state_description(*bounded_run, /*input_index=*/0, callback);
+    if (!bounded_run) return callback(std::move(bounded_run));
+    add_state_description(*std::move(bounded_run), /*accepts_other_version=*/true, callback);
   });
+}
+
+void PredecessorReader::add_state_description(pb::RunStatus run, bool accepts_other_version,
+                                              const Callback<pb::RunStatus>& callback) {
+  // The later parts of split inputs are too large to copy only for a check.
+  if (run.job().has_state_description() ||
+      std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
+                          &pb::ModelInput::name)) {
+    return callback(std::move(run));
+  }
+  Result<pb::Job> job = parse_job(format_submittable_job(run.job()));
+  if (!job) return callback(std::move(run));
+  if (!accepts_other_version)
+    job->mutable_problem()->mutable_model()->set_version(run.job().problem().model().version());
+  derive_state_description(run, job->problem(), /*input_index=*/0, callback);
 }
 
 void PredecessorReader::add_inherited_error(pb::RunStatus run,
@@ -114,7 +124,8 @@ void PredecessorReader::derive_inherited_bound(const pb::RunStatus& run,
 }
 
 // Fetches the inputs from `input_index` on, and describes the run with this node's model.
-void PredecessorReader::derive_state_description(const pb::RunStatus& run, int input_index,
+void PredecessorReader::derive_state_description(const pb::RunStatus& run,
+                                                 const pb::Problem& problem, int input_index,
                                                  const Callback<pb::RunStatus>& callback) {
   // A later version of the model may refuse the run's keys. Only the stored problem then counts.
   const auto handle_error = [run, callback](const Error& error) {
@@ -127,17 +138,15 @@ void PredecessorReader::derive_state_description(const pb::RunStatus& run, int i
     request.mutable_fetch_blob()->set_run_id(run.run_id());
     request.mutable_fetch_blob()->set_digest(inputs[input_index].blob().digest());
     request.mutable_fetch_blob()->set_is_retained(true);
-    const auto handle_answer = [this, run, input_index, callback,
+    const auto handle_answer = [this, run, problem, input_index, callback,
                                 handle_error](const Result<pb::ClientResponse>& answer) {
       if (!answer) return handle_error(answer.error());
-      derive_state_description(run, input_index + 1, callback);
+      derive_state_description(run, problem, input_index + 1, callback);
     };
     return send_node_request(backend_, request, handle_answer);
   }
-  const Result<pb::Job> job = parse_job(format_submittable_job(run.job()));
-  if (!job) return handle_error(job.error());
-  backend_.complete_problem(job->problem(), [run = run, callback, handle_error](
-                                                const Result<CompletedProblem>& completed) mutable {
+  backend_.complete_problem(problem, [run = run, callback, handle_error](
+                                         const Result<CompletedProblem>& completed) mutable {
     if (!completed) return handle_error(completed.error());
     *run.mutable_job()->mutable_state_description() =
         describe_stored_state(run.job().problem(), completed->state_description);

@@ -6,7 +6,7 @@
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "protocol/core/failure.h"
-#include "scheme/model/model_instance.h"
+#include "scheme/model/state_description.h"
 
 namespace parareal {
 namespace {
@@ -91,7 +91,13 @@ void ContinuationStarter::handle_predecessor(const pb::RunStatus& run,
     return fail_run(run.run_id(), "invalid_continuation", checked.error().message);
   }
   if (predecessor.state() != pb::RUN_STATE_COMPLETE) return end_attempt(run.run_id());
-  predecessors_.complete_predecessor(predecessor,
+  // The model may have changed since the submission, which compared the two runs' descriptions.
+  pb::RunStatus described_run = predecessor;
+  if (!predecessor.job().has_state_description() && run.job().has_state_description()) {
+    *described_run.mutable_job()->mutable_state_description() =
+        describe_stored_state(predecessor.job().problem(), run.job().state_description());
+  }
+  predecessors_.complete_predecessor(std::move(described_run),
                                      std::bind_front(&ContinuationStarter::resolve_job, this, run));
 }
 

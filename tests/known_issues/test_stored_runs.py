@@ -1,15 +1,18 @@
 """Runs and states that were stored without the information that a later check needs."""
 
-import re
 import shutil
 import sys
 import tomllib
 
 import pytest
 import xarray
-from harness import REPOSITORY, Client, wait_until
-from model_builders import compile_library
-from upgrade.stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from harness import REPOSITORY, wait_until
+from upgrade.stored_cluster import (
+    RELEASE_DIRECTORY,
+    compile_edited_cooling_model,
+    extract_archive,
+    start_stored_cluster,
+)
 
 from .support import TINY_JOB, assert_promise, known_issue
 from .write_stored_runs import ARCHIVE_PATH
@@ -22,21 +25,11 @@ def stored_cluster(tmp_path):
         yield cluster
 
 
-@pytest.fixture
-def edited_client(stored_cluster, tmp_path):
-    """A client whose cooling model has another step duration."""
-    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
-    edited_source = re.sub(
-        r"(info->value_count = .*;)",
-        r"\1 info->step_duration_s = 7;",
-        re.sub(r"info->step_duration_s = .*;", "", source),
-    )
-    assert edited_source != source
-    (tmp_path / "edited-models").mkdir()
-    compile_library(tmp_path / "edited-models/cooling.so", edited_source, "-lm")
-    return Client(
-        stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"}
-    )
+def edit_installed_model(cluster, tmp_path):
+    """Afterwards, no host has a model with the step duration of the stored runs."""
+    cluster.stop_nodes()
+    compile_edited_cooling_model(tmp_path / "models")
+    cluster.start_nodes()
 
 
 @pytest.fixture
@@ -72,11 +65,14 @@ def test_copied_state_file_is_not_continued_with_another_step_duration(client, m
 
 
 @known_issue("wrong-7")
-def test_old_run_is_not_labelled_with_edited_step_duration(stored_cluster, edited_client, tmp_path):
+def test_old_run_is_not_labelled_with_edited_step_duration(stored_cluster, tmp_path):
     """8fb0f03 stored no step duration for a run without [output]."""
     run_id = find_run_id(stored_cluster, "plugin-complete")
     stored_cluster.run("fetch", run_id, "--output", tmp_path / "expected.nc")
-    process = edited_client.run("fetch", run_id, "--output", tmp_path / "actual.nc", exit_code=None)
+    edit_installed_model(stored_cluster, tmp_path)
+    process = stored_cluster.run(
+        "fetch", run_id, "--output", tmp_path / "actual.nc", exit_code=None
+    )
     if process.returncode == 0:
         expected, actual = (
             xarray.load_dataset(tmp_path / name, decode_times=False).time
@@ -97,11 +93,10 @@ def test_old_continuation_is_resubmitted_without_its_predecessor(stored_cluster,
 
 
 @known_issue("wrong-4")
-def test_old_run_is_not_continued_with_edited_step_duration(
-    stored_cluster, edited_client, make_job, tmp_path
-):
+def test_old_run_is_not_continued_with_edited_step_duration(stored_cluster, make_job, tmp_path):
     job_path = make_job(model={}, continue_from=find_run_id(stored_cluster, "plugin-complete"))
-    process = edited_client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
+    edit_installed_model(stored_cluster, tmp_path)
+    process = stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
     assert_promise(process.returncode != 0, "the continuation is solved with a shifted clock")
 
 

@@ -12,7 +12,8 @@ import tempfile
 from pathlib import Path
 
 import netCDF4
-from harness import BUILD_DIRECTORY, Cluster
+from harness import BUILD_DIRECTORY, REPOSITORY, Cluster
+from model_builders import compile_library
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range
@@ -30,6 +31,17 @@ def install_models(model_directory):
             BUILD_DIRECTORY / "lib/parareal/models/cooling.so"
         )
     return {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
+
+
+def compile_edited_cooling_model(model_directory):
+    """Installs a plug-in with the same version and solvers, but another step duration."""
+    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
+    source = re.sub(r"info->step_duration_s = .*;", "", source)
+    source, count = re.subn(r"(info->value_count = .*;)", r"\1 info->step_duration_s = 7;", source)
+    assert count == 1
+    model_directory.mkdir(exist_ok=True)
+    (model_directory / "cooling.so").unlink(missing_ok=True)
+    compile_library(model_directory / "cooling.so", source, "-lm")
 
 
 def compute_means_digest(cluster, run_id, path):

@@ -1,10 +1,16 @@
 """Runs of plug-ins that 8fb0f03 stored, without a fingerprint or a description of their state."""
 
 import json
+import shutil
 
 import pytest
-from harness import compute_digests
-from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from harness import Client, compute_digests
+from stored_cluster import (
+    RELEASE_DIRECTORY,
+    compile_edited_cooling_model,
+    extract_archive,
+    start_stored_cluster,
+)
 
 RUN_IDS = {
     run["status"]["name"]: run["status"]["run_id"]
@@ -53,3 +59,26 @@ def test_chain_inherits_thread_variables(stored_cluster, make_job, tmp_path):
     digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
     assert digest == compute_digests(tmp_path / "raw")[-1]
     stored_cluster.run("verify", run_id, "--serial")
+
+
+def test_client_with_an_edited_step_duration_is_refused(stored_cluster, make_job, tmp_path):
+    compile_edited_cooling_model(tmp_path / "edited-models")
+    client = Client(stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"})
+    run_id = RUN_IDS["plugin-complete"]
+    process = client.run("fetch", run_id, "--output", tmp_path / "result.nc", exit_code=2)
+    assert "differ from those of the run" in process.stderr
+    client.run("fetch", run_id, "--raw", tmp_path / "raw")
+    job_path = make_job(**CONTINUATION, continue_from=run_id)
+    for arguments in (["submit"], ["serial", "--raw", tmp_path / "serial"]):
+        assert "clock would jump" in client.run(*arguments, job_path, exit_code=2).stderr
+
+
+def test_client_with_the_files_of_the_run_refuses_edited_nodes(stored_cluster, make_job, tmp_path):
+    shutil.copytree(tmp_path / "models", tmp_path / "original-models")
+    stored_cluster.stop_nodes()
+    model_path = tmp_path / "models/decay.model.py"
+    model_path.write_text(model_path.read_text().replace('{"x": 4}', '{"y": 4}'))
+    stored_cluster.start_nodes()
+    stored_cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "original-models"
+    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"])
+    assert "grid coordinates" in stored_cluster.run("submit", job_path, exit_code=2).stderr

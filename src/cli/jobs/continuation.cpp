@@ -46,7 +46,7 @@ Result<Continuation> read_state_file(const json& source,
   start.file_record = read_state_record({path, step_index, compute_digest(start.state)});
   if (!start.file_record) return start;
   const pb::Job& record = *start.file_record;
-  start.description = record.state_description();
+  start.description = get_state_description(record);
   if (record.problem().first_step_index() == step_index) {
     start.bound = {record.inherited_error_bound(), record.problem()};
   } else {

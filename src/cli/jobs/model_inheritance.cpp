@@ -8,6 +8,7 @@
 
 #include "cli/jobs/model_isolation.h"
 #include "common/input_parts.h"
+#include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "netcdf/input_options.h"
 #include "ocean_heat/ocean_heat.h"
@@ -107,14 +108,21 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
   return {};
 }
 
-// Earlier releases stored no description, so it comes from this host's version of the model.
+// Earlier releases stored no description. Unless a node derives one, it comes from this host's
+// version of the model.
 Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
-  earlier_job.job.mutable_problem()->mutable_model()->clear_version();
-  const Result<ModelDescription> model = describe_model(earlier_job);
+  LoadedJob unversioned_job = earlier_job;
+  unversioned_job.job.mutable_problem()->mutable_model()->clear_version();
+  const Result<ModelDescription> model = describe_model(unversioned_job);
   RETURN_IF_ERROR(model);
-  const pb::StateDescription description = describe_state(model->fields, model->step_duration_s);
-  document["initial_state_description"] =
-      format_hex(describe_stored_state(earlier_job.get_problem(), description).SerializeAsString());
+  Result<pb::StateDescription> description = read_state_description(earlier_job, *model);
+  RETURN_IF_ERROR(description);
+  if (description->grid_digest().empty()) {
+    *earlier_job.job.mutable_state_description() = describe_stored_state(
+        earlier_job.get_problem(), describe_state(model->fields, model->step_duration_s));
+    description = get_state_description(earlier_job.job);
+  }
+  document["initial_state_description"] = format_hex(description->SerializeAsString());
   return {};
 }
 
