@@ -127,3 +127,20 @@ def test_each_variable_keeps_its_tolerance_and_its_bound(start_cluster, tmp_path
         for name in ("temperature", "salinity"):
             bound = actual.slice_error_bound * actual[name].attrs.get("error_scale", 1)
             assert 0 < abs(actual[name] - expected[name]).max() <= bound
+
+
+def test_given_bound_of_a_moved_state_file_is_converted(client, make_job, tmp_path):
+    directory = REPOSITORY / "models/estuary"
+    client.environment = {"PARAREAL_MODEL_DIRECTORY": directory, "PARAREAL_PYTHON": sys.executable}
+    model = {"name": "estuary", "cells": 20}
+    tolerances = {"temperature": 0.1, "salinity": 0.1}
+    job_path = make_job(steps=2400, slices=8, model=model, tolerance=1e-5, tolerances=tolerances)
+    bound = client.read_json("run", job_path, "--in-process", "--raw", tmp_path)["error_bound"]
+
+    def compute_total_bound(step_index):
+        source = {"path": str(next(tmp_path.rglob("slice_00007.f64"))), "step": step_index}
+        keys = {"continue_from": source, "inherited_error_bound": bound}
+        job_path = make_job(steps=10, slices=1, model=model, **keys)
+        return client.read_json("run", job_path, "--in-process")["error_bound"]
+
+    assert 100 * bound < compute_total_bound(2400) == pytest.approx(compute_total_bound(0))

@@ -159,3 +159,14 @@ def test_bound_given_in_norm_of_earlier_run_is_not_certified(client, make_job, t
         error_k = abs(actual.temperature.values - expected.temperature.values).max()
         bound_k = actual.temperature_error_bound.values[-1]
         assert_promise(error_k <= bound_k, f"error_k={error_k} exceeds bound_k={bound_k}")
+
+
+@known_issue("wrong-5")
+def test_old_run_from_a_state_file_reports_an_inherited_error(tmp_path):
+    """156272f stored neither the file's error nor the run that wrote it."""
+    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", tmp_path)
+    name = "throughput-unfinished"
+    assert "[continue_from]" in (tmp_path / f"jobs/{name}.toml").read_text()
+    with start_stored_cluster(tmp_path) as cluster:
+        status = cluster.read_json("status", find_run_id(cluster, name))
+    assert_promise("own_error_bound" in status, "the initial state counts as exact")

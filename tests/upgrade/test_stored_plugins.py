@@ -63,7 +63,9 @@ def test_chain_inherits_thread_variables(stored_cluster, make_job, tmp_path):
 
 def test_client_with_an_edited_step_duration_is_refused(stored_cluster, make_job, tmp_path):
     compile_edited_cooling_model(tmp_path / "edited-models")
-    client = Client(stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"})
+    client = Client(
+        stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"}
+    )
     run_id = RUN_IDS["plugin-complete"]
     process = client.run("fetch", run_id, "--output", tmp_path / "result.nc", exit_code=2)
     assert "differ from those of the run" in process.stderr

@@ -213,6 +213,13 @@ Result<void> apply_continuation(Continuation continuation, json& document, Loade
     inherit_output(continuation.earlier_job->job, document);
     RETURN_IF_ERROR(inherit_model(*std::move(continuation.earlier_job), document, job));
   }
+  // A job that moves a file to another step may give the file's bound, which is in the file's norm.
+  if (const json given_bound = document.value("inherited_error_bound", json());
+      continuation.file_record && given_bound.is_number() &&
+      given_bound.get<double>() >= continuation.file_record->inherited_error_bound()) {
+    continuation.bound = {continuation.file_record->inherited_error_bound(),
+                          continuation.file_record->problem()};
+  }
   return continuation.bound ? inherit_error_bound(*continuation.bound, document) : Result<void>();
 }
 
