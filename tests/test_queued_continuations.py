@@ -171,3 +171,26 @@ def test_queued_continuation_keeps_the_thread_count(
     cluster.run("wait", run_id)
     cluster.run("fetch", run_id, "--raw", tmp_path)
     assert read_state(tmp_path / "slice_00003.f64")[0] == 16
+
+
+def test_model_that_requires_initial_state_may_be_queued(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    create_body = """config->get_integer(config, "label", 0, 0, 9);
+        if (config->first_step_index > 0 && !config->get_input(config, "initial_state"))
+          return 1;"""
+    fine_body = f"""while (first_step_index == 6 && access("{tmp_path}/resumed", F_OK))
+          usleep(10000);
+        state[0] += step_count;"""
+    compile_slab_plugin(model_directory, fine_body, create_body)
+    cluster = start_cluster(2, environment=model_environment)
+    job = SLAB_JOB | {"continue_from": cluster.submit(make_job(**SLAB_JOB))}
+    process = cluster.run("submit", make_job(**job | {"model": {"label": 10}}), exit_code=2)
+    assert "model.label" in process.stderr
+    arguments = [make_job(**job | {"model": {"label": 1}}), "--request-id", "next"]
+    run_id = submit_queued_job(cluster, *arguments)
+    (tmp_path / "resumed").touch()
+    cluster.run("wait", run_id)
+    cluster.run("fetch", run_id, "--raw", tmp_path)
+    assert read_state(tmp_path / "slice_00003.f64")[0] == 16
+    assert cluster.read_json("submit", *arguments)["run_id"] == run_id

@@ -6,6 +6,7 @@
 
 #include "api/limits.h"
 #include "api/node_client.h"
+#include "job/job_conditions.h"
 
 namespace parareal::api {
 namespace {
@@ -73,6 +74,31 @@ void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_p
   });
 }
 
+// `create` may require the initial state after step 0. A queued job that has none yet is then
+// validated from step 0, which suffices for a provisional problem.
+void complete_job_problem(Backend& backend, const pb::Job& job,
+                          const Callback<CompletedProblem>& callback) {
+  if (!lacks_placeholder(job)) return complete_and_check_problem(backend, job.problem(), callback);
+  const auto handle_result = [&backend, problem = job.problem(),
+                              callback](Result<CompletedProblem> result) {
+    if (result || result.error().code != ErrorCode::kInvalidArgument)
+      return callback(std::move(result));
+    pb::Problem whole_problem = problem;
+    whole_problem.set_step_count(problem.first_step_index() + problem.step_count());
+    whole_problem.clear_first_step_index();
+    complete_and_check_problem(
+        backend, whole_problem, [problem, result, callback](Result<CompletedProblem> whole_result) {
+          if (!whole_result)
+            return callback(whole_result.error().code == ErrorCode::kUnavailable ? whole_result
+                                                                                 : result);
+          whole_result->problem.set_first_step_index(problem.first_step_index());
+          whole_result->problem.set_step_count(problem.step_count());
+          callback(std::move(whole_result));
+        });
+  };
+  complete_and_check_problem(backend, job.problem(), handle_result);
+}
+
 }  // namespace
 
 void JobValidator::complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
@@ -92,10 +118,10 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    complete_and_check_problem(backend_, batch->jobs[batch->completed_count].problem(),
-                               [this, batch](Result<CompletedProblem> problem) {
-                                 handle_result(batch, std::move(problem));
-                               });
+    complete_job_problem(backend_, batch->jobs[batch->completed_count],
+                         [this, batch](Result<CompletedProblem> problem) {
+                           handle_result(batch, std::move(problem));
+                         });
   }
 }
 

@@ -44,6 +44,11 @@ bool inherits_thread_variables(const pb::Job& stored_job) {
           !stored_job.state_description().has_fingerprint());
 }
 
+bool lacks_placeholder(const pb::Job& job) {
+  return job.awaits_predecessor() && !has_proved_model(job.problem()) &&
+         find_initial_state(job.problem()) == nullptr;
+}
+
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
   if (checked) checked = inherit_output_rules(job);

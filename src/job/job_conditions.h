@@ -13,6 +13,9 @@ pb::StateDescription get_state_description(const pb::Job& job);
 // Whether the solves of a run, and of its continuations, have ThreadVariables::kInherited.
 bool inherits_thread_variables(const pb::Job& stored_job);
 
+// Whether a plug-in's job is queued without the input initial_state, which `create` may require.
+bool lacks_placeholder(const pb::Job& job);
+
 // Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
 // gives the job the output periods of the run that it continues.
 Result<void> consume_job_conditions(pb::Job& job);

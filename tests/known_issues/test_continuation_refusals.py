@@ -2,10 +2,10 @@
 
 import numpy as np
 from harness import Client
-from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from model_builders import SLAB_JOB, write_slab_python_model
 from netcdf_files import make_dataset, make_input
 
-from .support import SLEEPING_JOB, TINY_JOB, assert_promise, known_issue
+from .support import TINY_JOB, assert_promise, known_issue
 
 
 def assert_job_is_accepted(cluster, job_path):
@@ -52,17 +52,3 @@ def test_continuation_may_disable_option_with_its_own_keys(
         Client(cluster.config_path),
         make_job(**SLAB_JOB | {"continue_from": first_id, "model": {"restoring": False}}),
     )
-
-
-@known_issue("promise-21")
-def test_model_that_requires_initial_state_may_be_queued(
-    start_cluster, model_directory, model_environment, make_job
-):
-    """A queued continuation is validated without the input that model.h promises to `create`."""
-    create_body = (
-        'if (config->first_step_index > 0 && !config->get_input(config, "initial_state")) return 1;'
-    )
-    compile_slab_plugin(model_directory, create_body=create_body)
-    cluster = start_cluster(2, environment=model_environment)
-    first_id = cluster.submit(make_job(**SLEEPING_JOB | {"model": SLAB_JOB["model"]}))
-    assert_job_is_accepted(cluster, make_job(**SLAB_JOB, continue_from=first_id))

@@ -348,7 +348,7 @@ Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
     if (jobs[index].submitted_status) return {};
     // The cluster completes the original with its own version of the model.
     LoadedJob copy = jobs[index];
-    if (is_model_installed(copy)) RETURN_IF_ERROR(describe_model(copy));
+    if (can_validate_locally(copy)) RETURN_IF_ERROR(describe_model(copy));
     jobs[index].storage_bytes = estimate_storage_bytes(copy.get_problem());
     jobs[index].slots_per_solve = std::max(copy.get_problem().slots_per_solve(), 1);
     return {};

@@ -132,6 +132,10 @@ bool is_model_installed(const LoadedJob& job) {
                             job.get_problem().model().name()) > 0;
 }
 
+bool can_validate_locally(const LoadedJob& job) {
+  return is_model_installed(job) && !lacks_placeholder(job.job);
+}
+
 bool is_model_reentrant(const LoadedJob& job) {
   return job.get_problem().model().name() == ocean_heat::get_model().name;
 }

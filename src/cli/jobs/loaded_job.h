@@ -70,6 +70,9 @@ Result<LoadedJob> download_job(const RemoteRun& run, const nlohmann::json& statu
 // Whether this host has the job's model.
 bool is_model_installed(const LoadedJob& job);
 
+// Whether this host can create the job's model. Otherwise only a node validates the job.
+bool can_validate_locally(const LoadedJob& job);
+
 // Whether a process may hold several instances of the job's model. Only the built-in model is known
 // to have no global state.
 bool is_model_reentrant(const LoadedJob& job);

@@ -133,6 +133,7 @@ Result<std::string> check_plugin_keys(const KeySet& changed_keys, const json& do
   if (changed_keys.empty()) return std::string();
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
+  if (lacks_placeholder(*parsed_job)) return std::string();
   LoadedJob later_job{fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model.")),
                       *std::move(parsed_job),
                       job.arrays,
