@@ -37,6 +37,18 @@ def test_batch_that_exceeds_the_disks_creates_no_run(start_cluster, make_job):
     assert cluster.read_json("list")["runs"] == []
 
 
+def test_batch_with_a_conflicting_request_id_creates_no_run(start_cluster, make_job):
+    cluster = start_cluster(2)
+    paths = [make_job(steps=step_count, slices=2) for step_count in (2, 4, 6)]
+    run_ids = cluster.run("submit", paths[0], paths[2], "--request-id", "night").stdout.split()
+    cluster.run("submit", *paths, *paths, "--request-id", "night", exit_code=2)
+    assert len(cluster.read_json("list")["runs"]) == 2
+    cluster.run("wait", run_ids[1])
+    cluster.run("delete", run_ids[1])
+    cluster.run("submit", *paths, *paths, "--request-id", "night", exit_code=2)
+    assert len(cluster.read_json("list")["runs"]) == 1
+
+
 def test_file_name_need_not_be_utf8(cluster, make_job, tmp_path):
     path = write_job(tmp_path / os.fsdecode(b"s\xfcd.toml"))
     statuses = cluster.read_json_lines("submit", make_job(), path, errors="replace")

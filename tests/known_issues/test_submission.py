@@ -35,10 +35,10 @@ def test_active_run_limit_holds_while_first_node_is_paused(start_cluster):
 
 
 @known_issue("promise-4", is_race=True)
-def test_batch_with_a_conflicting_request_id_creates_no_run(start_cluster, make_job):
+def test_concurrent_batches_are_not_submitted_in_part(start_cluster, make_job):
     cluster = start_cluster(2)
-    paths = [make_job(steps=step_count, slices=2) for step_count in (2, 4, 6)]
-    cluster.run("submit", paths[0], paths[2], "--request-id", "night")
-    cluster.run("submit", *paths, *paths, "--request-id", "night", exit_code=2)
-    run_count = len(cluster.read_json("list")["runs"])
-    assert_promise(run_count == 2, f"run_count={run_count}")
+    paths = [make_job(**SLEEPING_JOB | {"slices": 1, "model": {"grid": [6, 4, 1]}})] * 200
+    with ThreadPoolExecutor(2) as executor:
+        processes = executor.map(lambda _: cluster.run("submit", *paths, exit_code=None), range(2))
+    run_counts = [len(process.stdout.split()) for process in processes]
+    assert_promise(set(run_counts) <= {0, len(paths)}, f"run_counts={run_counts}")

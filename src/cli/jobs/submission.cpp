@@ -1,6 +1,8 @@
 #include "cli/jobs/submission.h"
 
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <numeric>
 #include <random>
 #include <set>
@@ -9,6 +11,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
+#include "common/limits.h"
 #include "common/run_id.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
@@ -162,15 +165,24 @@ Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> job
   }
   const Result<json> cluster = client.call("GET", "/v1/cluster");
   RETURN_IF_ERROR(cluster);
+  if (const int64_t active_count = cluster->value("active_run_count", int64_t{0});
+      !indexes.empty() && active_count + std::ssize(indexes) > kMaxActiveRunCount) {
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "the cluster has {} active runs, and the batch has {} new ones; the limit is {}",
+        active_count, indexes.size(), kMaxActiveRunCount);
+  }
+  const int64_t reserved_bytes = cluster->value("reserved_disk_bytes", int64_t{0});
   int64_t free_bytes = 0;
   for (const json& node : cluster->value("nodes", json::array())) {
     if (node.value("mode", "") == "active") free_bytes += node.value("free_disk_bytes", int64_t{0});
   }
-  if (storage_bytes <= free_bytes) return {};
+  if (storage_bytes <= std::max<int64_t>(free_bytes - reserved_bytes, 0)) return {};
   return make_error(ErrorCode::kResourceExhausted,
                     "the {} new runs need storage_bytes={}, but the cluster has "
-                    "free_disk_bytes={}; delete runs, add nodes or use fewer slices",
-                    indexes.size(), storage_bytes, free_bytes);
+                    "free_disk_bytes={}, of which active runs reserve {}; delete runs, add nodes "
+                    "or use fewer slices",
+                    indexes.size(), storage_bytes, free_bytes, reserved_bytes);
 }
 
 // A job whose request ID has a run needs no check, but looking up each run is slow.
@@ -189,6 +201,34 @@ Result<void> validate_batch(ClusterClient& client, std::span<const LoadedJob> jo
     if (!status) new_indexes.push_back(index);
   }
   return new_indexes == indexes ? checked : validate_jobs(client, jobs, new_indexes);
+}
+
+// The jobs whose request IDs are known to have runs. Confirming that an ID has none may need more
+// nodes than a submission, so the search ends with the first ID that cannot be looked up.
+Result<std::set<int>> find_submitted_indexes(ClusterClient& client,
+                                             const std::vector<std::string>& request_ids) {
+  std::mutex mutex;
+  std::set<int> indexes;
+  std::atomic<bool> has_unavailable_id = false;
+  const auto look_up_id = [&](int index) {
+    return client.retry_on_nodes([&](const std::string& url) -> Result<void> {
+      if (has_unavailable_id) return {};
+      const Result<json> status =
+          client.call_node(url, "GET", "/v1/runs/" + compute_run_id(request_ids[index]));
+      if (status || status.error().message.ends_with("was deleted")) {
+        const std::lock_guard lock(mutex);
+        indexes.insert(index);
+      } else if (status.error().message.starts_with(url)) {  // See send_http_request.
+        return status.error();
+      } else if (status.error().code != ErrorCode::kNotFound) {
+        has_unavailable_id = true;
+      }
+      return {};
+    });
+  };
+  RETURN_IF_ERROR(
+      run_in_parallel(static_cast<int>(request_ids.size()), kSubmissionThreadCount, look_up_id));
+  return indexes;
 }
 
 // The serial duration of `job` on some of the nodes. A node that fails is left out.
@@ -254,12 +294,16 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
   if (jobs.size() > 1) RETURN_IF_ERROR(validate_batch(client, jobs, request_id));
   const Result<bool> may_replace_ids = request_id.empty() ? may_block_request_ids(client) : false;
   RETURN_IF_ERROR(may_replace_ids);
+  const bool may_have_runs = !request_id.empty() && jobs.size() > 1;
   if (request_id.empty()) request_id = generate_request_id();
 
   std::vector<std::string> ids(jobs.size());
   for (size_t index = 0; index < jobs.size(); ++index) {
     ids[index] = format_request_id(request_id, index);
   }
+  const Result<std::set<int>> submitted_indexes =
+      may_have_runs ? find_submitted_indexes(client, ids) : std::set<int>();
+  RETURN_IF_ERROR(submitted_indexes);
   std::vector<json> statuses(jobs.size());
   const std::vector<int> uploading_indexes = find_uploading_jobs(jobs);
   const auto submit_job = [&](int index) -> Result<void> {
@@ -282,14 +326,18 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     statuses[index]["request_id"] = id;
     return {};
   };
-  const auto submit_phase = [&](bool is_uploading) {
+  const auto submit_phase = [&](const auto& is_selected) {
     return run_in_parallel(static_cast<int>(jobs.size()), kSubmissionThreadCount, [&](int index) {
-      return (uploading_indexes[index] == index) == is_uploading ? submit_job(index)
-                                                                 : Result<void>();
+      return statuses[index].is_null() && is_selected(index) ? submit_job(index) : Result<void>();
     });
   };
-  Result<void> result = submit_phase(/*is_uploading=*/true);
-  if (result) result = submit_phase(/*is_uploading=*/false);
+  // A request ID that belongs to another job refuses the batch before any run is created.
+  Result<void> result = submit_phase([&](int index) {
+    return submitted_indexes->contains(index) && uploading_indexes[index] == index;
+  });
+  if (result) result = submit_phase([&](int index) { return submitted_indexes->contains(index); });
+  if (result) result = submit_phase([&](int index) { return uploading_indexes[index] == index; });
+  if (result) result = submit_phase([](int) { return true; });
 
   for (size_t index = 0; index < jobs.size(); ++index) {
     if (statuses[index].is_null()) continue;
