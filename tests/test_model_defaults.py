@@ -4,7 +4,7 @@ import array
 import hashlib
 
 import pytest
-from harness import SMALL_JOB, read_state
+from harness import SMALL_JOB, Client, read_state
 from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 from netcdf_files import make_dataset, make_input
 
@@ -62,7 +62,9 @@ def test_client_with_another_model_drops_no_key_that_the_nodes_read(
     run_id = cluster.complete_run(make_job(**SLAB_JOB | {"model": {"name": "slab", "rate": 2}}))
     cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "old"
     job_path = make_job(**SLAB_JOB | {"continue_from": run_id, "model": {"label": 1}})
-    assert "expected_model_id" in cluster.run("submit", job_path, exit_code=2).stderr
+    details = cluster.send_request(0, "GET", f"/v1/runs/{cluster.complete_run(job_path)}?job=1")
+    assert details.body["job"]["model"]["rate"] == 2
+    assert "optional_model_keys" not in details.body["job"]
 
 
 def test_continuation_may_disable_option_with_its_own_input(
@@ -78,3 +80,27 @@ def test_continuation_may_disable_option_with_its_own_input(
     cluster.complete_run(make_job(**job))
     job["model"] |= inputs
     assert "unknown input" in cluster.run("submit", make_job(**job), exit_code=2).stderr
+
+
+@pytest.mark.parametrize("has_model", [False, True])
+def test_reenabled_option_keeps_its_key_and_input(
+    start_cluster, model_directory, model_environment, make_job, tmp_path, has_model
+):
+    init_body = (
+        'self.rate = config.get_boolean("restoring", True) and '
+        'config.get_number("rate", 1, 0, 9) * config.get_input("target").flat[0]'
+    )
+    write_slab_python_model(model_directory, "heat += self.rate", init_body)
+    cluster = start_cluster(2, environment=model_environment)
+    client = cluster if has_model else Client(cluster.config_path)
+    make_dataset(100).to_netcdf(tmp_path / "input.nc")
+    job = {"steps": 1, "slices": 1, "tolerance": 0}
+    model = {"name": "slab", "rate": 2, "inputs": {"target": make_input()}}
+    run_id = client.complete_run(make_job(**job, model=model))
+    for model in ({"restoring": False}, {}, {"restoring": True}):
+        process = client.run("submit", make_job(**job, continue_from=run_id, model=model))
+        run_id = process.stdout.strip()
+        assert ("model.inputs.target has no effect" in process.stderr) != any(model.values())
+    cluster.run("wait", run_id)
+    cluster.run("fetch", run_id, "--chain", "--raw", tmp_path, "--output", tmp_path / "chain.nc")
+    assert read_state(tmp_path / "slice_00003.f64")[0] == 400

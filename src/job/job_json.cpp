@@ -148,6 +148,14 @@ void read_variable_tolerances(JsonReader& job, pb::Problem& problem) {
   }
 }
 
+void read_optional_keys(JsonReader& job, pb::ModelSpecification& model) {
+  const json* keys = job.get_value("optional_model_keys");
+  if (keys == nullptr) return;
+  if (!keys->is_array() || !std::all_of(keys->begin(), keys->end(), std::mem_fn(&json::is_string)))
+    return job.refuse_value("optional_model_keys", "an array of strings");
+  for (const json& key : *keys) model.add_optional_keys(key.get<std::string>());
+}
+
 void read_problem(JsonReader& job, pb::Problem& problem) {
   problem.set_step_count(job.get_integer("steps", 1, kMaxStepCount));
   problem.set_first_step_index(job.get_integer("first_step", 0, kMaxStepCount, 0));
@@ -160,6 +168,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
   read_variable_tolerances(job, problem);
   read_model(job, *problem.mutable_model());
+  read_optional_keys(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
   if (const json* output = job.get_value("output"); output != nullptr && *output != json(false)) {
@@ -283,6 +292,8 @@ json format_job(const pb::Job& job) {
         format_hex(job.initial_state_description().SerializeAsString());
   }
   if (!job.expected_model_id().empty()) document["expected_model_id"] = job.expected_model_id();
+  if (!problem.model().optional_keys().empty())
+    document["optional_model_keys"] = problem.model().optional_keys();
   if (job.inherits_output()) document["inherits_output"] = true;
   if (job.inherits_edges()) document["inherits_edges"] = true;
   if (problem.is_splitting_disabled()) document["splitting"] = false;

@@ -1,8 +1,6 @@
 """Valid continuations that are refused."""
 
 import numpy as np
-from harness import Client
-from model_builders import SLAB_JOB, write_slab_python_model
 from netcdf_files import make_dataset, make_input
 
 from .support import TINY_JOB, assert_promise, known_issue
@@ -36,19 +34,4 @@ def test_continuation_accepts_boundary_file_of_first_run(start_cluster, make_job
     assert_job_is_accepted(
         cluster,
         make_job(**TINY_JOB | {"continue_from": first_id, "model": {"inputs": boundary_input}}),
-    )
-
-
-@known_issue("promise-19")
-def test_continuation_may_disable_option_with_its_own_keys(
-    start_cluster, model_directory, model_environment, make_job
-):
-    """A client without the model inherits every stored default, and an unread key is refused."""
-    init_body = 'config.get_boolean("restoring", True) and config.get_number("rate", 1, 0, 9)'
-    write_slab_python_model(model_directory, init_body=init_body)
-    cluster = start_cluster(2, environment=model_environment)
-    first_id = cluster.complete_run(make_job(**SLAB_JOB))
-    assert_job_is_accepted(
-        Client(cluster.config_path),
-        make_job(**SLAB_JOB | {"continue_from": first_id, "model": {"restoring": False}}),
     )

@@ -127,22 +127,32 @@ Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
 }
 
 // Whoever completes the job checks its clock and fields. Doing so here adds the changed keys to an
-// error. Returns the ID of this host's model, if a key has changed.
-Result<std::string> check_plugin_keys(const KeySet& changed_keys, const json& document,
-                                      const LoadedJob& job) {
-  if (changed_keys.empty()) return std::string();
+// error.
+Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
+                               const LoadedJob& job) {
+  if (changed_keys.empty()) return {};
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
-  if (lacks_placeholder(*parsed_job)) return std::string();
+  if (lacks_placeholder(*parsed_job)) return {};
   LoadedJob later_job{fmt::format("with the changed model.{}", fmt::join(changed_keys, ", model.")),
                       *std::move(parsed_job),
                       job.arrays,
                       {}};
   later_job.part_source = job.part_source;
   later_job.thread_variables = job.thread_variables;
-  const Result<ModelDescription> model = describe_model(later_job);
-  RETURN_IF_ERROR(model);
-  return model->model_id;
+  RETURN_IF_ERROR(describe_model(later_job));
+  return {};
+}
+
+KeySet list_keys(const json& table) {
+  KeySet keys;
+  for (const auto& [key, value] : table.items()) {
+    if (key != "name" && key != "inputs") keys.insert(key);
+  }
+  const json inputs = table.value("inputs", json::object());
+  for (const auto& [name, input] : inputs.items())
+    keys.insert(fmt::format("inputs.{}", remove_part_suffix(name)));
+  return keys;
 }
 
 // Empty if `job` has no such input.
@@ -205,36 +215,20 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   job.thread_variables = earlier_job.thread_variables;
   if (is_ocean_heat(earlier_job)) return inherit_ocean_model(earlier_job, earlier_table, document);
   const bool gives_data_digest = document["model"].contains(kDataDigestKey);
-  const json given_table = document["model"];
+  const KeySet given_keys = list_keys(document["model"]);
   const KeySet changed_keys = merge_tables(earlier_table, document["model"]);
   // Other keys may select other files.
   if (!changed_keys.empty() && !gives_data_digest) document["model"].erase(kDataDigestKey);
+  // A changed key may disable an option. Its keys stay in the job for a run that enables it again.
+  const auto& unread_keys = earlier_job.get_problem().model().optional_keys();
+  KeySet optional_keys = changed_keys.empty() ? KeySet(unread_keys.begin(), unread_keys.end())
+                                              : list_keys(earlier_table);
+  for (const std::string& key : given_keys) optional_keys.erase(key);
+  document["optional_model_keys"] = optional_keys;
   if (!is_model_installed(earlier_job)) return {};
   if (!earlier_job.job.has_state_description())
     RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));
-  // A changed key may disable an option, whose inherited keys the model then no longer reads.
-  for (bool has_dropped_key = false;; has_dropped_key = true) {
-    const Result<std::string> model_id = check_plugin_keys(changed_keys, document, job);
-    if (model_id) {
-      // Another version of the model may read the dropped keys.
-      if (has_dropped_key) document["expected_model_id"] = *model_id;
-      return {};
-    }
-    const auto is_unread = [&](const auto& entry) {
-      return !given_table.contains(entry.first) &&
-             model_id.error().message.find(fmt::format("unknown key model.{}=", entry.first)) !=
-                 std::string::npos;
-    };
-    const auto is_unread_input = [&](const auto& entry) {
-      return !given_table.contains(json::json_pointer("/inputs") / entry.first) &&
-             model_id.error().message.find(
-                 fmt::format("unknown input model.inputs.{};", remove_part_suffix(entry.first))) !=
-                 std::string::npos;
-    };
-    if (std::erase_if(document["model"].get_ref<json::object_t&>(), is_unread) == 0 &&
-        std::erase_if(document["model"]["inputs"].get_ref<json::object_t&>(), is_unread_input) == 0)
-      return model_id.error();
-  }
+  return check_plugin_keys(changed_keys, document, job);
 }
 
 }  // namespace parareal::cli

@@ -11,6 +11,7 @@
 #include <set>
 #include <utility>
 
+#include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/utf8.h"
 #include "scheme/model/field_layout.h"
@@ -154,14 +155,23 @@ Result<void> add_inputs(const pb::Problem& problem, std::span<const std::span<co
   return {};
 }
 
-Result<void> check_inputs_read(const ConfigHost& host) {
+// Fails on an unread input that is not optional.
+Result<std::set<std::string>> find_unread_keys(const ConfigHost& host,
+                                               const std::set<std::string>& optional_keys) {
+  std::set<std::string> keys;
+  for (const pb::ModelParameter& parameter : host.problem.model().parameters()) {
+    if (!host.reader.was_read(parameter.key())) keys.insert(parameter.key());
+  }
   for (const auto& [name, array] : host.inputs) {
     if (host.read_input_names.contains(name) || host.input_store.was_read(name)) continue;
+    const std::string key = fmt::format("inputs.{}", remove_part_suffix(name));
+    keys.insert(key);
+    if (optional_keys.contains(key)) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "unknown input model.inputs.{}; the model reads: [{}]", name,
                       fmt::join(host.read_input_names, ", "));
   }
-  return {};
+  return keys;
 }
 
 // A bound in the unweighted norm need not hold in a weighted one.
@@ -305,14 +315,18 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   // A model that fails may stop reading keys, so unread ones count only after success.
   RETURN_IF_ERROR(instance->reader_.get_first_error());
   RETURN_IF_ERROR(instance->check_status(status, "create"));
-  RETURN_IF_ERROR(instance->reader_.finish());
+  const std::set<std::string> optional_keys(problem.model().optional_keys().begin(),
+                                            problem.model().optional_keys().end());
+  RETURN_IF_ERROR(instance->reader_.finish(optional_keys));
   RETURN_IF_ERROR(instance->validate_info());
   RETURN_IF_ERROR(instance->validate_tiling());
   RETURN_IF_ERROR(resolve_slots_per_solve(problem, instance->info_));
   if (const PararealArray* state = config.get_input(&config, kInitialStateInputName)) {
     RETURN_IF_ERROR(instance->set_initial_state(*state));
   }
-  RETURN_IF_ERROR(check_inputs_read(host));
+  Result<std::set<std::string>> unread_keys = find_unread_keys(host, optional_keys);
+  RETURN_IF_ERROR(unread_keys);
+  instance->unread_keys_ = *std::move(unread_keys);
   RETURN_IF_ERROR(check_scales_read(host));
   return instance;
 }

@@ -100,6 +100,8 @@ class ModelInstance {
   // The values in effect, defaults included, sorted by key.
   ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
   std::vector<std::string> list_omitted_defaults() const { return reader_.list_omitted_defaults(); }
+  // The ModelSpecification.optional_keys that `create` did not read.
+  const std::set<std::string>& get_unread_keys() const { return unread_keys_; }
 
  private:
   ModelInstance(const PararealModel& model, const pb::Problem& problem);
@@ -112,6 +114,7 @@ class ModelInstance {
   // Owns the strings that get_text returned, which the model may keep.
   ParameterReader reader_;
   InputStore input_store_;
+  std::set<std::string> unread_keys_;
   PararealModelInfo info_{};
   std::vector<double> initial_state_;  // Empty unless an input gives it.
   std::function<void()> solver_check_ = [] {};

@@ -167,10 +167,10 @@ Result<void> ParameterReader::get_first_error() const {
   return {};
 }
 
-Result<void> ParameterReader::finish() const {
+Result<void> ParameterReader::finish(const std::set<std::string>& optional_keys) const {
   RETURN_IF_ERROR(get_first_error());
   for (const auto& [key, parameter] : parameters_) {
-    if (defaults_.contains(key)) continue;
+    if (was_read(key) || optional_keys.contains(key)) continue;
     return make_error(ErrorCode::kInvalidArgument, "unknown key {}.{}={}; expected one of: {}",
                       table_name_, key, format_value(parameter),
                       fmt::join(std::views::keys(defaults_), ", "));

@@ -37,8 +37,9 @@ class ParameterReader {
 
   void report_error(std::string message);
   Result<void> get_first_error() const;
-  // Fails on the first error, or else on a key that no getter read.
-  Result<void> finish() const;
+  // Fails on the first error, or else on a key that no getter read and that is not optional.
+  Result<void> finish(const std::set<std::string>& optional_keys = {}) const;
+  bool was_read(const std::string& key) const { return defaults_.contains(key); }
 
   // The given values and the defaults, sorted by key. A reader of this list returns the same
   // values, so an absent key is left out unless all of its getters had one valid default.

@@ -96,6 +96,8 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   problem.mutable_model()->set_version(model.get_model().version);
   problem.mutable_model()->set_coarse_version(get_coarse_version(model.get_model()));
   *problem.mutable_model()->mutable_parameters() = model.get_parameters();
+  problem.mutable_model()->mutable_optional_keys()->Assign(model.get_unread_keys().begin(),
+                                                           model.get_unread_keys().end());
   normalize_ocean_keys(problem);
   problem.set_state_size_bytes(model.get_info().value_count * int64_t{sizeof(double)});
   const Result<std::vector<ModelField>> fields = model.describe_fields();

@@ -44,6 +44,25 @@ std::string describe_fastest(const pb::Problem& problem, const std::string& crit
       problem.model().name(), problem.step_count(), problem.slice_count());
 }
 
+std::vector<std::string> get_scheme_warnings(const pb::Problem& problem) {
+  const bool is_split = problem.max_tile_count() > 1;
+  const std::string duration =
+      is_split ? "only splitting in space shortens their serial time" : "they take serial time";
+  if (get_method(problem) != Method::kSequential) {
+    if (get_budget(problem, 0) > 0) return {};
+    return {fmt::format("{}, so {}", describe_missing_budget(problem), duration)};
+  }
+  const pb::SchemeReason reason = problem.scheme().reason();
+  const bool is_preferred = is_split && problem.scheme().predicted_parallel_work_ratio() > 0;
+  if (is_preferred || reason == pb::SCHEME_REASON_REQUESTED ||
+      reason == pb::SCHEME_REASON_ONE_SLICE)
+    return {};
+  return {
+      fmt::format("{}, so the slices are solved one after another: the result is bitwise equal to "
+                  "the serial solve, and {}",
+                  describe_reason(problem), duration)};
+}
+
 }  // namespace
 
 std::vector<SolverDescription> describe_solvers(const pb::Problem& problem) {
@@ -100,22 +119,12 @@ std::string describe_reason(const pb::Problem& problem) {
 }
 
 std::vector<std::string> get_problem_warnings(const pb::Problem& problem) {
-  const bool is_split = problem.max_tile_count() > 1;
-  const std::string duration =
-      is_split ? "only splitting in space shortens their serial time" : "they take serial time";
-  if (get_method(problem) != Method::kSequential) {
-    if (get_budget(problem, 0) > 0) return {};
-    return {fmt::format("{}, so {}", describe_missing_budget(problem), duration)};
+  std::vector<std::string> warnings = get_scheme_warnings(problem);
+  for (const std::string& key : problem.model().optional_keys()) {
+    warnings.push_back(fmt::format(
+        "the inherited model.{} has no effect, because the model does not read it", key));
   }
-  const pb::SchemeReason reason = problem.scheme().reason();
-  const bool is_preferred = is_split && problem.scheme().predicted_parallel_work_ratio() > 0;
-  if (is_preferred || reason == pb::SCHEME_REASON_REQUESTED ||
-      reason == pb::SCHEME_REASON_ONE_SLICE)
-    return {};
-  return {
-      fmt::format("{}, so the slices are solved one after another: the result is bitwise equal to "
-                  "the serial solve, and {}",
-                  describe_reason(problem), duration)};
+  return warnings;
 }
 
 }  // namespace parareal
