@@ -33,6 +33,10 @@ inline constexpr std::string_view kTimeStampAdvice =
 
 inline constexpr std::array<std::string_view, 4> kEdgeNames = {"south", "north", "west", "east"};
 
+// An array of an inherited grid. For each column of the edges, it is 1 if the earlier run had a
+// wall there although the edge was open.
+inline constexpr const char* kWallFlagsName = "wall_flags";
+
 struct InputOptions {
   std::string name;
   std::filesystem::path path;  // It may contain wildcards.
@@ -51,7 +55,8 @@ struct InputOptions {
   std::vector<std::filesystem::path> matched_paths;  // At least one.
   std::array<bool, kEdgeNames.size()> is_edge_open;
   bool are_edges_listed = false;
-  bool uses_earlier_rules = false;  // See read_model_inputs.
+  std::vector<double> wall_flags{};  // The array kWallFlagsName of a continuation, or empty.
+  bool uses_earlier_rules = false;   // See read_model_inputs.
 
   bool has_wildcards() const { return matched_paths.front() != path; }
 };

@@ -55,6 +55,8 @@ class RecordChecker {
         !std::isnan(record[point_below])) {
       return "the level below has one";
     }
+    const std::vector<double>& wall_flags = field_.options.wall_flags;
+    if (point < wall_flags.size() && wall_flags[point] != 0) return nullptr;
     if (field_.options.are_edges_listed && point < columns_.size()) return "`edges` lists it";
     return nullptr;
   }

@@ -207,7 +207,10 @@ Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
   Result<std::vector<InputOptions>> inputs =
       parse_inputs(model_table.value("inputs", nlohmann::json::object()), job_directory);
   RETURN_IF_ERROR(inputs);
-  for (InputOptions& options : *inputs) options.uses_earlier_rules = uses_earlier_rules;
+  for (InputOptions& options : *inputs) {
+    options.uses_earlier_rules = uses_earlier_rules;
+    if (grid.contains(kWallFlagsName)) options.wall_flags = grid.at(kWallFlagsName).values;
+  }
   model_table.erase("inputs");
   if (model_table.contains("name") && model_table["name"] != "ocean-heat") {
     return read_plain_inputs(*inputs);

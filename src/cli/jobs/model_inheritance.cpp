@@ -163,19 +163,27 @@ std::span<const double> find_input(const LoadedJob& job, std::string_view name) 
   return *job.arrays.at(input->blob().digest());
 }
 
+struct OpenEdges {
+  std::vector<std::string_view> names;
+  std::vector<double> wall_flags;  // See netcdf::kWallFlagsName.
+};
+
 // An open column has a surface value in every record, so the array's first row shows all of them.
-std::vector<std::string_view> list_open_edges(const LoadedJob& job) {
+OpenEdges find_open_edges(const LoadedJob& job) {
   std::span<const double> values = find_input(job, "boundary_temperature");
   if (values.empty()) return {};
-  std::vector<std::string_view> names;
+  OpenEdges edges;
   for (const std::string_view name : netcdf::kEdgeNames) {
     const bool is_zonal = name == "south" || name == "north";
     const size_t point_count = find_input(job, is_zonal ? "longitude" : "latitude").size();
     const auto is_present = [](double value) { return !std::isnan(value); };
-    if (std::ranges::any_of(values.first(point_count), is_present)) names.push_back(name);
+    const bool is_open = std::ranges::any_of(values.first(point_count), is_present);
+    if (is_open) edges.names.push_back(name);
+    for (const double value : values.first(point_count))
+      edges.wall_flags.push_back(is_open && !is_present(value) ? 1 : 0);
     values = values.subspan(point_count);
   }
-  return names;
+  return edges;
 }
 
 }  // namespace
@@ -186,7 +194,7 @@ void inherit_open_edges(const LoadedJob& earlier_job, json& document) {
       document.contains(input / "edges")) {
     return;
   }
-  const std::vector<std::string_view> edges = list_open_edges(earlier_job);
+  const std::vector<std::string_view> edges = find_open_edges(earlier_job).names;
   if (edges.empty()) return;
   document[input / "edges"] = edges;
   if (edges.size() < netcdf::kEdgeNames.size()) document["inherits_edges"] = true;
@@ -203,6 +211,8 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
     grid[input.name()] = {{input.shape().begin(), input.shape().end()},
                           *earlier_job.arrays.at(input.blob().digest())};
   }
+  if (const OpenEdges edges = find_open_edges(earlier_job); !edges.names.empty())
+    grid[netcdf::kWallFlagsName] = {{std::ssize(edges.wall_flags)}, edges.wall_flags};
   return grid;
 }
 
