@@ -5,6 +5,7 @@ import sys
 import pytest
 import xarray
 from harness import Client
+from model_builders import SLAB_JOB, compile_slab_plugin
 
 MODEL = """
 import numpy as np
@@ -80,3 +81,24 @@ def test_in_process_result_has_its_method_and_certificates(client, make_job, tmp
     result = xarray.load_dataset(status["output"], decode_times=False)
     assert result.method == "parareal"
     assert result.slice_error_bound.max() == status["error_bound"] > 0
+
+
+def test_chain_of_a_plugin_reads_no_freed_problem(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    compile_slab_plugin(model_directory)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB, output={"snapshots": 2}))
+    same_id, other_id = (
+        cluster.complete_run(
+            make_job(**SLAB_JOB, continue_from=first_id, output={"snapshots": count})
+        )
+        for count in (2, 4)
+    )
+    # glibc then overwrites all freed memory.
+    cluster.environment["GLIBC_TUNABLES"] = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165"
+    options = ["--chain", "--output", tmp_path / "chain.nc"]
+    cluster.run("fetch", same_id, *options)
+    assert (
+        "output.snapshots differs" in cluster.run("fetch", other_id, *options, exit_code=2).stderr
+    )

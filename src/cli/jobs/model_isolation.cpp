@@ -137,7 +137,9 @@ Result<ModelDescription> describe_model(LoadedJob& job, bool includes_initial_st
     return json{{"model", encode_description(*model)}, {"job", job.job.SerializeAsString()}};
   });
   RETURN_IF_ERROR(reply);
-  if (!job.job.ParseFromString(reply->at("job").get<std::string>())) {
+  // A stored job is complete already, and callers keep references to its problem.
+  if (!job.get_problem().has_scheme() &&
+      !job.job.ParseFromString(reply->at("job").get<std::string>())) {
     return job.attribute_error(
         make_error(ErrorCode::kInvalidArgument, "a text of the model is invalid; expected UTF-8"));
   }
