@@ -7,6 +7,7 @@
 #include "api/limits.h"
 #include "api/node_client.h"
 #include "job/job_conditions.h"
+#include "scheme/model/model_instance.h"
 
 namespace parareal::api {
 namespace {
@@ -99,6 +100,39 @@ void complete_job_problem(Backend& backend, const pb::Job& job,
   complete_and_check_problem(backend, job.problem(), handle_result);
 }
 
+bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
+  using File = pb::ModelFingerprint::File;
+  return std::ranges::any_of(left.data_files(), [&](const File& file) {
+    // A cache may differ in a timestamp.
+    if (file.is_written() || file.is_solver_output() || file.source_hash() != 0) return false;
+    const auto other = std::ranges::find(right.data_files(), file.path_hash(), &File::path_hash);
+    return other != right.data_files().end() && other->content_hash() != file.content_hash();
+  });
+}
+
+// A model may read the file of its initial state only if the job gives no such state.
+void check_files_and_complete(Backend& backend, const pb::Job& job,
+                              const Callback<CompletedProblem>& callback) {
+  if (!job.has_expected_data_files()) return complete_job_problem(backend, job, callback);
+  pb::Problem problem = job.problem();
+  problem.mutable_model()->clear_inputs();
+  for (const pb::ModelInput& input : job.problem().model().inputs()) {
+    if (input.name() != kInitialStateInputName) *problem.mutable_model()->add_inputs() = input;
+  }
+  complete_and_check_problem(
+      backend, problem, [&backend, job, callback](const Result<CompletedProblem>& result) {
+        if (!result) return callback(result);
+        if (!has_edited_data_file(job.expected_data_files(),
+                                  result->state_description.fingerprint()))
+          return complete_job_problem(backend, job, callback);
+        callback(
+            make_error(ErrorCode::kInvalidArgument,
+                       "the client computed the initial state with other data files of model {} "
+                       "than this node has; expected the same files on the client and the nodes",
+                       job.problem().model().name()));
+      });
+}
+
 }  // namespace
 
 void JobValidator::complete_jobs(std::vector<pb::Job> jobs, Callback<std::vector<pb::Job>> callback,
@@ -118,10 +152,10 @@ void JobValidator::start_validations() {
     const std::shared_ptr<Batch> batch = std::move(queue_.front());
     queue_.pop_front();
     ++running_count_;
-    complete_job_problem(backend_, batch->jobs[batch->completed_count],
-                         [this, batch](Result<CompletedProblem> problem) {
-                           handle_result(batch, std::move(problem));
-                         });
+    check_files_and_complete(backend_, batch->jobs[batch->completed_count],
+                             [this, batch](Result<CompletedProblem> problem) {
+                               handle_result(batch, std::move(problem));
+                             });
   }
 }
 

@@ -53,6 +53,7 @@ Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
   if (checked) checked = inherit_output_rules(job);
   job.clear_expected_model_id();
+  job.clear_expected_data_files();  // JobValidator compares them.
   job.clear_initial_state_description();
   return checked;
 }

@@ -194,6 +194,12 @@ void read_conditions(JsonReader& reader, pb::Job& job) {
   constexpr int kClientFormat = 2;  // See format_job_details.
   std::ignore = reader.get_integer("min_client_format", 1, kClientFormat, 1);
   job.set_expected_model_id(reader.get_text("expected_model_id", kMaxParameterTextSizeBytes, ""));
+  if (const char* key = "expected_data_files";
+      reader.get_value(key) != nullptr &&
+      !parse_hex_message(reader.get_text(key, kMaxDescriptionSizeBytes),
+                         *job.mutable_expected_data_files())) {
+    reader.refuse_value(key, "a hexadecimal ModelFingerprint");
+  }
   const std::string key = "initial_state_description";
   if (reader.get_value(key) != nullptr &&
       !parse_hex_message(reader.get_text(key, kMaxDescriptionSizeBytes),
@@ -291,6 +297,8 @@ json format_job(const pb::Job& job) {
     document["initial_state_description"] =
         format_hex(job.initial_state_description().SerializeAsString());
   }
+  if (job.has_expected_data_files())
+    document["expected_data_files"] = format_hex(job.expected_data_files().SerializeAsString());
   if (!job.expected_model_id().empty()) document["expected_model_id"] = job.expected_model_id();
   if (!problem.model().optional_keys().empty())
     document["optional_model_keys"] = problem.model().optional_keys();

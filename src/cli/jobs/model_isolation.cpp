@@ -10,6 +10,7 @@
 #include "cli/support/command_line.h"
 #include "cli/support/interrupt.h"
 #include "scheme/selection/model_id.h"
+#include "worker/model_loader.h"
 #include "worker/model_process.h"
 
 namespace parareal::cli {
@@ -109,6 +110,8 @@ Result<ModelDescription> describe_model_in_this_process(LoadedJob& job,
   if (!fields) return job.attribute_error(fields.error());
   std::vector<double> state;
   if (includes_initial_state) {
+    *job.job.mutable_state_description()->mutable_fingerprint() =
+        compute_file_fingerprint(model.get_model());
     state.resize(model.get_info().value_count);
     if (const Result<void> written = model.write_initial_state(state); !written)
       return job.attribute_error(written.error());

@@ -10,6 +10,7 @@
 #include "cli/jobs/model_isolation.h"
 #include "job/initial_error.h"
 #include "job/job_json.h"
+#include "scheme/model/state_description.h"
 #include "scheme/output/region.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
@@ -152,6 +153,10 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
   job.job.set_expected_model_id(get_model_id(unperturbed->problem));
+  if (const auto& files = unperturbed->fingerprint.data_files();
+      !files.empty() && find_initial_state(unperturbed->problem) == nullptr) {
+    *job.job.mutable_expected_data_files()->mutable_data_files() = files;
+  }
   return check_value_range(variable_ranges, perturbation, job);
 }
 
@@ -165,7 +170,8 @@ Result<StatePerturber::UnperturbedState> StatePerturber::load_unperturbed_state(
   Result<std::vector<double>> amplitudes = list_amplitudes(perturbation, model->fields);
   if (!amplitudes) return job.attribute_error(amplitudes.error());
   const UnperturbedState state{share_array(std::move(model->initial_state)),
-                               share_array(*std::move(amplitudes)), job.get_problem()};
+                               share_array(*std::move(amplitudes)), job.get_problem(),
+                               job.job.state_description().fingerprint()};
   const std::lock_guard lock(mutex_);
   return states_[digest] = state;
 }

@@ -152,7 +152,7 @@ Result<void> validate_jobs(ClusterClient& client, std::span<const LoadedJob> job
       return job.attribute_error(checked.error());
     }
     const json key{job.get_problem().model().name(), job.job.expected_model_id(),
-                   job.slots_per_solve};
+                   job.job.expected_data_files().SerializeAsString(), job.slots_per_solve};
     const bool runs_on_any_node = is_model_reentrant(job) && job.slots_per_solve == 1;
     if (can_validate_locally(job) && (runs_on_any_node || !validated_keys.insert(key).second)) {
       storage_bytes += job.storage_bytes;
