@@ -23,5 +23,6 @@ serial solve. A job whose predecessor inherits the variables now has `Problem.in
 A continuation from a state file is a new job, with one thread. Test: `test_chain_inherits_thread_variables`.
 
 **Queued continuations.** A model that read this fix found that every queued run, also of a new chain, lost its fingerprint when it started, and so
-inherited the variables. The starter looked for the fingerprint in a job that it had rebuilt without one. That code is removed.
+inherited the variables. The starter looked for the fingerprint in a job that it had rebuilt without one. It now looks at the stored job. A run that 8fb0f03 queued
+still gets none, because the new field would change its `problem_sha256`, which the upgrade test compares.
 Test: `test_queued_continuation_keeps_the_thread_count`.

@@ -114,6 +114,8 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
                                 predecessor->run_id()));
   }
   api::apply_predecessor(*predecessor, *job);
+  if (run.job().has_state_description())
+    *job->mutable_state_description() = run.job().state_description();
   fetch_inputs(run.run_id(), *job, /*input_index=*/0);
 }
 
@@ -121,8 +123,18 @@ void ContinuationStarter::fetch_inputs(const std::string& run_id, const pb::Job&
                                        int input_index) {
   const auto& inputs = job.problem().model().inputs();
   if (input_index == inputs.size()) {
-    return validator_.complete_jobs(
-        {job}, std::bind_front(&ContinuationStarter::handle_validation, this, run_id));
+    const auto handle_jobs = [this, run_id, has_description = job.has_state_description()](
+                                 Result<std::vector<pb::Job>> jobs) {
+      // A run that an earlier release queued gets the problem digest that the release would give
+      // it. Without a fingerprint, it inherits the thread variables as that release's other runs
+      // do.
+      if (jobs && !has_description) {
+        jobs->front().mutable_problem()->clear_inherits_thread_variables();
+        jobs->front().mutable_state_description()->clear_fingerprint();
+      }
+      handle_validation(run_id, std::move(jobs));
+    };
+    return validator_.complete_jobs({job}, handle_jobs);
   }
   const pb::ModelInput& input = inputs[input_index];
   pb::ClientRequest request;

@@ -103,12 +103,6 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
   return bound <= stored_bound || !stored_job.has_inherited_error_bound();
 }
 
-// Release 8fb0f03 stored no fingerprint, but a run that it queued gets one when it starts.
-bool may_predate_fingerprints(const pb::Job& stored_job) {
-  return !stored_job.state_description().has_fingerprint() ||
-         stored_job.problem().inherits_thread_variables();
-}
-
 // Whether the queued `job` gives no other state than `stored_job` starts from or was queued with.
 bool has_valid_placeholder(const pb::Job& job, const pb::Job& stored_job) {
   const bool was_queued = stored_job.awaits_predecessor() || stored_job.has_replaced_state_digest();
@@ -156,7 +150,8 @@ bool is_same_job(const pb::ClientRequest::Submit& submission, const pb::Job& sto
   std::set<std::string> omitted_keys;
   for (const pb::ModelParameter& parameter : stored_job.problem().model().parameters()) {
     // A default that release 8fb0f03 stored, and that the job lacks, is listed with its value.
-    if (added_keys.contains(format_assignment(parameter)) && may_predate_fingerprints(stored_job)) {
+    if (added_keys.contains(format_assignment(parameter)) &&
+        !stored_job.state_description().has_fingerprint()) {
       omitted_keys.insert(parameter.key());
     }
     added_keys.erase(parameter.key());
