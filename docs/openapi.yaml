@@ -239,6 +239,10 @@ paths:
           in: query
           description: 1 adds `job`, `problem`, `model_version`, the bounds and budgets, and the `state_*` fields.
           schema: { type: integer, enum: [0, 1] }
+        - name: describe
+          in: query
+          description: With `job`, 1 derives a `state_description` that the run lacks from the node's model, if that has the run's version.
+          schema: { type: integer, enum: [0, 1] }
         - name: activity
           in: query
           description: 1 adds `activity`.
@@ -464,6 +468,13 @@ components:
         expected_model_id:
           type: string
           description: The job is refused unless this is its model's entry in the node's `models`. Not stored.
+        expected_data_files:
+          type: string
+          description: Set by the client for a perturbed initial state. The job is refused if the node's model reads other data files. Not stored.
+        optional_model_keys:
+          type: array
+          items: { type: string }
+          description: The keys of `model`, such as `rate` or `inputs.target`, that the model need not read. A run's job lists the unread ones.
         inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
         slices: { type: integer, minimum: 1, maximum: 4096 }

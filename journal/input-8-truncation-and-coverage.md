@@ -29,7 +29,8 @@ An independent test of the fixes, run by a model, found two regressions, which t
 
 - A paused node cost 5 s per job file, because every lookup tried it. A batch now skips a node that has sent no response.
 - A continuation of a run of 8fb0f03 could not repeat its `[model]` at a ratio of 1.5, because the margin changed `initial_temperature`. The client
-  now reads such a table with the earlier rules too, and keeps the stored grid if they reproduce it. If any forcing is new, all given forcing has the margin.
+  now reads such a table with the earlier rules too, and keeps the stored grid if they reproduce it.
 
-A further independent test, run by a model, found an open form: that last case changes a repeated input without a warning.
-Choosing the rules for each input has not been tried. `tests/known_issues/test_continuation_inputs.py` shows it.
+A further independent test, run by a model, found that a new forcing then gave the margin to all given forcing, so a repeated input changed
+without a warning. So did a repeated forcing without `initial_temperature`. The client now inherits each input that the earlier rules reproduce.
+Cost: a continuation reads its files twice if an input has other values but the earlier times. Test: `test_added_forcing_keeps_repeated_input`.

@@ -5,18 +5,12 @@
 
 **Cause.** A continuation inherits every stored key, and a key that the model does not read is refused.
 
-**Fix.** The client drops an inherited key that the model refuses as unknown, and validates again. A key of the job file is still refused.
+**A failed fix.** The client dropped each inherited key or input that its model refused as unknown. A client without the model could not, and an
+independent test, run by a model, enabled the option again and got the model's defaults: 101 instead of 200.
 
-A test of this fix found that a client with an older model dropped a key that the nodes read. Such a job now has `expected_model_id`.
+**Fix.** Nothing is dropped. If a key changes, the client lists the inherited keys and inputs in `optional_model_keys`, which the model need not read.
+Completion keeps the unread ones in that list, so other problems keep their digests, and the submission warns of each. An unread key of the job file is still refused.
 
-**Cost.** One more creation of the model for each dropped key. A later continuation that enables the option gets the defaults.
-
-**What remains.** A client that lacks the model cannot tell which keys it reads, so the node still refuses its job.
+**Cost.** The run stores its unread inputs. A client of 8fb0f03 refuses such a run for the unknown key.
 
 **Test.** `tests/test_model_defaults.py`.
-
-**A later form.** An independent test of the fixes, run by a model, could not disable an option with an input of its own. The client now drops
-unread inherited inputs too. The same test file shows it.
-
-A further independent test, run by a model, found an open form: nothing reports a dropped input, so enabling the option again gave 101
-instead of 200. No fix has been tried. `tests/known_issues/test_continuation_inputs.py` shows it.

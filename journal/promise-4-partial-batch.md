@@ -19,6 +19,6 @@ its later jobs; the printed request ID then completes it.
 
 **Test.** `tests/test_batch_submission.py`.
 
-**An open form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,
-but its last job got a second run. Only a submission compares a job with a stored one, so a fix needs a lookup per job.
-`tests/known_issues/test_submission.py` shows it.
+**A later form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,
+but its last job got a second run. With `--request-id`, the client now looks up each job's ID, and first submits those that have or had a run.
+The lookups end with the first that the cluster cannot answer, because they may need more nodes than a submission.

@@ -15,7 +15,8 @@ override has been removed.
 at midnight, has another `problem_sha256`; its request ID still matches.
 
 **What remains.** A continuation that 8fb0f03 stored has no such digest. Without its predecessor it is still refused, with a
-message that gives the existing run's ID.
+message that gives the existing run's ID. No safe fix exists: a stored key that the file lacks was either inherited or removed from
+the file, and only the deleted run could tell which. Accepting both would return a run for another job.
 
 **Test.** `tests/test_request_ids.py`.
 

@@ -26,3 +26,10 @@ a join can therefore still move one sample across it.
 of 8fb0f03. That client keeps unknown fields, so its digest check passed, and it divided by the old sample counts. It does refuse
 unknown keys of a stored job, so the status of an affected run now has `job.min_client_format = 2`. Such a client can no longer fetch,
 verify or continue these runs. `test_periods_that_earlier_clients_misread_add_a_job_key` shows it.
+
+**Chains of 8fb0f03.** Every continuation counted from the year 0, even with a new interval. It now does so only if it shares an interval for which
+the origin has affected a stored record: a boundary of either rule has passed, or the interval is that of the samples. Otherwise the chain has the
+periods of one new run. Cost: such a continuation has other periods than 8fb0f03 would give it. `src/job/job_conditions_test.cpp` shows it.
+
+No fix exists for the other chains. Their stored sums end at the old boundaries and cannot be divided again, and switching in mid-chain would give
+a period that no single run has.

@@ -11,8 +11,9 @@ Its request ID also accepted any other state.
 
 **Cost.** An HTTP client cannot use an arbitrary placeholder.
 
-**What remains.** A queued predecessor's placeholder is replaced when it starts, and the record does not keep it. After such a predecessor, any state passes
-with `overrides_sha256`, which the executable sends, or with a used request ID. Runs without a model fingerprint accept any state with their ID too, so that
-those of 8fb0f03 keep their IDs. That includes all runs of `ocean-heat`. A full fix must store the submitted placeholder.
+**Later forms.** A run forgot its placeholder when it started, so after such a predecessor any state passed with `overrides_sha256` or a used
+request ID. So did any state for a run of `ocean-heat`, or after the predecessor's deletion. A starting run now records `replaced_state_digest`.
+A used request ID accepts only that state, the run's initial state, or one that a new job could give. Only a run that 8fb0f03 both stored and
+started accepts any, because that release did and kept nothing to compare with.
 
-**Tests.** `tests/test_request_ids.py`, and `tests/known_issues/test_submission.py` for what remains.
+**Test.** `tests/test_request_ids.py`.

@@ -15,7 +15,9 @@ attribute, a default `start_date` is ambiguous, so the job must give it.
 
 **Cost.** A job that deliberately moves a state to another grid or model needs a copy without the attribute.
 
-**What remains.** A file without the attribute is only bytes, and a changed `dt_s` cannot be detected. The same holds
-for files that 8fb0f03 wrote, and for the clock of a plug-in's run that it stored without `[output]`.
+**What remains, and why no fix exists.** A file without the attribute is only bytes, and the attribute of 8fb0f03 has no clock, only the
+variables, which are now compared. The same bytes and the same job are valid if the state's run had the job's `dt_s`, so no check can refuse one
+and accept the other. A header would break the raw format, a second file is lost in a copy just as the attribute is, and a table of digests on
+the client would make a job's validity depend on its host. A required key would refuse every job that follows the manual of 8fb0f03.
 
 **Test.** The state file tests in `tests/test_continuation_checks.py`.

@@ -22,8 +22,14 @@ variables and output clock in its stored problem take precedence.
 **Cost.** About 70 bytes per job, one more `describe_fields` per validation, and a second validation after a predecessor
 of an earlier release. An HTTP job that starts inside a slice must give `inherited_error_bound`.
 
-**What remains.** If a model changes its step duration or grid after a run of an earlier release without `[output]`,
-nothing records the old ones. Such a run with split inputs is compared on the node only by its stored problem.
+**An edit on one host.** The client and the node each described such a run with their own model, and so agreed with themselves. A client with
+other files than the run now asks a node for the description (`?describe=1`), and the node compares a client's description with its own. A queued
+run keeps the description of its submission. This costs one more validation. `tests/upgrade/test_stored_plugins.py` shows it.
+
+**What remains, and why no fix exists.** If no host has the earlier step duration or grid, nothing records them. The model ID shows that a file
+changed, but it does so after every rebuild, and 8fb0f03 allows continuing with a new version. Solving a saved slice again decides nothing: a new
+solver gives other bits on the same grid, and an edited `step_duration_s` may give the same bits. A run with split inputs is compared on the node
+only by its stored problem.
 
 **Test.** `tests/test_continuation_checks.py`.
 

@@ -14,7 +14,12 @@ serial solve.
 | A given bound after a run with `[tolerances]` | The message asked for a number in another norm | The message and the manual state the norm. The cluster cannot check a number that the user asserts |
 
 A run that 156272f or 0dc9f34 stored from a state file names no predecessor. It counts as the start of its chain, as the
-`certificate` attribute of its files says; reporting no bound would make its stored certificates useless.
+`certificate` attribute of its files says; reporting no bound would make its stored certificates useless. It would also
+refuse continuations that 8fb0f03 accepts, and the upgrade test requires both to stay. The file's error was never stored, so it cannot be derived.
+
+A file that is used at another step still has its norm. A given bound that is at least the file's is now raised to the file's bound in the job's norm
+(`test_given_bound_of_a_moved_state_file_is_converted`). Such a job that 8fb0f03 stored with the smaller bound loses its request ID.
+Without the attribute no fix exists: a number in the wrong norm and a correct one give the same job.
 
 **Cost.** Jobs that relied on the two exemptions need `inherited_error_bound`. The status of a continuation of 156272f
 takes one more quorum read.

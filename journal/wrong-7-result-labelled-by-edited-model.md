@@ -16,7 +16,11 @@ that reproduce the saved states.
 **Cost.** After an edit that changes the labels, even one that adds an integral, a NetCDF file of an earlier run needs the
 earlier files. `--raw` needs none.
 
-**What remains.** A run of 8fb0f03 or earlier records only its size, shape, several variables and, with `[output]`, its
-clock. These are compared; for the rest, `fetch` warns if the model's files differ.
+**Runs of 8fb0f03 or earlier** record only their size, shape, several variables and, with `[output]`, their clock. If the client's files are not
+the run's, `fetch` now compares the rest with a node's model of the run's `version`, and warns. It costs a validation on that node. If both hosts
+have other files than the run and disagree, it refuses, although the client may be right. `tests/upgrade/test_stored_plugins.py` shows it.
+
+**What remains.** An edit that the nodes have too cannot be told from a rebuild; see `wrong-4-unchecked-continuations.md`. Nodes do not describe
+a run with split inputs.
 
 **Test.** `tests/test_result_labels.py`.

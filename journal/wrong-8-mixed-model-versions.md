@@ -18,3 +18,8 @@ needs the nodes' files or build ID.
 
 **Test.** `test_node_with_an_old_model_version_accepts_no_job`,
 `test_state_perturbed_with_another_model_version_is_refused` and `test_members_do_not_share_global_state`.
+
+**A client's data file.** An independent test of the clients, run by a model, perturbed a state that the client's model had read from an outdated
+data file, which the model ID omits. The member was certified. The job now has `expected_data_files`, and the node creates the model without the
+perturbed state and compares the files that both read, except caches. It costs one more validation for each member of such a model.
+Test: `test_perturbation_needs_the_data_files_of_the_nodes`.
