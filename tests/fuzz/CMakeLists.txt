@@ -12,11 +12,12 @@ function(add_fuzzer name)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
 endfunction()
 
-# The parsers of the I/O layer are compiled on their own, which spares clang all of Asio and Beast.
+# The parsers of the I/O layer are compiled on their own, which spares clang the daemon and Beast.
 add_fuzzer(frame parareal_common)
 add_fuzzer(config parareal_job parareal_model_loader)
 add_fuzzer(job parareal_job)
 add_fuzzer(message parareal_simulator)
+add_fuzzer(gang parareal_gang)
 if(PARAREAL_SANITIZERS MATCHES "fuzzer")
   set(source_directory ${PROJECT_SOURCE_DIR}/src)
   target_sources(frame_fuzzer PRIVATE ${source_directory}/transport/address.cpp
