@@ -185,11 +185,15 @@ void OutputFile::advance_writeback(size_t written_bytes) {
   });
 }
 
-Result<void> OutputFile::commit() {
+Result<void> OutputFile::close_file() {
   call_library("the metadata", [&] { return nc_close(std::exchange(file_id_, -1)); });
   RETURN_IF_ERROR(status_);
   if (writeback_.valid()) writeback_.get();
   if (fsync(descriptor_.get()) != 0) return make_errno_error("fsync", path_);
+  return {};
+}
+
+Result<void> OutputFile::commit() {
   if (rename(temporary_path_.c_str(), path_.c_str()) != 0) return make_errno_error("rename", path_);
   descriptor_ = FileDescriptor();
   return sync_path(temporary_path_.parent_path());

@@ -56,7 +56,9 @@ class OutputFile {
   void write_record(int variable, size_t record_index, std::span<const int64_t> record_shape,
                     std::span<const double> values);
 
-  // Closes and fsyncs the file, and gives it its name.
+  // Closes and fsyncs the file.
+  Result<void> close_file();
+  // Gives the file its name. Requires a successful `close_file`.
   Result<void> commit();
 
  private:

@@ -385,8 +385,10 @@ Result<void> ResultWriter::finish(std::span<const CertifiedSlice> slices) {
   if (state_->is_output_series()) {
     state_->file.set_float_attribute(kGlobalAttributes, "error_bound", state_->max_error_bound);
   }
-  return state_->file.commit();
+  return state_->file.close_file();
 }
+
+Result<void> ResultWriter::commit_file() { return state_->file.commit(); }
 
 int64_t ResultWriter::get_record_count() const { return std::ssize(state_->summaries); }
 double ResultWriter::get_max_error_bound() const { return state_->max_error_bound; }

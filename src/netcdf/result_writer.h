@@ -68,7 +68,7 @@ struct Record {
 
 class ResultWriter {
  public:
-  // The file has a temporary name until `finish` succeeds, and is removed if the writer is
+  // The file has a temporary name until `commit_file` succeeds, and is removed if the writer is
   // destroyed before that, so `path` never holds a truncated result.
   static Result<std::unique_ptr<ResultWriter>> create(const std::filesystem::path& path,
                                                       ResultDescription description);
@@ -79,9 +79,11 @@ class ResultWriter {
   // Any steps may be written, in ascending order.
   Result<void> append_record(const Record& record);
 
-  // Writes the certificates, fsyncs the file and renames it to `path`. `slices` are in time
+  // Writes the certificates and fsyncs the file. `slices` are in time
   // order and include the slice of every appended step; an exact solve needs none.
   Result<void> finish(std::span<const CertifiedSlice> slices);
+  // Renames the file to `path`. Requires a successful `finish`.
+  Result<void> commit_file();
 
   int64_t get_record_count() const;
   // Of all records, with their rounding. Valid after `finish`.

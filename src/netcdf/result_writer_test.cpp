@@ -41,7 +41,8 @@ class ResultWriterTest : public TemporaryDirectoryTest {
       RETURN_IF_ERROR((*writer)->append_record(
           (*writer)->prepare_record(make_snapshot(step_index, {1.0 * step_index, 0.0, 1.0}))));
     }
-    return (*writer)->finish(slices);
+    RETURN_IF_ERROR((*writer)->finish(slices));
+    return (*writer)->commit_file();
   }
 
   std::vector<double> read_variable(const std::string& name) {

@@ -194,6 +194,8 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
   }
+  // No NetCDF file gets its name before every write has succeeded.
+  for (const auto& [series, file] : netcdf_files_) RETURN_IF_ERROR(file.writer->commit_file());
   summary_["state_count"] = state_count_;
   summary_["partial"] = !partial_label_.empty();
   if (!slices.empty()) {
