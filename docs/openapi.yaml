@@ -496,7 +496,8 @@ components:
             name: { type: string, default: ocean-heat }
             inputs:
               type: object
-              maxProperties: 16
+              description: At most 32 inputs, and 768 further parts NAME.partN of split inputs.
+              maxProperties: 800
               additionalProperties:
                 type: object
                 required: [shape, sha256]
@@ -539,7 +540,7 @@ components:
         owner: { type: string }
         priority: { $ref: "#/components/schemas/Priority" }
         state: { $ref: "#/components/schemas/RunState" }
-        error: { $ref: "#/components/schemas/Error", description: If the run failed. }
+        error: { $ref: "#/components/schemas/Error", description: If the run failed; cli.md lists the codes. }
         submitted_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         last_saved_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }
         finished_at_ms: { $ref: "#/components/schemas/UnixTimeMs" }

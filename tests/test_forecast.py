@@ -1,7 +1,7 @@
 """The samples of plan, and the measurements in status."""
 
 import pytest
-from harness import wait_until
+from harness import SLOW_JOB, wait_until
 
 JOB = {
     "splitting": True,
@@ -33,3 +33,16 @@ def test_status_shows_the_gang_and_its_wasted_slot_time(cluster, make_job):
         wait_until(lambda: "gangs have wasted" in cluster.run("status", run_id).stdout)
     finally:
         cluster.run("cancel", run_id)
+
+
+def test_queued_run_has_an_expected_finish(start_cluster, make_job):
+    cluster = start_cluster(2)
+    predecessor_id = cluster.submit(make_job(**SLOW_JOB))
+    cluster.wait_for_slices(predecessor_id, 1)
+    cluster.submit(make_job(**SLOW_JOB, continue_from=predecessor_id))
+    wait_until(
+        lambda: any(
+            run["state"] == "queued" and "expected_finish_at_ms" in run
+            for run in cluster.read_json("list")["runs"]
+        )
+    )

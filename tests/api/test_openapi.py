@@ -150,6 +150,17 @@ def test_value_outside_its_documented_range_is_refused(api, key):
         assert f"{key}=" in answer["error"]["message"]
 
 
+@pytest.mark.parametrize(("input_count", "part_count"), [(32, 768), (33, 768), (32, 769)])
+def test_document_and_node_have_the_same_limit_of_inputs(api, input_count, part_count):
+    names = [f"input_{index}" for index in range(input_count)]
+    names += [f"input_0.part{index + 1}" for index in range(part_count)]
+    inputs = {name: {"shape": [1], "sha256": "0" * 64} for name in names}
+    job = SMALL_JOB | {"model": {"inputs": inputs}}
+    error = api.submit_job("openapi-inputs", job, expected_status=400)["error"]
+    schema = DOCUMENT["components"]["schemas"]["Job"]["properties"]["model"]["properties"]["inputs"]
+    assert ("at most" in error["message"]) == (len(inputs) > schema["maxProperties"])
+
+
 def test_submission_without_its_input_blob_is_refused(api):
     inputs = {"initial_state": {"shape": [16 * 12 * 6], "sha256": "0" * 64}}
     job = SMALL_JOB | {"model": SMALL_JOB["model"] | {"inputs": inputs}}

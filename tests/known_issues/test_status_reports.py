@@ -1,7 +1,5 @@
 """Expected finish times that are false."""
 
-from harness import REPOSITORY, SLOW_JOB, poll_until
-
 from .support import (
     HEARTBEAT_OPTIONS,
     TINY_JOB,
@@ -9,24 +7,6 @@ from .support import (
     known_issue,
     submit_to_node,
 )
-
-
-@known_issue("promise-16")
-def test_expected_finish_of_queued_run_is_as_documented(start_cluster, make_job):
-    cluster = start_cluster(2)
-    predecessor_id = cluster.submit(make_job(**SLOW_JOB))
-    cluster.wait_for_slices(predecessor_id, 1)
-    queued_id = cluster.submit(make_job(**SLOW_JOB, continue_from=predecessor_id))
-
-    def has_expected_finish():
-        runs = cluster.read_json("list")["runs"]
-        return any(run["run_id"] == queued_id and "expected_finish_at_ms" in run for run in runs)
-
-    document = " ".join((REPOSITORY / "docs/jobs.md").read_text().split())
-    if "has no expected finish" in document:
-        assert_promise(
-            not poll_until(has_expected_finish, 30), "the queued run has an expected finish"
-        )
 
 
 @known_issue("promise-15", is_race=True)

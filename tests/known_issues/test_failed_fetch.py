@@ -1,0 +1,14 @@
+"""An error after a result's files have got their names."""
+
+from test_file_system_errors import run_traced
+
+from .support import assert_promise, known_issue
+
+
+@known_issue("promise-16")
+def test_failed_fsync_of_directory_leaves_no_file(cluster, make_job, tmp_path):
+    run_id = cluster.complete_run(make_job())
+    arguments = ["--config", cluster.config_path, "fetch", run_id, "--output", "a.nc"]
+    process, _ = run_traced(tmp_path, "inject=fsync:error=EIO:when=2", *arguments)
+    assert process.returncode == 2
+    assert_promise(not (tmp_path / "a.nc").exists(), "the failed fetch left a.nc")
