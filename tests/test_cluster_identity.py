@@ -1,6 +1,8 @@
 """Data directories and seeds that belong to another cluster, or to another copy of one."""
 
+import contextlib
 import shutil
+import sqlite3
 
 import faults
 import pytest
@@ -13,6 +15,21 @@ from known_issues.support import (
 )
 
 CONFLICT_TEXT = "data directories of different clusters"
+
+
+def delete_metadata_rows(cluster, node_index, *keys):
+    path = cluster.get_data_directory(node_index) / "metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        for key in keys:
+            assert database.execute("DELETE FROM metadata WHERE key = ?", [key.encode()]).rowcount
+
+
+def wait_for_log_without_joining(cluster, node_index, text):
+    def is_logged():
+        assert cluster.send_request(node_index, "GET", "/v1/health").status != 200
+        return text in cluster.read_log(node_index)
+
+    wait_until(is_logged)
 
 
 def test_data_directory_of_another_cluster_deletes_no_run(start_cluster):
@@ -159,3 +176,74 @@ def test_foreign_seed_admits_no_node_with_an_empty_disk(start_cluster):
     production.configure_node(3, seed_addresses=[production.read_node_config(0)["listen_address"]])
     production.start_node(3)
     production.wait_for_state(run_id, "complete", node_index=3)
+
+
+def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
+    trial, production = (start_cluster(4, *HEARTBEAT_OPTIONS) for _ in range(2))
+    run_id = complete_on_node(trial, 3)
+    trial.make_client(3).run("delete", run_id)
+    complete_on_node(trial, 3, request_id="later")  # Its commit includes the deletion.
+    trial.stop_nodes()
+    delete_metadata_rows(trial, 3, "cluster")
+    assert complete_on_node(production, 0) == run_id
+    production.kill_node(3)
+    faults.restore_disk(production, 3, trial.get_data_directory(3))
+    production.start_node(3)
+    wait_for_log_without_joining(production, 3, CONFLICT_TEXT)
+    for index in range(3):
+        production.wait_for_state(run_id, "complete", node_index=index)
+
+
+@pytest.mark.parametrize("damaged_indexes", [[0], [2], [0, 1, 2]], ids=str)
+def test_disks_without_their_cluster_row_rejoin_their_cluster(start_cluster, damaged_indexes):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.replace_disks(cluster, 0)  # Only member/node-0 still has the founder's disk ID.
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    for index in damaged_indexes:
+        delete_metadata_rows(cluster, index, "cluster", "member/node-0")
+    cluster.start_nodes()
+    assert cluster.read_json("verify", run_id)["verified"]
+
+
+def test_empty_node_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster):
+    trial, production = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
+    complete_on_node(trial, 0, request_id="trial")
+    run_id = complete_on_node(production, 0)
+    trial.stop_nodes()
+    production.stop_nodes()
+    faults.restore_disk(production, 0, trial.get_data_directory(0))
+    faults.wipe_disk(production, 2)
+    for index in (0, 2):
+        production.start_node(index)
+    wait_for_log_without_joining(production, 2, "waiting for 1 former members")
+    production.start_node(1)
+    faults.replace_disks(production, 0)
+    production.wait_for_state(run_id, "complete", node_index=2)
+
+
+def test_member_list_of_any_seed_prevents_a_second_founding(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    for index in (0, 1):
+        (cluster.get_node_directory(index) / "node.toml.members").unlink(missing_ok=True)
+    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
+    for index in (0, 1, 2):
+        cluster.configure_node(index, seed_addresses=seed_addresses)
+        faults.wipe_disk(cluster, index)
+        cluster.start_node(index)
+    wait_for_log_without_joining(cluster, 0, "waiting for the former members of the seed")
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete")
+
+
+def test_empty_node_joins_the_cluster_of_its_new_seeds(start_cluster):
+    source, target = (start_cluster(count, *HEARTBEAT_OPTIONS) for count in (3, 2))
+    source.stop_nodes()
+    faults.wipe_disk(source, 2)
+    for name in ("cluster.crt", "cluster.key"):
+        shutil.copy(target.directory / name, source.directory)
+    source.configure_node(2, seed_addresses=target.read_node_config(0)["seed_addresses"])
+    source.start_node(2)
+    wait_until(lambda: len(target.read_json("cluster", "status")["nodes"]) == 3)

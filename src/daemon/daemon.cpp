@@ -74,7 +74,7 @@ class Daemon {
         store_result(TlsContext::create(config_.certificate_file, config_.key_file), tls_context_));
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
-    RETURN_IF_ERROR(load_member_addresses(stored_state));
+    RETURN_IF_ERROR(load_member_list(stored_state));
     NodeConfig node_config = config_.node;
     node_config.memory_bytes = get_memory_limit_bytes();
     start_workers();
@@ -180,13 +180,13 @@ class Daemon {
     host_->set_models(model_monitor_->list_model_ids(), model_monitor_->list_incomplete_names());
   }
 
-  Result<void> load_member_addresses(StoredState& stored_state) {
+  Result<void> load_member_list(StoredState& stored_state) {
     Result<void> outcome =
-        store_result(read_member_file(config_.member_file), stored_state.member_addresses);
+        store_result(read_member_file(config_.member_file), stored_state.member_list);
     if (outcome || outcome.error().code != ErrorCode::kDataLoss) return outcome;
     if (!stored_state.metadata.contains(kJoinKey)) {
       return make_error(ErrorCode::kDataLoss,
-                        "{}; delete it, and put another seed first in seed_addresses",
+                        "{}; delete it, and put another seed first in seed_addresses if this node is the first",
                         outcome.error().message);
     }
     logger_.write_log(LogLevel::kWarning,
@@ -245,7 +245,7 @@ class Daemon {
                                 make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),
-                                std::bind_front(&Daemon::store_member_addresses, this)};
+                                std::bind_front(&Daemon::store_member_list, this)};
     host_.emplace(services, node_config, stored_state);
     if (!model_monitor_->list_incomplete_names().empty()) publish_models();
     backend_.emplace(BackendServices{
@@ -267,11 +267,11 @@ class Daemon {
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
-  void store_member_addresses(std::vector<std::string> addresses) {
+  void store_member_list(MemberList member_list) {
     asio::post(transfer_loop_, [this, version = ++member_file_version_,
-                                addresses = std::move(addresses)] {
+                                member_list = std::move(member_list)] {
       if (version != member_file_version_) return;  // A later write is queued.
-      const Result<void> written = write_member_file(config_.member_file, addresses);
+      const Result<void> written = write_member_file(config_.member_file, member_list);
       if (written) return;
       logger_.write_log(LogLevel::kWarning,
                         "with an empty data directory, this node could found a second cluster: " +

@@ -15,32 +15,48 @@ namespace {
 
 constexpr size_t kMaxMemberFileSizeBytes = size_t{4} << 20;
 constexpr std::string_view kVersion1Header = "parareal-members/1";
+constexpr std::string_view kVersion3Prefix = "parareal-members/3:";
 
-std::string format_header(const std::vector<std::string>& addresses) {
-  return "parareal-members/2:" +
-         format_hex(compute_digest(fmt::to_string(fmt::join(addresses, "\n"))));
+std::string format_header(const MemberList& member_list) {
+  const std::string addresses = fmt::to_string(fmt::join(member_list.addresses, "\n"));
+  if (member_list.cluster_disk_ids.empty()) {
+    return "parareal-members/2:" + format_hex(compute_digest(addresses));
+  }
+  const std::string disk_ids = fmt::format("{:x}:", fmt::join(member_list.cluster_disk_ids, ","));
+  return fmt::format("{}{}{}", kVersion3Prefix, disk_ids,
+                     format_hex(compute_digest(disk_ids + addresses)));
+}
+
+std::vector<uint64_t> parse_disk_ids(const std::string& header) {
+  std::vector<uint64_t> disk_ids;
+  if (!header.starts_with(kVersion3Prefix)) return disk_ids;
+  std::istringstream stream(header.substr(kVersion3Prefix.size()));
+  for (char separator = ','; stream && separator == ',';) {
+    stream >> std::hex >> disk_ids.emplace_back() >> separator;
+  }
+  return disk_ids;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> read_member_file(const std::filesystem::path& path) {
+Result<MemberList> read_member_file(const std::filesystem::path& path) {
   const Result<std::string> text = read_file(path, kMaxMemberFileSizeBytes);
-  if (!text && text.error().code == ErrorCode::kNotFound) return std::vector<std::string>();
+  if (!text && text.error().code == ErrorCode::kNotFound) return MemberList();
   RETURN_IF_ERROR(text);
   std::istringstream stream(*text);
   std::string header;
   stream >> header;
-  const std::vector<std::string> addresses(std::istream_iterator<std::string>(stream), {});
-  if (header == kVersion1Header || header == format_header(addresses)) return addresses;
+  const MemberList member_list{{std::istream_iterator<std::string>(stream), {}},
+                               parse_disk_ids(header)};
+  if (header == kVersion1Header || header == format_header(member_list)) return member_list;
   return make_error(ErrorCode::kDataLoss,
                     "{} is damaged or of a later version: it starts with {:?}; expected {:?}",
-                    path.string(), header.substr(0, 100), format_header(addresses));
+                    path.string(), header.substr(0, 100), format_header(member_list).substr(0, 100));
 }
 
-Result<void> write_member_file(const std::filesystem::path& path,
-                               const std::vector<std::string>& addresses) {
-  return replace_file(
-      path, fmt::format("{}\n{}\n", format_header(addresses), fmt::join(addresses, "\n")));
+Result<void> write_member_file(const std::filesystem::path& path, const MemberList& member_list) {
+  return replace_file(path, fmt::format("{}\n{}\n", format_header(member_list),
+                                        fmt::join(member_list.addresses, "\n")));
 }
 
 }  // namespace parareal

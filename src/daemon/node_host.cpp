@@ -174,8 +174,8 @@ void NodeHost::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writ
   services_.metadata_committer.submit_batch(batch_id, std::move(writes));
 }
 
-void NodeHost::store_member_addresses(std::vector<std::string> addresses) {
-  services_.store_member_addresses(std::move(addresses));
+void NodeHost::store_member_list(MemberList member_list) {
+  services_.store_member_list(std::move(member_list));
 }
 
 void NodeHost::sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) {

@@ -32,7 +32,7 @@ struct NodeServices {
   GangServices gangs;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
-  std::function<void(std::vector<std::string> addresses)> store_member_addresses;
+  std::function<void(MemberList member_list)> store_member_list;
 };
 
 // Use it on the event loop only.
@@ -71,7 +71,7 @@ class NodeHost final : private Environment {
   void send_bulk_probe(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
-  void store_member_addresses(std::vector<std::string> addresses) override;
+  void store_member_list(MemberList member_list) override;
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;

@@ -38,7 +38,7 @@ void SimulatedNode::start() {
   clock_set_time_ = loop_.get_time();
   stop_reason_.clear();
   StoredState stored_state = disk_.get_stored_state();
-  stored_state.member_addresses = member_addresses_;
+  stored_state.member_list = member_list_;
   node_ = std::make_unique<Node>(config_, stored_state, *this);
   post(random.draw_duration(Duration(0), node_->get_tick_interval()), [this] { schedule_tick(); });
 }

@@ -134,8 +134,8 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void send_bulk_probe(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
-  void store_member_addresses(std::vector<std::string> addresses) override {
-    member_addresses_ = std::move(addresses);
+  void store_member_list(MemberList member_list) override {
+    member_list_ = std::move(member_list);
   }
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
@@ -189,7 +189,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   MachineFaults faults_;
   WorkerDefect worker_defect_ = WorkerDefect::kNone;
   SimulatedDisk disk_;
-  std::vector<std::string> member_addresses_;
+  MemberList member_list_;
   SimulatedProcessor processor_;
   SimulatedGangs gangs_{*this};
   std::map<std::string, Instant> model_ready_times_;  // By job name.

@@ -1,8 +1,6 @@
 """Disks and seeds that belong to another cluster, or to another copy of one."""
 
-import contextlib
 import shutil
-import sqlite3
 
 import faults
 from harness import poll_until
@@ -29,9 +27,9 @@ def test_reinstallation_of_all_seeds_founds_no_second_cluster(start_cluster):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0)
     cluster.stop_nodes()
-    (cluster.get_node_directory(0) / "node.toml.members").unlink()
     seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
     for index in (0, 1, 2):
+        (cluster.get_node_directory(index) / "node.toml.members").unlink()
         cluster.configure_node(index, seed_addresses=seed_addresses)
         faults.wipe_disk(cluster, index)
         cluster.start_node(index)
@@ -71,37 +69,3 @@ def test_intact_disk_is_usable_after_start_without_its_mount(start_cluster):
     assert_promise(
         not has_exited(process, 2 * RECOVERY_TIMEOUT_S), cluster.read_log(2).splitlines()[-1]
     )
-
-
-@known_issue("loss-12")
-def test_foreign_disk_without_its_cluster_row_deletes_no_run(start_cluster):
-    trial, production = (start_cluster(4, *HEARTBEAT_OPTIONS) for _ in range(2))
-    run_id = complete_on_node(trial, 3)
-    trial.make_client(3).run("delete", run_id)
-    complete_on_node(trial, 3, request_id="later")  # Its commit includes the deletion.
-    trial.stop_nodes()
-    database_path = trial.get_data_directory(3) / "metadata.sqlite"
-    with contextlib.closing(sqlite3.connect(database_path, isolation_level=None)) as database:
-        assert database.execute("DELETE FROM metadata WHERE key = ?", [b"cluster"]).rowcount == 1
-    assert complete_on_node(production, 0) == run_id
-    production.kill_node(3)
-    faults.restore_disk(production, 3, trial.get_data_directory(3))
-    production.start_node(3)
-    assert_promise(not is_run_forgotten(production, run_id), "the complete run is unknown")
-
-
-@known_issue("loss-12")
-def test_empty_node_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster):
-    trial, production = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
-    for cluster in (trial, production):
-        complete_on_node(cluster, 0)
-        cluster.stop_nodes()
-    faults.restore_disk(production, 0, trial.get_data_directory(0))
-    faults.wipe_disk(production, 2)
-    for index in (0, 2):
-        production.start_node(index)
-    has_joined = poll_until(
-        lambda: production.send_request(2, "GET", "/v1/health").status == 200,
-        2 * RECOVERY_TIMEOUT_S,
-    )
-    assert_promise(not has_joined, "node-2 has joined the foreign seed")

@@ -19,7 +19,7 @@ class NullEnvironment : public Environment {
   void send_bulk_probe(const std::string&, std::string) override {}
   void send_blob(const std::string&, const Digest&) override {}
   void write_metadata(uint64_t, std::vector<MetadataWrite>) override {}
-  void store_member_addresses(std::vector<std::string>) override {}
+  void store_member_list(MemberList) override {}
   void sync_blob(const Digest&, uint64_t sync_id, bool) override { last_sync_id = sync_id; }
   void remove_blob(const Digest&) override {}
   void prepare_model(const std::shared_ptr<const pb::Job>&) override {}

@@ -18,6 +18,15 @@ namespace parareal {
 using Duration = std::chrono::microseconds;
 // Monotonic time since an arbitrary origin. It advances while the process is paused.
 using Instant = std::chrono::microseconds;
+
+// What a node keeps of its cluster outside its data directory.
+struct MemberList {
+  std::vector<std::string> addresses;  // Of other members.
+  // The cluster's identity. Empty if an earlier release wrote the list.
+  std::vector<uint64_t> cluster_disk_ids = {};
+
+  bool operator==(const MemberList&) const = default;
+};
 using TaskId = uint64_t;
 using RequestId = uint64_t;
 
@@ -60,8 +69,8 @@ class Environment {
   // Applies `writes` atomically, after all earlier ones. Node::handle_metadata_written(batch_id)
   // follows once they are fsynced. A failed write is retried and never acknowledged.
   virtual void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) = 0;
-  // Replaces StoredState::member_addresses, which outlives the disk. May fail silently.
-  virtual void store_member_addresses(std::vector<std::string> addresses) = 0;
+  // Replaces StoredState::member_list, which outlives the disk. May fail silently.
+  virtual void store_member_list(MemberList member_list) = 0;
   // Verifies a blob and fsyncs it and its directory entry; then Node::handle_blob_synced with
   // `sync_id`. If either fails, removes the blob; then Node::handle_blob_lost. A blob that
   // `was_saved` has been fsynced before, so it outlives a failed fsync, which is repeated.

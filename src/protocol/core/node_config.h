@@ -17,7 +17,7 @@ struct NodeConfig {
   std::string failure_domain;
   // A node with an empty disk waits for one of these. With none but its own address, or with its
   // own address first, it founds the cluster once all others, and all of
-  // StoredState::member_addresses, have answered that they are in no cluster.
+  // StoredState::member_list, have answered that they are in no cluster.
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
@@ -33,8 +33,8 @@ struct StoredState {
   std::map<std::string, std::string> metadata;
   // The blobs in the store, not yet verified.
   std::vector<Digest> blob_digests;
-  // The other members that this node, as the first seed, last knew. They are not on its disk.
-  std::vector<std::string> member_addresses = {};
+  // As the node last knew it. It is not on the node's disk.
+  MemberList member_list = {};
 };
 
 }  // namespace parareal

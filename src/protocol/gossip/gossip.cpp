@@ -10,8 +10,10 @@ namespace {
 // A member rumor reaches all but about e^-kRumorFanout of the nodes; the rest pull it.
 constexpr size_t kRumorFanout = 5;
 constexpr Intervals kSeedCheckPeriod{10};
-// Bounds the connections that a first seed with an empty disk opens in one tick.
+// Bounds the connections that a node with an empty disk opens in one tick.
 constexpr int kFormerMemberPullCount = 8;
+// Of a node other than the first seed, so that few joins make every node rewrite its list.
+constexpr size_t kMaxListedMemberCount = 16;
 
 }  // namespace
 
@@ -24,8 +26,8 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
       has_stored_join_(stored_state.metadata.contains(kJoinKey)),
       started_at_(context.runtime.get_time()),
       seed_count_(std::max<size_t>(context.runtime.get_config().seed_addresses.size(), 1)),
-      stored_member_addresses_(stored_state.member_addresses),
-      unanswered_member_addresses_(stored_state.member_addresses),
+      stored_member_list_(stored_state.member_list),
+      unanswered_member_addresses_(stored_state.member_list.addresses),
       last_seed_check_time_(started_at_),
       rumor_call_(context.runtime, [this] { send_rumors(); }) {
   // A roster alone proves nothing: nodes that are all waiting to join learn of each other too.
@@ -37,6 +39,13 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   unanswered_seed_addresses_.insert(config.seed_addresses.begin(), config.seed_addresses.end());
   unanswered_seed_addresses_.erase(config.address);
   std::erase(unanswered_member_addresses_, config.address);
+  // An operator has moved this node to another cluster.
+  if (!is_first_seed() &&
+      std::ranges::none_of(unanswered_member_addresses_, [&](const std::string& address) {
+        return unanswered_seed_addresses_.contains(address);
+      })) {
+    unanswered_member_addresses_.clear();
+  }
 
   Messenger& messenger = context.messenger;
   messenger.set_handler(pb::Envelope::kHeartbeat, std::bind_front(&Gossip::handle_heartbeat, this));
@@ -55,7 +64,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
 void Gossip::handle_tick() {
   if (!context_.metadata.is_durable(1)) return;
   contact_seeds();
-  store_member_addresses();
+  store_member_list();
   link_monitor_.handle_tick();
   send_rumors();
   if (!context_.runtime.restart_if_elapsed(last_heartbeat_time_, kRetryPeriod)) return;
@@ -123,8 +132,14 @@ void Gossip::contact_seeds() {
     return;
   }
 
+  if (unanswered_member_addresses_.empty()) identity_.forget_former_cluster();
   try_start_alone();
   if (context_.is_ready) return;
+  // try_start_alone contacts those of a node that may still found a cluster.
+  if (awaits_former_members() && (!is_first_seed() || has_found_cluster_) &&
+      runtime.has_elapsed(started_at_, kRetryPeriod)) {
+    contact_former_members();
+  }
   for (const std::string& address : config.seed_addresses) pull_tables(address);
   const std::vector<Neighbour>& entries = neighbours_.get_entries();
   if (!entries.empty())
@@ -148,8 +163,15 @@ void Gossip::try_start_alone() {
       is_sole_survivor_ || seed_count > 1 || (seed_count == 1 && !has_stored_join_);
   if (may_have_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
   if (!unanswered_member_addresses_.empty()) return contact_former_members();
-  if (is_sole_survivor_ || unanswered_seed_addresses_.empty()) return become_ready();
+  if (is_sole_survivor_ || (unanswered_seed_addresses_.empty() && waiting_seed_addresses_.empty())) {
+    return become_ready();
+  }
   if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
+  if (unanswered_seed_addresses_.empty()) {
+    return runtime.write_log(LogLevel::kWarning,
+                             "waiting for the former members of the seed at address={}; see its log",
+                             *waiting_seed_addresses_.begin());
+  }
   runtime.write_log(LogLevel::kWarning,
                     "waiting for {} seeds, such as address={}; a cluster is founded only once all "
                     "seed_addresses answer",
@@ -169,23 +191,42 @@ void Gossip::contact_former_members() {
                     addresses.size(), addresses[0]);
 }
 
-void Gossip::store_member_addresses() {
+bool Gossip::awaits_former_members() const {
+  return identity_.is_empty() && !unanswered_member_addresses_.empty();
+}
+
+void Gossip::record_answer(const std::string& address, const pb::Rumors& answer) {
+  unanswered_seed_addresses_.erase(address);
+  std::erase(unanswered_member_addresses_, address);
+  waiting_seed_addresses_.erase(address);
+  if (answer.awaits_former_members() && identity_.is_empty() &&
+      std::ranges::count(context_.runtime.get_config().seed_addresses, address) > 0) {
+    waiting_seed_addresses_.insert(address);
+  }
+}
+
+void Gossip::store_member_list() {
   const Membership& membership = context_.membership;
-  // An old disk of a sole survivor could otherwise start alone after the cluster has grown again.
-  const bool may_start_alone =
-      is_first_seed() || is_sole_survivor_ || !stored_member_addresses_.empty();
-  if (!context_.is_ready || !may_start_alone ||
-      std::exchange(stored_view_version_, membership.get_view_version()) ==
-          membership.get_view_version()) {
+  if (!context_.is_ready || std::exchange(stored_view_version_, membership.get_view_version()) ==
+                                membership.get_view_version()) {
     return;
   }
-  std::vector<std::string> addresses;
+  const std::vector<std::string>& seed_addresses = context_.runtime.get_config().seed_addresses;
+  const auto& disk_ids = identity_.get_value().disk_ids();
+  MemberList list{{}, {disk_ids.begin(), disk_ids.end()}};
+  bool has_seed = false;
   for (const pb::Member* member : membership.get_roster()) {
-    if (member != &membership.get_self()) addresses.push_back(member->process().address());
+    if (member == &membership.get_self()) continue;
+    const std::string& address = member->process().address();
+    const bool is_first_listed_seed = !has_seed && std::ranges::count(seed_addresses, address) > 0;
+    has_seed |= is_first_listed_seed;
+    if (is_first_listed_seed || list.addresses.size() < kMaxListedMemberCount || is_first_seed()) {
+      list.addresses.push_back(address);
+    }
   }
-  if (addresses == stored_member_addresses_) return;
-  stored_member_addresses_ = addresses;
-  context_.runtime.get_environment().store_member_addresses(std::move(addresses));
+  if (list == stored_member_list_) return;
+  stored_member_list_ = list;
+  context_.runtime.get_environment().store_member_list(std::move(list));
 }
 
 void Gossip::send_heartbeat(const std::string& address, bool is_answer) {
@@ -244,8 +285,7 @@ void Gossip::pull_tables(const std::string& address) {
   const auto handle_reply = [this, address](const pb::Envelope* reply) {
     pulling_addresses_.erase(address);
     if (!reply) return;
-    unanswered_seed_addresses_.erase(address);
-    std::erase(unanswered_member_addresses_, address);
+    record_answer(address, reply->rumors());
     merge_rumors(reply->rumors(), /*should_spread=*/false);
     if (!reply->rumors().has_joined()) return;
     context_.settled_roster.adopt(reply->rumors().settled_roster());
@@ -253,9 +293,12 @@ void Gossip::pull_tables(const std::string& address) {
   };
   const auto check_sender = [this, address, handler = await_catalog_pages(context_, handle_reply)](
                                 const pb::Envelope* reply) {
-    if (!reply || !identity_.accept_reply(address, *reply)) return handler(nullptr);
+    if (!reply) return handler(nullptr);
+    const bool is_accepted = identity_.accept_reply(address, *reply);
+    if (!is_accepted && !identity_.is_empty()) return handler(nullptr);
     has_found_cluster_ |= reply->rumors().has_joined() && !has_stored_roster_;
-    handler(reply);
+    if (!is_accepted) record_answer(address, reply->rumors());
+    handler(is_accepted ? reply : nullptr);
   };
   // The timeout grows, so that seeds that start together meet at once and a slow one is awaited.
   const bool has_just_started = !context_.runtime.has_elapsed(started_at_, kRetryPeriod);
@@ -299,17 +342,24 @@ void Gossip::handle_heartbeat(const pb::Envelope& message) {
 void Gossip::handle_table_request(const pb::Envelope& message) {
   if (!context_.metadata.is_durable(1)) return;
   const pb::TableRequest& request = message.table_request();
+  const pb::ClusterIdentity& caller_identity = message.cluster_identity();
+  const bool is_former_cluster =
+      caller_identity.disk_ids().empty() && identity_.is_same_cluster(caller_identity);
   if (identity_.accept_request(message)) {
-    // A caller in no cluster takes the identity of the first reply, and this one is in doubt.
-    if (message.cluster_identity().disk_ids().empty() && !identity_.check_conflict()) return;
+    // A new node takes the identity of the first reply, and this one is in doubt.
+    if (caller_identity.disk_ids().empty() && !is_former_cluster && !identity_.check_conflict()) {
+      return;
+    }
     context_.membership.merge(request.sender(), /*is_rumor=*/true);
-    store_member_addresses();
+    store_member_list();
   }
   // A caller of another cluster discards the tables, unless it joins this one.
   pb::Envelope reply;
   *reply.mutable_cluster_identity() = identity_.get_value();
   pb::Rumors& rumors = *reply.mutable_rumors();
   rumors.set_has_joined(context_.is_ready || has_stored_roster_);
+  rumors.set_is_callers_former_cluster(is_former_cluster);
+  rumors.set_awaits_former_members(awaits_former_members());
   // Membership::merge limits the size of the roster.
   context_.membership.get_table().collect_differences(request.member_bucket_hashes(),
                                                       *rumors.mutable_members(), /*cursor=*/{},

@@ -50,7 +50,9 @@ class Gossip {
   void contact_seeds();
   void try_start_alone();
   void contact_former_members();
-  void store_member_addresses();
+  bool awaits_former_members() const;
+  void record_answer(const std::string& address, const pb::Rumors& answer);
+  void store_member_list();
   void send_heartbeat(const std::string& address, bool is_answer);
   void contact_next_dead_member();
   void send_rumors();
@@ -72,13 +74,15 @@ class Gossip {
   const bool has_stored_join_;
   // At some time since its start, the node was a member and all others were removed.
   bool is_sole_survivor_ = false;
-  // A member has answered, although its catalog may not have arrived whole.
+  // A member has answered, although it may be foreign, or its catalog may not have arrived whole.
   bool has_found_cluster_ = false;
   const Instant started_at_;
   size_t seed_count_;
   std::string last_visited_name_ = context_.runtime.get_name();
   std::set<std::string> unanswered_seed_addresses_;
-  std::vector<std::string> stored_member_addresses_;
+  // They await former members. A first seed that has lost its member list relies on theirs.
+  std::set<std::string> waiting_seed_addresses_;
+  MemberList stored_member_list_;
   uint64_t stored_view_version_ = 0;
   // Any of them may still be in the cluster that this node was in before it lost its disk.
   std::vector<std::string> unanswered_member_addresses_;

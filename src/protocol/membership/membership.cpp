@@ -10,7 +10,6 @@
 namespace parareal {
 namespace {
 
-constexpr const char* kIdentityKey = "identity";
 // A node that is down for longer than a reboot takes no longer counts towards an outage.
 constexpr Intervals kMaxOutageDuration{600};
 // The nodes of an outage do not all return at the same time.
@@ -89,7 +88,7 @@ pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
 }
 
 Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredState& stored_state)
-    : runtime_(runtime), table_("member/", metadata) {
+    : runtime_(runtime), table_(kMemberKeyPrefix, metadata) {
   const NodeConfig& config = runtime.get_config();
   const auto identities = load_messages<pb::NodeReference>(stored_state, kIdentityKey);
   self_reference_.set_name(config.name);

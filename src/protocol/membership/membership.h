@@ -10,6 +10,8 @@
 
 namespace parareal {
 
+inline constexpr const char* kIdentityKey = "identity";
+inline constexpr const char* kMemberKeyPrefix = "member/";
 inline constexpr size_t kMaxNeighbourOffsetCount = 8;
 // Up to this size of the roster, all nodes are neighbours.
 inline constexpr size_t kMaxFullMeshSize = 2 * kMaxNeighbourOffsetCount + 1;

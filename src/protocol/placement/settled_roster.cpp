@@ -9,7 +9,6 @@
 namespace parareal {
 namespace {
 
-constexpr const char* kSettledRosterKey = "settled_roster";
 // Bounds the connections that one request opens.
 constexpr size_t kMaxAskedNodeCount = 64;
 

@@ -10,6 +10,8 @@
 
 namespace parareal {
 
+inline constexpr const char* kSettledRosterKey = "settled_roster";
+
 class SettledRoster {
  public:
   SettledRoster(const Membership& membership, MetadataWriter& metadata,
