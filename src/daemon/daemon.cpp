@@ -14,9 +14,11 @@
 #include "common/memory_limit.h"
 #include "daemon/api_backend.h"
 #include "daemon/continuation_starter.h"
+#include "daemon/copy_check.h"
 #include "daemon/member_file.h"
 #include "daemon/metrics.h"
 #include "daemon/model_monitor.h"
+#include "daemon/mount_record.h"
 #include "daemon/process_settings.h"
 #include "protocol/core/metadata_writer.h"
 #include "storage/data_directory.h"
@@ -59,6 +61,8 @@ std::string get_node_key(const DaemonConfig& config) {
 struct ExitStatus {
   DaemonExitCode code = DaemonExitCode::kTerminated;
   std::string reason;
+  // If set, the daemon starts again with this StoredState::replacement_disk_id.
+  std::optional<uint64_t> replacement_disk_id = std::nullopt;
 };
 
 // Has four threads: the event loop (Node, messages, API, workers' channels), the transfer loop
@@ -67,7 +71,7 @@ class Daemon {
  public:
   Daemon(const DaemonConfig& config, Logger& logger) : config_(config), logger_(logger) {}
 
-  Result<void> start() {
+  Result<void> start(std::optional<uint64_t> replacement_disk_id) {
     std::string token;
     RETURN_IF_ERROR(store_result(read_token(config_.token_file), token));
     RETURN_IF_ERROR(
@@ -75,6 +79,13 @@ class Daemon {
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
     RETURN_IF_ERROR(load_member_list(stored_state));
+    stored_state.replacement_disk_id = replacement_disk_id;
+    const auto refusal = find_running_original(config_, stored_state, *tls_context_, *store_);
+    RETURN_IF_ERROR(refusal);
+    if (!refusal->empty()) {
+      retire_node(*refusal);
+      return {};
+    }
     NodeConfig node_config = config_.node;
     node_config.memory_bytes = get_memory_limit_bytes();
     start_workers();
@@ -103,7 +114,8 @@ class Daemon {
       transfer_loop_.run();
     });
     event_loop_.run();
-    transfer_loop_.stop();
+    // A write of the member file may be queued.
+    asio::post(transfer_loop_, [this] { transfer_loop_.stop(); });
     return exit_status_;
   }
 
@@ -118,9 +130,14 @@ class Daemon {
 
   Result<void> open_storage(StoredState& stored_state) {
     const std::filesystem::path& directory = config_.data_directory;
+    RETURN_IF_ERROR(check_mount_point(config_));
     RETURN_IF_ERROR(store_result(lock_data_directory(directory, kLockTimeout), directory_lock_));
+    if (const Result<void> outcome = record_mount_point(config_); !outcome) {
+      logger_.write_log(LogLevel::kWarning,
+                        "this node could start without its mount: " + outcome.error().message);
+    }
     // The database comes first, since it holds the format version.
-    const std::filesystem::path database_path = directory / "metadata.sqlite";
+    const std::filesystem::path database_path = directory / kMetadataFileName;
     auto database = MetadataDatabase::open(database_path);
     const auto is_disk_full = [&] {
       return !database && database.error().code == ErrorCode::kResourceExhausted;
@@ -185,9 +202,10 @@ class Daemon {
         store_result(read_member_file(config_.member_file), stored_state.member_list);
     if (outcome || outcome.error().code != ErrorCode::kDataLoss) return outcome;
     if (!stored_state.metadata.contains(kJoinKey)) {
-      return make_error(ErrorCode::kDataLoss,
-                        "{}; delete it, and put another seed first in seed_addresses if this node is the first",
-                        outcome.error().message);
+      return make_error(
+          ErrorCode::kDataLoss,
+          "{}; delete it, and put another seed first in seed_addresses if this node is the first",
+          outcome.error().message);
     }
     logger_.write_log(LogLevel::kWarning,
                       outcome.error().message + "; rewriting it from the roster");
@@ -245,6 +263,7 @@ class Daemon {
                                 make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),
+                                std::bind_front(&Daemon::restart_node, this),
                                 std::bind_front(&Daemon::store_member_list, this)};
     host_.emplace(services, node_config, stored_state);
     if (!model_monitor_->list_incomplete_names().empty()) publish_models();
@@ -285,6 +304,14 @@ class Daemon {
     retirement_timer_.async_wait([this](boost::system::error_code) { event_loop_.stop(); });
   }
 
+  void restart_node(uint64_t replacement_disk_id) {
+    logger_.write_log(LogLevel::kWarning,
+                      "this node has run with another data directory since this one was last used; "
+                      "restarting it to catch up as an old disk");
+    exit_status_.replacement_disk_id = replacement_disk_id;
+    event_loop_.stop();
+  }
+
   const DaemonConfig& config_;
   Logger& logger_;
   ExitStatus exit_status_;
@@ -314,9 +341,10 @@ class Daemon {
   std::unique_ptr<api::Server> server_;
 };
 
-ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {
+ExitStatus start_and_run(const DaemonConfig& config, Logger& logger,
+                         std::optional<uint64_t> replacement_disk_id) {
   Daemon daemon(config, logger);
-  if (const auto outcome = daemon.start(); !outcome) {
+  if (const auto outcome = daemon.start(replacement_disk_id); !outcome) {
     return {outcome.error().code == ErrorCode::kInvalidArgument
                 ? DaemonExitCode::kInvalidConfiguration
                 : DaemonExitCode::kStartFailed,
@@ -329,11 +357,13 @@ ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {
 
 DaemonExitCode run_daemon(const DaemonConfig& config) {
   Logger logger(stderr, config.node.name, config.log_level);
+  ExitStatus status = start_and_run(config, logger, std::nullopt);
+  while (status.replacement_disk_id)
+    status = start_and_run(config, logger, status.replacement_disk_id);
   // The daemon's threads have ended by now, so the reason is the last line of the log.
-  const auto [code, reason] = start_and_run(config, logger);
-  logger.write_log(code == DaemonExitCode::kTerminated ? LogLevel::kInfo : LogLevel::kError,
-                   reason);
-  return code;
+  logger.write_log(status.code == DaemonExitCode::kTerminated ? LogLevel::kInfo : LogLevel::kError,
+                   status.reason);
+  return status.code;
 }
 
 }  // namespace parareal

@@ -129,6 +129,7 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
   // A model may change its worker's working directory, so every path is made absolute.
   read_paths(reader, std::filesystem::absolute(path).parent_path(), config);
   config.member_file = std::filesystem::absolute(path) += ".members";
+  config.mount_file = std::filesystem::absolute(path) += ".mount";
   config.node.solve_slot_count = static_cast<int>(reader.get_integer("solve_slots", 1, 1024, 1));
   config.node.heartbeat_interval =
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));

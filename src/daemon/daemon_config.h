@@ -21,6 +21,7 @@ struct DaemonConfig {
   std::filesystem::path key_file;
   std::filesystem::path token_file;
   std::filesystem::path member_file;
+  std::filesystem::path mount_file;
   double cost_scale = 1;
   double disk_share = 1;
   LogLevel log_level = LogLevel::kInfo;

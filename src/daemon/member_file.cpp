@@ -51,7 +51,8 @@ Result<MemberList> read_member_file(const std::filesystem::path& path) {
   if (header == kVersion1Header || header == format_header(member_list)) return member_list;
   return make_error(ErrorCode::kDataLoss,
                     "{} is damaged or of a later version: it starts with {:?}; expected {:?}",
-                    path.string(), header.substr(0, 100), format_header(member_list).substr(0, 100));
+                    path.string(), header.substr(0, 100),
+                    format_header(member_list).substr(0, 100));
 }
 
 Result<void> write_member_file(const std::filesystem::path& path, const MemberList& member_list) {

@@ -11,7 +11,6 @@ namespace parareal {
 // A missing file has no addresses. Fails with kDataLoss for damage or a later format version.
 Result<MemberList> read_member_file(const std::filesystem::path& path);
 // Atomic and durable. Blocks; call it off the event loop.
-Result<void> write_member_file(const std::filesystem::path& path,
-                               const MemberList& member_list);
+Result<void> write_member_file(const std::filesystem::path& path, const MemberList& member_list);
 
 }  // namespace parareal

@@ -29,7 +29,8 @@ TEST(MemberFileTest, ReadsVersion1AndRefusesDamageAndLaterVersions) {
   const std::string text = *read_file(path, 1000);
   for (const std::string& content :
        {text.substr(0, text.find("b:7400")), text.substr(0, text.size() - 2) + "1\n", std::string(),
-        std::string("parareal-members/4\na:7400\n"), std::string(text).replace(text.find(":7:"), 3, ":6:")}) {
+        std::string("parareal-members/4\na:7400\n"),
+        std::string(text).replace(text.find(":7:"), 3, ":6:")}) {
     ASSERT_TRUE(replace_file(path, content));
     EXPECT_EQ(read_member_file(path).error().code, ErrorCode::kDataLoss) << content;
   }

@@ -134,9 +134,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   void send_bulk_probe(const std::string& address, std::string message) override;
   void send_blob(const std::string& address, const Digest& digest) override;
   void write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) override;
-  void store_member_list(MemberList member_list) override {
-    member_list_ = std::move(member_list);
-  }
+  void store_member_list(MemberList member_list) override { member_list_ = std::move(member_list); }
   void sync_blob(const Digest& digest, uint64_t sync_id, bool was_saved) override;
   void remove_blob(const Digest& digest) override;
   void prepare_model(const std::shared_ptr<const pb::Job>& job) override;
@@ -148,6 +146,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   GangEnvironment* get_gang_environment() override { return &gangs_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
+  void restart_node(uint64_t replacement_disk_id) override;
 
  private:
   friend class SimulatedAttempt;
@@ -190,6 +189,7 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   WorkerDefect worker_defect_ = WorkerDefect::kNone;
   SimulatedDisk disk_;
   MemberList member_list_;
+  std::optional<uint64_t> replacement_disk_id_;
   SimulatedProcessor processor_;
   SimulatedGangs gangs_{*this};
   std::map<std::string, Instant> model_ready_times_;  // By job name.

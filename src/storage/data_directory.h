@@ -8,6 +8,8 @@
 
 namespace parareal {
 
+inline constexpr const char* kMetadataFileName = "metadata.sqlite";
+
 // Creates the directory if needed, makes its path durable, and locks it until the returned
 // descriptor is closed. Fails with kConflict if another process holds the lock for longer than
 // `timeout`. The timeout lets a killed predecessor finish exiting.

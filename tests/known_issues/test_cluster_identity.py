@@ -1,8 +1,7 @@
 """Disks and seeds that belong to another cluster, or to another copy of one."""
 
-import shutil
-
 import faults
+from cluster_copies import copy_cluster
 from harness import poll_until
 
 from .support import (
@@ -10,7 +9,6 @@ from .support import (
     RECOVERY_TIMEOUT_S,
     assert_promise,
     complete_on_node,
-    has_exited,
     known_issue,
 )
 
@@ -37,35 +35,17 @@ def test_reinstallation_of_all_seeds_founds_no_second_cluster(start_cluster):
 
 
 @known_issue("loss-12")
-def test_backup_that_is_started_by_hand_does_not_join_its_original(start_cluster):
-    """It has the original's identity and addresses. Only `cluster up` looks for a running copy."""
+def test_backup_that_runs_in_part_does_not_join_its_restarted_original(start_cluster):
+    """To the backup, the original's node-2 is its own absent member, which has returned."""
     original, backup = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
     run_id = complete_on_node(original, 0)
-    original.stop_nodes()
-    backup.stop_nodes()
-    for name in ("cluster.crt", "cluster.key"):
-        shutil.copy(original.directory / name, backup.directory)
-    for index in range(3):
-        faults.restore_disk(backup, index, original.get_data_directory(index))
+    copy_cluster(original, backup)
     original.start_nodes()
-    original.run("delete", run_id)
-    backup.start_node(0)
+    original.make_client(2).run("delete", run_id)
+    complete_on_node(original, 2, request_id="later")  # Its commit includes the deletion.
+    original.stop_nodes()
+    for index in (0, 1):
+        backup.start_node(index)
+    backup.wait_until_connected([0, 1])
+    original.start_node(2)
     assert_promise(not is_run_forgotten(backup, run_id), "the backup has lost the run")
-
-
-@known_issue("loss-12")
-def test_intact_disk_is_usable_after_start_without_its_mount(start_cluster):
-    """A start with an empty directory counts as the replacement of the disk."""
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    complete_on_node(cluster, 0)
-    cluster.kill_node(2)
-    snapshot_directory = faults.snapshot_disk(cluster, 2)
-    faults.wipe_disk(cluster, 2)
-    cluster.start_nodes()
-    complete_on_node(cluster, 2, request_id="later")
-    cluster.kill_node(2)
-    faults.restore_disk(cluster, 2, snapshot_directory)
-    process = cluster.start_node(2)
-    assert_promise(
-        not has_exited(process, 2 * RECOVERY_TIMEOUT_S), cluster.read_log(2).splitlines()[-1]
-    )

@@ -7,6 +7,7 @@
 namespace parareal {
 namespace {
 
+constexpr const char* kClusterKey = "cluster";
 // Three times the period with which a node contacts the seeds that are not in its roster.
 constexpr Intervals kConflictLifetime{30};
 
@@ -35,9 +36,12 @@ bool has_common_id(const DiskIds& sorted_ids, const DiskIds& other_ids) {
 
 // Nodes that are waiting to join store only their disk IDs and each other's entries.
 bool has_cluster_rows(const StoredState& stored_state, const Membership& membership) {
-  return std::ranges::any_of(stored_state.metadata, [&](const auto& row) {
-    return row.first != kIdentityKey && !row.first.starts_with(kMemberKeyPrefix);
-  }) || membership.get_roster().size() < membership.count_members();
+  return std::ranges::any_of(stored_state.metadata,
+                             [&](const auto& row) {
+                               return row.first != kIdentityKey &&
+                                      !row.first.starts_with(kMemberKeyPrefix);
+                             }) ||
+         membership.get_roster().size() < membership.count_members();
 }
 
 std::set<uint64_t> collect_roster_disk_ids(NodeContext& context) {

@@ -9,8 +9,6 @@
 
 namespace parareal {
 
-inline constexpr const char* kClusterKey = "cluster";
-
 // Two nodes are in one cluster if their sets of disk IDs intersect. A new cluster's set has only
 // the founder's. A data directory of format 2 takes all that its roster has, which include that
 // one.

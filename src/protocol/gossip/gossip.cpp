@@ -40,7 +40,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   unanswered_seed_addresses_.erase(config.address);
   std::erase(unanswered_member_addresses_, config.address);
   // An operator has moved this node to another cluster.
-  if (!is_first_seed() &&
+  if (identity_.is_empty() && !is_first_seed() &&
       std::ranges::none_of(unanswered_member_addresses_, [&](const std::string& address) {
         return unanswered_seed_addresses_.contains(address);
       })) {
@@ -52,7 +52,7 @@ Gossip::Gossip(NodeContext& context, const StoredState& stored_state, Neighbours
   messenger.set_handler(pb::Envelope::kTableRequest,
                         std::bind_front(&Gossip::handle_table_request, this));
   messenger.set_handler(pb::Envelope::kRumors, [this](const pb::Envelope& message) {
-    merge_rumors(message.rumors(), /*should_spread=*/true);
+    merge_rumors(message, /*should_spread=*/true);
   });
   serve_catalog_pages(context);
   // Runs change rarely, and a client may ask another node next, so these rumors are not batched.
@@ -163,14 +163,15 @@ void Gossip::try_start_alone() {
       is_sole_survivor_ || seed_count > 1 || (seed_count == 1 && !has_stored_join_);
   if (may_have_peers && !runtime.has_elapsed(started_at_, kSuspicionTimeout)) return;
   if (!unanswered_member_addresses_.empty()) return contact_former_members();
-  if (is_sole_survivor_ || (unanswered_seed_addresses_.empty() && waiting_seed_addresses_.empty())) {
+  if (is_sole_survivor_ ||
+      (unanswered_seed_addresses_.empty() && waiting_seed_addresses_.empty())) {
     return become_ready();
   }
   if (!runtime.restart_if_elapsed(last_seed_check_time_, kSeedCheckPeriod)) return;
   if (unanswered_seed_addresses_.empty()) {
-    return runtime.write_log(LogLevel::kWarning,
-                             "waiting for the former members of the seed at address={}; see its log",
-                             *waiting_seed_addresses_.begin());
+    return runtime.write_log(
+        LogLevel::kWarning, "waiting for the former members of the seed at address={}; see its log",
+        *waiting_seed_addresses_.begin());
   }
   runtime.write_log(LogLevel::kWarning,
                     "waiting for {} seeds, such as address={}; a cluster is founded only once all "
@@ -286,7 +287,7 @@ void Gossip::pull_tables(const std::string& address) {
     pulling_addresses_.erase(address);
     if (!reply) return;
     record_answer(address, reply->rumors());
-    merge_rumors(reply->rumors(), /*should_spread=*/false);
+    merge_rumors(*reply, /*should_spread=*/false);
     if (!reply->rumors().has_joined()) return;
     context_.settled_roster.adopt(reply->rumors().settled_roster());
     become_ready();
@@ -350,7 +351,7 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
     if (caller_identity.disk_ids().empty() && !is_former_cluster && !identity_.check_conflict()) {
       return;
     }
-    context_.membership.merge(request.sender(), /*is_rumor=*/true);
+    merge_member(message.sender(), request.sender(), /*should_spread=*/true);
     store_member_list();
   }
   // A caller of another cluster discards the tables, unless it joins this one.
@@ -373,9 +374,17 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   context_.messenger.reply(Caller(message), std::move(reply));
 }
 
-void Gossip::merge_rumors(const pb::Rumors& rumors, bool should_spread) {
+// The process of a replaced disk must not supersede that of its replacement.
+void Gossip::merge_member(const pb::NodeReference& sender, const pb::Member& member,
+                          bool should_spread) {
+  if (member.name() == sender.name() && context_.membership.is_replaced(sender)) return;
+  context_.membership.merge(member, should_spread);
+}
+
+void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
+  const pb::Rumors& rumors = message.rumors();
   for (const pb::Member& member : rumors.members()) {
-    context_.membership.merge(member, should_spread);
+    merge_member(message.sender(), member, should_spread);
   }
   for (const pb::RunSummary& summary : rumors.runs()) {
     context_.catalog.merge(summary, should_spread);

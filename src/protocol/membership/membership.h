@@ -58,6 +58,8 @@ class Membership {
   bool can_compute_despite_links(const std::string& name, const std::string& model_id) const;
   // A retired disk never answers again: it was wiped, or its node was removed.
   bool is_retired(const pb::NodeReference& node) const;
+  // Whether that disk is retired because its node has started with another one.
+  bool is_replaced(const pb::NodeReference& node) const;
   // Whether what that disk holds must move: it is retired, draining, or dead for kRepairDelay.
   bool needs_replacement(const pb::NodeReference& node) const;
   // Whether the node is dead, and most nodes are or just were. Such nodes probably return with

@@ -5,7 +5,6 @@
 namespace parareal {
 namespace {
 
-constexpr uint32_t kProtocolVersion = 4;
 // The shortest time between two probes of a route that overdue blobs cause.
 constexpr Intervals kBlobRouteCheckPeriod{10};
 

@@ -12,6 +12,8 @@
 
 namespace parareal {
 
+inline constexpr uint32_t kProtocolVersion = 4;
+
 // Where the reply to a call goes.
 struct Caller {
   explicit Caller(const pb::Envelope& call)

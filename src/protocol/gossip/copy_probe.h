@@ -1,0 +1,38 @@
+// Tells a node that has moved to another address from a copy whose original cluster still runs.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "common/result.h"
+#include "protocol/core/node_config.h"
+#include "protocol/wire.pb.h"
+
+namespace parareal {
+
+// It runs before the Node exists, so that neither side merges or stores anything.
+class CopyProbe {
+ public:
+  CopyProbe(const NodeConfig& config, const StoredState& stored_state);
+
+  // Where to send make_request. Empty unless the data directory was last used at another address.
+  const std::set<std::string>& get_unanswered_addresses() const { return unanswered_addresses_; }
+  std::string make_request(const std::string& address) const;
+  void handle_message(std::string_view bytes);
+
+  // Fails with kConflict if the answers so far show a running original.
+  Result<void> check_answers() const;
+
+ private:
+  const NodeConfig& config_;
+  pb::ClusterIdentity identity_;
+  std::string former_address_;
+  std::set<std::string> unanswered_addresses_;
+  // Of a node of this directory's cluster that has answered.
+  std::string member_address_;
+  bool has_original_answered_ = false;
+  // Another seed is in the stored roster, or has answered as a node of this directory's cluster.
+  bool has_member_seed_ = false;
+};
+
+}  // namespace parareal
