@@ -8,6 +8,7 @@
 
 #include "common/file.h"
 #include "protocol/core/metadata_writer.h"
+#include "storage/version_1_rows.h"
 
 namespace parareal {
 namespace {
@@ -135,6 +136,14 @@ Result<MetadataValues> MetadataDatabase::load_values() {
   if (is_new || has_version_1_schema(**connection)) {
     RETURN_IF_ERROR(check_structure(**connection));
     if (!is_new) values = read_version_1_rows(**connection);
+    RETURN_IF_ERROR(values);
+    if (const int run_count = erase_inconsistent_runs(*values); run_count > 0) {
+      values->erase(kJoinKey);
+      initial_damage_ =
+          make_error(ErrorCode::kDataLoss,
+                     "dropped the inconsistent rows of run_count={} from the damaged file {}",
+                     run_count, path_.string());
+    }
   } else {
     const Result<int> version = read_format_version(**connection);
     RETURN_IF_ERROR(version);

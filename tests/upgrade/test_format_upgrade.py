@@ -1,6 +1,7 @@
 """The format version and the cluster identity of upgraded data directories."""
 
 import contextlib
+import json
 import shutil
 import sqlite3
 
@@ -70,3 +71,26 @@ def test_node_with_full_disk_is_upgraded(tmp_path):
         faults.fill_disk(cluster, 2, free_mib=0)
         cluster.start_node(2)
         cluster.wait_until_connected()
+
+
+@pytest.mark.parametrize("key_prefix", ["run/", "record/"])
+@pytest.mark.parametrize("flipped_field", [b"\x28\x01", b"\x20\x03"], ids=["deleted", "cancelled"])
+def test_flipped_outcome_bit_of_format_1_does_not_spread(tmp_path, key_prefix, flipped_field):
+    extract_archive(RELEASE_DIRECTORY / "0dc9f34.tar.xz", tmp_path)
+    run_id = json.loads((RELEASE_DIRECTORY / "0dc9f34.json").read_text())["runs"][0]["status"][
+        "run_id"
+    ]
+    key = (key_prefix + run_id).encode()
+    path = tmp_path / "cluster/node-2/data/metadata.sqlite"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+        (value,) = database.execute("SELECT value FROM metadata WHERE key = ?", [key]).fetchone()
+        # RunSummary.state is RUN_STATE_COMPLETE, and the tag of storage_bytes follows.
+        index = value.index(b"\x20\x01\x30")
+        value = value[:index] + flipped_field + value[index + 2 :]
+        database.execute("UPDATE metadata SET value = ? WHERE key = ?", [value, key])
+    with start_stored_cluster(tmp_path) as cluster:
+        for node_index in (2, 1, 0):
+            assert (
+                cluster.make_client(node_index).read_json("status", run_id)["state"] == "complete"
+            )
+        assert ["run_count=1 " in cluster.read_log(i) for i in range(3)] == [False, False, True]
