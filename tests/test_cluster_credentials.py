@@ -137,6 +137,23 @@ def test_repeated_init_keeps_edited_configuration_and_reports_it(client, tmp_pat
 
 
 @pytest.mark.parametrize(
+    "seed_line",
+    ['seed_addresses = ["a:7400"]', "seed_addresses = [\n  'a:7400',  # [first]\n]", "# No seeds."],
+)
+def test_repeated_init_keeps_comments_and_file_mode(client, tmp_path, seed_line):
+    client.run("cluster", "init", "a", "--directory", tmp_path)
+    path = tmp_path / "hosts/a/parareald.toml"
+    text = "# Rack [1].\n" + re.sub("seed_addresses = .*", seed_line, path.read_text())
+    path.write_text(text)
+    path.chmod(0o660)
+    client.run("cluster", "init", "a", "b", "c", "--directory", tmp_path)
+    seeds = {"seed_addresses": ["a:7400", "b:7400", "c:7400"]}
+    assert tomllib.loads(path.read_text()) == tomllib.loads(text) | seeds
+    assert re.findall("#.*", path.read_text()) == re.findall("#.*", text)
+    assert path.stat().st_mode & 0o777 == 0o660
+
+
+@pytest.mark.parametrize(
     "authority", ["192.0.2.1", "127.0.0.1@192.0.2.1", "3221225985", "[::ffff:192.0.2.1]"]
 )
 def test_client_refuses_plain_http_to_another_host(authority, tmp_path):

@@ -13,6 +13,8 @@
 #include "cli/support/console.h"
 #include "cli/support/toml_file.h"
 #include "common/atomic_file.h"
+#include "common/file.h"
+#include "job/toml_document.h"
 #include "transport/credentials.h"
 
 namespace parareal::cli {
@@ -22,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kNodeConfigFileName = "parareald.toml";
 constexpr int kMaxPort = 65535;
+constexpr size_t kMaxConfigSizeBytes = size_t{64} << 10;
 
 // A host also names its node and a directory.
 Result<void> validate_hosts(const std::vector<std::string>& hosts) {
@@ -57,6 +60,29 @@ Result<std::string> resolve_ipv4_address(const std::string& host) {
   return std::string(text.data());
 }
 
+// Inserts the seeds from `stored_count` on, and keeps all other text. A bracket may be in a comment
+// or a string, so the insertion point is the one with which the text parses as `expected_config`.
+Result<void> append_seeds(const fs::path& path, const nlohmann::json& expected_config,
+                          size_t stored_count) {
+  const Result<std::string> text = read_file(path, kMaxConfigSizeBytes);
+  RETURN_IF_ERROR(text);
+  std::vector<std::string> seeds;
+  for (const nlohmann::json& seed : expected_config.at("seed_addresses"))
+    seeds.push_back(seed.dump());
+  const std::string elements =
+      fmt::to_string(fmt::join(std::span(seeds).subspan(stored_count), ", "));
+  for (size_t index = text->find(']'); index != std::string::npos;
+       index = text->find(']', index + 1)) {
+    for (const char* separator : {"", ", "}) {
+      const std::string new_text = std::string(*text).insert(index, separator + elements);
+      const Result<nlohmann::json> config = parse_toml(new_text, path.string());
+      if (config && *config == expected_config) return replace_file(path, new_text);
+    }
+  }
+  // The file has no such key.
+  return replace_file(path, fmt::format("{}\nseed_addresses = [{}]\n", *text, elements));
+}
+
 // An existing file keeps its values, which may be an operator's edits, such as failure_domain. Only
 // its seeds grow with the cluster: a reinstalled host that is its own only seed would found
 // another.
@@ -67,10 +93,10 @@ Result<nlohmann::json> create_or_read_config(const fs::path& path, const nlohman
   const nlohmann::json& seeds = config.at("seed_addresses");
   const nlohmann::json stored_seeds =
       stored_config->value("seed_addresses", nlohmann::json::array());
-  if (stored_seeds.size() < seeds.size() &&
+  if (stored_seeds.is_array() && stored_seeds.size() < seeds.size() &&
       std::equal(stored_seeds.begin(), stored_seeds.end(), seeds.begin())) {
     (*stored_config)["seed_addresses"] = seeds;
-    RETURN_IF_ERROR(replace_file(path, format_toml(*stored_config)));
+    RETURN_IF_ERROR(append_seeds(fs::canonical(path), *stored_config, stored_seeds.size()));
   }
   for (const auto& [key, value] : config.items()) {
     const nlohmann::json stored_value = stored_config->value(key, nlohmann::json());
