@@ -171,3 +171,33 @@ def test_node_with_outdated_roster_acknowledges_no_removal(start_cluster):
         "cluster", "remove", "node-1", "node-2", "--retry-timeout", 5, exit_code=3
     )
     assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_silent_url_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2, 3, 4, 5)
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "roster may be outdated" in cluster.run(*arguments, exit_code=3).stderr
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0, 1)
+    cluster.wait_until_connected([0, 1])
+    for names in ([], ["node-3"]):
+        assert set_mode(cluster, 0, 2, "removed", additional_node_names=names).status == 503
+    wait_until(lambda: "permanently_lost" in str(set_mode(cluster, 0, 2, "removed")))
+    assert get_member(cluster, 2)["mode"] == "active"
+    kill_nodes(cluster, 2, 3)
+    keys = {"additional_node_names": ["node-3"], "permanently_lost": True}
+    wait_until(lambda: set_mode(cluster, 0, 2, "removed", **keys).status == 200)
+
+
+def test_quorum_removes_a_dead_node_over_http(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    complete_on_node(cluster, 0)
+    cluster.kill_node(2)
+    wait_until(lambda: set_mode(cluster, 0, 2, "removed").status == 200)

@@ -140,6 +140,7 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
                                         [](const json& name) { return name.is_string(); }))) {
     reader.refuse_value("additional_node_names", "a list of strings");
   }
+  const bool are_nodes_lost = reader.get_boolean("permanently_lost", false);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
 
@@ -147,6 +148,7 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
   pb::ClientRequest node_request;
   node_request.mutable_set_node_mode()->set_node_name(node_name);
   node_request.mutable_set_node_mode()->set_mode(static_cast<pb::NodeMode>(mode));
+  node_request.mutable_set_node_mode()->set_are_nodes_lost(are_nodes_lost);
   for (const json& name : additional_names ? *additional_names : json::array()) {
     node_request.mutable_set_node_mode()->add_additional_node_names(name.get<std::string>());
   }

@@ -55,6 +55,7 @@ pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode m
   pb::ClientRequest request;
   request.mutable_set_node_mode()->set_node_name(node_name);
   request.mutable_set_node_mode()->set_mode(mode);
+  request.mutable_set_node_mode()->set_are_nodes_lost(mode == pb::NODE_MODE_REMOVED);
   return request;
 }
 

@@ -104,6 +104,23 @@ class ClusterProbe {
     return {};
   }
 
+  // Returns one of `urls` that does not answer and cannot be that of a node in `view`, or an empty
+  // string. It may belong to a node that joined while the view's node was cut off.
+  std::string find_unknown_url(const nlohmann::json& view,
+                               const std::vector<std::string>& urls) const {
+    std::set<std::string> unknown_urls(urls.begin(), urls.end());
+    std::erase_if(unknown_urls, [&](const auto& url) { return names_by_url_.contains(url); });
+    // The client may know each of these under a URL that it does not advertise.
+    size_t unlisted_node_count = 0;
+    for (const nlohmann::json& node : view.at("nodes")) {
+      const bool has_answered = std::ranges::any_of(
+          names_by_url_, [&](const auto& entry) { return node.at("name") == entry.second; });
+      unlisted_node_count +=
+          unknown_urls.erase(node.at("api_url").get<std::string>()) == 0 && !has_answered;
+    }
+    return unknown_urls.size() > unlisted_node_count ? *unknown_urls.begin() : "";
+  }
+
  private:
   void add_view(const nlohmann::json& view) {
     rosters_.insert(get_member_names(view));
@@ -224,8 +241,21 @@ struct RemoveCommand : NodeModeCommand {
       const Result<nlohmann::json> view = client.call_node(url, "GET", "/v1/cluster");
       RETURN_IF_ERROR(view);
       RETURN_IF_ERROR(probe.check_view(*view, names[0]));
-      RETURN_IF_ERROR(client.call_node(url, "PUT", format_mode_path(names[0]),
-                                       {{"mode", "removed"}, {"additional_node_names", names}}));
+      const std::string unknown_url = probe.find_unknown_url(*view, client.get_node_urls());
+      const Result<nlohmann::json> response = client.call_node(
+          url, "PUT", format_mode_path(names[0]),
+          {{"mode", "removed"},
+           {"additional_node_names", names},
+           {"permanently_lost", !probe.is_running(names[0]) && unknown_url.empty()}});
+      if (!response && !unknown_url.empty() &&
+          response.error().message.find("permanently_lost") != std::string::npos) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "the node at {} has no quorum, and its roster may be outdated: it lacks {}. "
+            "Reconnect that node or, if it no longer exists, delete it from api_urls",
+            url, unknown_url);
+      }
+      RETURN_IF_ERROR(response);
       return {};
     }));
     for (const std::string& name : names) {

@@ -33,12 +33,8 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
         message_(make_mode_exchange(context.membership, names)),
         handler_(std::move(handler)) {}
 
-  // Those of `names` that count as alive now must answer, unless the others include a quorum.
-  void require_answers(const std::set<std::string>& names) {
-    for (const std::string& name : names) {
-      if (context_.membership.is_alive(name)) required_names_.insert(name);
-    }
-  }
+  // The node must answer, unless the others include a quorum.
+  void require_answer(const std::string& name) { required_names_.insert(name); }
 
   void start_calls(const std::function<bool(const std::string& name)>& is_voter) {
     for (const pb::Member* member : context_.membership.get_roster()) {
@@ -84,10 +80,12 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
 
   Error describe_failure() const {
     if (2 * answer_count_ > voter_count_) {
-      return make_error(ErrorCode::kUnavailable,
-                        "node {} counts as alive but did not confirm its removal; without it, "
-                        "expected a majority of every run's holders",
-                        *required_names_.begin());
+      return make_error(
+          ErrorCode::kUnavailable,
+          "node {} did not confirm its removal; without it, expected a majority of "
+          "every run's holders, or permanently_lost=true once it counts as dead. Set that "
+          "only if the node is stopped or destroyed, and not merely cut off",
+          *required_names_.begin());
     }
     return make_error(
         ErrorCode::kUnavailable,
@@ -119,6 +117,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
       : context_(context),
         names_(request.additional_node_names().begin(), request.additional_node_names().end()),
         mode_(request.mode()),
+        are_nodes_lost_(request.are_nodes_lost()),
         handler_(std::move(handler)) {
     names_.insert(request.node_name());
   }
@@ -129,7 +128,9 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
     const auto round = std::make_shared<ModeRound>(
         context_, names_, std::bind_front(&ModeChange::write_modes, shared_from_this()));
-    if (mode_ == pb::NODE_MODE_REMOVED) round->require_answers(names_);
+    for (const std::string& name : names_) {
+      if (is_leaving(name) && may_be_running(name)) round->require_answer(name);
+    }
     round->start_calls([&](const std::string& name) {
       return !is_leaving(name) || context_.membership.is_alive(name);
     });
@@ -138,6 +139,12 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
  private:
   bool is_leaving(const std::string& name) const {
     return mode_ == pb::NODE_MODE_REMOVED && names_.contains(name);
+  }
+
+  // This node cannot tell a lost node from one that is cut off.
+  bool may_be_running(const std::string& name) const {
+    return are_nodes_lost_ ? context_.membership.is_alive(name)
+                           : context_.membership.find(name)->mode() != pb::NODE_MODE_REMOVED;
   }
 
   Result<void> validate_request() const {
@@ -169,6 +176,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   NodeContext& context_;
   std::set<std::string> names_;
   const pb::NodeMode mode_;
+  const bool are_nodes_lost_;
   const ResponseHandler handler_;
 };
 
