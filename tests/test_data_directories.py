@@ -1,11 +1,13 @@
-"""Data directories that are copied, moved, unmounted or put back after their replacement."""
+"""Data directories that are copied, moved, unmounted, unwritable or reused after a replacement."""
 
+import os
 import subprocess
 
 import faults
 import pytest
 from cluster_copies import copy_cluster
-from known_issues.support import HEARTBEAT_OPTIONS, complete_on_node
+from harness import wait_until
+from known_issues.support import HEARTBEAT_OPTIONS, complete_on_node, get_member
 
 EXIT_TIMEOUT_S = 30
 
@@ -73,3 +75,20 @@ def test_intact_disk_is_usable_after_start_with_an_empty_directory(start_cluster
         for run_id in run_ids:
             assert cluster.make_client(2).read_json("verify", run_id)["verified"]
         assert deleted_id not in cluster.make_client(2).run("list").stdout
+
+
+def test_node_without_free_inodes_gets_no_work_until_it_has_some(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 2)
+    mount_point = cluster.get_data_directory(2).parent
+
+    def set_free_inode_count(count):
+        status = os.statvfs(mount_point)
+        options = f"remount,nr_inodes={status.f_files - status.f_ffree + count}"
+        subprocess.run(["mount", "-o", options, mount_point], check=True)
+
+    set_free_inode_count(0)
+    wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] == 0)
+    complete_on_node(cluster, 0)
+    set_free_inode_count(1000)
+    wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] > 0)

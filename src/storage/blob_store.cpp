@@ -4,6 +4,9 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <cerrno>
 #include <cstdio>
 
 namespace parareal {
@@ -12,6 +15,13 @@ namespace {
 // Temporary files share the blobs' directory: Linux serializes all renames between directories of
 // one file system.
 constexpr std::string_view kTemporaryPrefix = "tmp-";
+
+// Other errors, such as a lack of descriptors or of O_TMPFILE, say nothing about the directory.
+bool can_create_file(const std::filesystem::path& directory) {
+  const FileDescriptor file(::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  constexpr std::array kErrorNumbers{ENOSPC, EDQUOT, EACCES, EPERM, EROFS, EIO};
+  return file.get() >= 0 || std::ranges::count(kErrorNumbers, errno) == 0;
+}
 
 }  // namespace
 
@@ -51,11 +61,12 @@ Result<void> BlobStore::scan_directory() try {
 }
 
 void BlobStore::measure_free_space() {
-  // A directory that was deleted, or remounted read-only after an error, has no space either.
+  // A directory that was deleted, or in which no file can be created, has no space either.
   struct statvfs status{};
   const bool has_directory = statvfs(directory_.c_str(), &status) == 0;
   if (!has_directory) may_have_missing_files_ = true;
-  const bool is_writable = has_directory && (status.f_flag & ST_RDONLY) == 0;
+  const bool is_writable =
+      has_directory && (status.f_flag & ST_RDONLY) == 0 && can_create_file(directory_);
   free_bytes_ =
       is_writable ? static_cast<int64_t>(status.f_bavail * status.f_frsize) - min_free_bytes_ : 0;
 }
