@@ -23,10 +23,6 @@ others. "The rosters share a disk ID" needs no stored row, but an empty node tha
 **Cost.** 9 bytes per message, and in an upgraded cluster 8 bytes per disk in each table pull. Two clusters that were
 founded by mistake no longer merge: the nodes of one must join with empty directories.
 
-**Limits.** Damage that destroys the `cluster` row lets that node join any cluster. A node with an empty directory that
-reaches its running cluster still retires its former disk, since that is how a disk is replaced. A backup that is started
-by hand beside its original is not detected.
-
 **Tests.** `tests/test_cluster_identity.py`, `tests/test_backup.py`, which runs the runbook's text, and
 `tests/upgrade/test_format_upgrade.py`.
 
@@ -34,6 +30,29 @@ by hand beside its original is not detected.
 
 - After a log rotation, `cluster up` missed the running original. It now also accepts a suffix of the log's name, and reads `--config`.
 - An empty node joined a foreign seed that answered first. A node that reports a conflict now admits no empty node, which also
-  delays the joins of a cluster without runs. A foreign seed that has met no other node yet still admits one
-  (`tests/known_issues/test_cluster_identity.py`): the empty node has nothing to compare its identity with.
+  delays the joins of a cluster without runs.
 - The runbook's second backup overwrote the first, and its commands included `lost+found`, which only root can read.
+
+## Nodes that have lost or changed something
+
+The same tests left four forms. `tests/test_cluster_identity.py` and `tests/test_data_directories.py` show their fixes.
+
+| Form | Fix | Cost |
+|---|---|---|
+| A directory without its `cluster` row joined any cluster. | It joins only a cluster whose roster has one of the disk IDs in its intact rows. | None. |
+| An empty node joined a foreign seed. | Every node keeps the identity and some members in `CONFIG.members`. With an empty disk, it joins another cluster only once those have answered, or if none of them is its seed any more. | To abandon a cluster with absent members, delete that file on every host. |
+| A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster does but has none of its seeds. | Up to 3 s at that start. A moved node needs a member among its seeds. |
+| A start without the mount retired the intact disk. | `CONFIG.mount` names the mount point, and a node without metadata does not start while that is not one. A retired directory that returns at its replacement's address takes that disk's ID, and catches up as a known old disk. | To go on without a lost file system, delete that file. |
+
+Giving the returning directory a new ID would retire the interim one, which may have acknowledged data, so that happens only if
+gossip has lost the interim process's address. Two first versions failed under load: the retired disk's process superseded that of its replacement,
+once in a peer's table and once in its own.
+
+**What has no fix.**
+
+- Part of a backup runs while the whole original is stopped, and then the original of an absent node starts. The backup's nodes
+  have merely moved, as far as they can tell, and that node has the name, disk ID and address of their absent member. Its later rows are
+  what a cluster with old disks must merge. An original that is paused during the probe is the same case.
+- A host that has never been a member joins the seed that its configuration names, foreign or not. It has nothing to compare, and no data.
+
+`tests/known_issues/test_cluster_identity.py` shows the first.

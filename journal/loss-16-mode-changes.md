@@ -41,8 +41,15 @@ ignored the client, whose own probe refutes it for a partition between nodes onl
 | A partitioned node with an outdated roster removed two stopped nodes alone. | The command reads the roster of every node in `api_urls`, and skips a node whose roster lacks members. |
 
 A cut-off node that still runs must now be stopped before its removal, and the command waits for the timeout of any silent
-node in `api_urls`. Open: a client that reaches only nodes with the outdated roster has no evidence of the later members, and a
-program that uses the HTTP API must make these checks itself.
+node in `api_urls`.
 
 A later test found that `cluster remove` ignored answers at URLs that a node does not advertise, as through a tunnel. Any answer
 under the node's name now counts (`test_removal_counts_answers_at_the_clients_own_urls`).
+
+**Over HTTP, and with an outdated roster.** A cut-off node acknowledged a removal over HTTP without a quorum, on its own view alone. Such a
+removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to J4.
+`cluster remove` sets it after its probe, unless `api_urls` has a silent URL that cannot belong to any node of that roster. The cost: a program that removes
+half of the nodes or more must send the key, and a stale URL blocks such a removal until it is deleted.
+
+If the client knows no later member either, node and client see exactly what the last survivor of a cluster that never grew sees, and its
+removal must succeed. Only refusing every join while a member is absent would exclude that, and a dead node could then not be replaced.

@@ -11,7 +11,7 @@ seeds it also waits 3.5 s, in which any reachable member sends it a heartbeat, a
 
 **Cost.** A first start needs all seeds, and takes 3.5 s. The Slurm script therefore has one seed.
 
-**What has no fix.** All seeds lose their disks, the first also its `.members` file, and no other member is reachable.
+**What has no fix.** All seeds lose their disks and their `.members` files, and no other member is reachable.
 Their files and the messages that they receive then equal those of a new installation, which must found a cluster. Attempts to
 refute this:
 
@@ -36,3 +36,7 @@ identity was rejected: nodes that start without their mounts would retire their 
 
 The simulator's founder starts as that of `cluster up` does, so every test keeps its schedule. With the wait,
 `NodeLinkDefectTest` got another schedule, in which a node with low bandwidth delayed a run by 63 s; the limit is 60 s.
+
+**Every seed's member list.** The argument assumed that only the first seed has a `.members` file. Every node now has one, and an
+empty seed tells the founder while its own former members have not answered. The case that remains needs all seeds to lose both their
+disks and those files. `test_member_list_of_any_seed_prevents_a_second_founding` shows it.

@@ -10,7 +10,7 @@
 Merging was rejected: an edit cannot be told from an option that has changed.
 
 A test of this fix found that a kept list of one seed let a reinstalled first host found a second cluster. The seeds now grow
-with the hosts, which drops the file's comments.
+with the hosts.
 
 **Cost.** To apply other options to an existing host, its file must be deleted first.
 
