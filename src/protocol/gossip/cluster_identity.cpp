@@ -52,6 +52,23 @@ std::set<uint64_t> collect_roster_disk_ids(NodeContext& context) {
   return ids;
 }
 
+std::set<uint64_t> collect_voter_disk_ids(NodeContext& context, const StoredState& stored_state) {
+  std::set<uint64_t> ids;
+  const auto add_holders = [&](const pb::RunSummary& summary) {
+    for (const pb::NodeReference& holder : summary.holders()) ids.insert(holder.disk_id());
+  };
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
+    add_holders(summary);
+  }
+  for (const auto& record : load_messages<pb::StoredRecord>(stored_state, "record/")) {
+    add_holders(record.decided().summary());
+  }
+  for (const auto& roster : load_messages<pb::SettledRoster>(stored_state, kSettledRosterKey)) {
+    for (const auto& entry : roster.entries()) ids.insert(entry.node().disk_id());
+  }
+  return ids;
+}
+
 }  // namespace
 
 ClusterIdentity::ClusterIdentity(NodeContext& context, const StoredState& stored_state)
@@ -66,15 +83,10 @@ ClusterIdentity::ClusterIdentity(NodeContext& context, const StoredState& stored
     add_ids({ids.begin(), ids.end()});
     return;
   }
-  has_former_rows_ = has_cluster_rows(stored_state, context.membership);
-  if (has_former_rows_) {
-    for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
-      for (const pb::NodeReference& holder : summary.holders()) ids.insert(holder.disk_id());
-    }
-    for (const auto& roster : load_messages<pb::SettledRoster>(stored_state, kSettledRosterKey)) {
-      for (const auto& entry : roster.entries()) ids.insert(entry.node().disk_id());
-    }
-  } else {
+  ids.merge(collect_voter_disk_ids(context, stored_state));
+  // Rows that name no other disk have nothing to spread, and this disk's ID may be new.
+  has_former_rows_ = has_cluster_rows(stored_state, context.membership) && ids.size() > 1;
+  if (!has_former_rows_) {
     ids = {stored_state.member_list.cluster_disk_ids.begin(),
            stored_state.member_list.cluster_disk_ids.end()};
   }
