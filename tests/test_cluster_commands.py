@@ -117,3 +117,29 @@ def test_paused_node_is_not_reported_as_ready(start_cluster):
         "2 of 3 nodes are ready"
         in cluster.run("cluster", "up", "--directory", cluster.directory).stdout
     )
+
+
+def test_removed_nodes_are_not_reported_as_ready(start_cluster):
+    cluster = start_cluster(5)
+    cluster.run("cluster", "remove", "node-3", "node-4")
+    cluster.stop_nodes()
+    assert [node["ready"] for node in cluster.start_nodes()["nodes"]] == 3 * [True] + 2 * [False]
+
+
+def test_up_restores_the_seeds_after_an_interrupted_founding(start_cluster):
+    cluster = start_cluster(3)
+    expected_config = cluster.read_node_config(0)
+    cluster.configure_node(0, seed_addresses=[])
+    cluster.start_nodes()
+    assert cluster.read_node_config(0) == expected_config
+
+
+def test_refused_up_of_a_copy_adds_no_node(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    directory = tmp_path / "copy"
+    shutil.copytree(
+        cluster.directory, directory, ignore=shutil.ignore_patterns("data", "*.pid", "*.members*")
+    )
+    process = cluster.run("cluster", "up", "--directory", directory, "--nodes", 3, exit_code=2)
+    assert "copies of one cluster" in process.stderr
+    assert not (directory / "node-2").exists()

@@ -88,7 +88,7 @@ def test_node_without_free_inodes_gets_no_work_until_it_has_some(start_cluster):
         subprocess.run(["mount", "-o", options, mount_point], check=True)
 
     set_free_inode_count(0)
-    wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] == 0)
+    wait_until(lambda: "node-2 gets no work: its disk" in cluster.run("cluster", "status").stdout)
     complete_on_node(cluster, 0)
     set_free_inode_count(1000)
     wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] > 0)

@@ -81,11 +81,9 @@ Result<void> ClusterDirectory::extend(int node_count, const NodeSettings& settin
   return write_api_urls();
 }
 
-Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSettings& settings,
-                                                 bool is_founding) const {
-  const LocalNode& node = nodes_[node_index];
+std::vector<std::string> ClusterDirectory::list_seed_addresses() const {
   std::vector<std::string> seed_addresses;
-  for (size_t index = 0; index < std::min(is_founding ? 1 : kSeedCount, nodes_.size()); ++index) {
+  for (size_t index = 0; index < std::min(kSeedCount, nodes_.size()); ++index) {
     seed_addresses.push_back(nodes_[index].get_address());
   }
   // The first nodes may have been removed and deleted. They must learn that from a later one, and
@@ -96,8 +94,31 @@ Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSetti
       seed_addresses.push_back(nodes_[index].get_address());
     }
   }
+  return seed_addresses;
+}
+
+Result<void> ClusterDirectory::restore_founder_seeds() const {
+  constexpr std::string_view kEmptySeedLine = "\nseed_addresses = []\n";
+  const fs::path path = nodes_[0].get_config_path();
+  Result<std::string> text = read_file(path, kMaxFileSizeBytes);
+  RETURN_IF_ERROR(text);
+  const size_t index = text->find(kEmptySeedLine);
+  if (index == std::string::npos) return {};
+  text->replace(index, kEmptySeedLine.size(),
+                "\n" + format_toml({{"seed_addresses", list_seed_addresses()}}));
+  return replace_file(path, *text);
+}
+
+Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSettings& settings,
+                                                 bool is_founding) const {
+  const LocalNode& node = nodes_[node_index];
+  std::vector<std::string> seed_addresses = list_seed_addresses();
   // A first seed would wait for the heartbeats of former members.
-  if (is_founding && node_index == 0 && seed_addresses.size() == 1) seed_addresses.clear();
+  if (is_founding) {
+    seed_addresses.erase(seed_addresses.begin() + 1,
+                         seed_addresses.begin() + std::min(kSeedCount, nodes_.size()));
+    if (seed_addresses.size() == 1) seed_addresses.clear();
+  }
   nlohmann::json config = {
       {"name", node.name},
       {"failure_domain", node.name},

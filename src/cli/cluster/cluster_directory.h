@@ -56,6 +56,9 @@ class ClusterDirectory {
   // Gives the node that has `port` a free one instead, in every file of the cluster.
   Result<int> replace_port(int port);
 
+  // Gives node 0 the usual seeds if it still has those of `is_founding`.
+  Result<void> restore_founder_seeds() const;
+
   // With `is_founding`, the node has no seed, so it founds a cluster at once.
   Result<void> write_node_config(int node_index, const NodeSettings& settings,
                                  bool is_founding) const;
@@ -64,6 +67,7 @@ class ClusterDirectory {
   ClusterDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
+  std::vector<std::string> list_seed_addresses() const;
   Result<void> write_manifest() const;
   Result<void> write_api_urls() const;
   Result<void> allocate_nodes(int node_count);

@@ -18,15 +18,16 @@ constexpr auto kPollInterval = 25ms;
 constexpr double kTerminationTimeoutS = 10;
 constexpr int kMaxStartAttemptCount = 3;
 
-// Starts the first `node_count` nodes.
-Result<void> start_nodes(ClusterDirectory& directory, int node_count, ProcessLifetime lifetime) {
+// Starts the first `node_count` nodes, and returns the names of the removed ones.
+Result<std::set<std::string>> start_nodes(ClusterDirectory& directory, int node_count,
+                                          ProcessLifetime lifetime) {
   RETURN_IF_ERROR(replace_occupied_ports(directory));
   for (int attempt_count = 1;; ++attempt_count) {
     Result<ClientConfig> config = read_client_config(directory.get_client_config_path());
     RETURN_IF_ERROR(config);
     const auto first_node = directory.get_nodes().begin();
-    Result<void> started = start_nodes_until_ready({first_node, first_node + node_count},
-                                                   *std::move(config), lifetime);
+    auto started = start_nodes_until_ready({first_node, first_node + node_count},
+                                           *std::move(config), lifetime);
     if (started || attempt_count == kMaxStartAttemptCount) return started;
     // Another program may have bound a port before the node did.
     const Result<int> replaced_count = replace_occupied_ports(directory);
@@ -37,9 +38,10 @@ Result<void> start_nodes(ClusterDirectory& directory, int node_count, ProcessLif
 // Afterwards node 0 gets the usual seeds, so that it rejoins if it loses its disk.
 Result<void> found_cluster(ClusterDirectory& directory, const LocalClusterOptions& options) {
   RETURN_IF_ERROR(directory.write_node_config(0, options.node_settings, /*is_founding=*/true));
-  Result<void> started = start_nodes(directory, /*node_count=*/1, options.lifetime);
-  RETURN_IF_ERROR(directory.write_node_config(0, options.node_settings, /*is_founding=*/false));
-  return started;
+  const auto started = start_nodes(directory, /*node_count=*/1, options.lifetime);
+  RETURN_IF_ERROR(directory.restore_founder_seeds());
+  RETURN_IF_ERROR(started);
+  return {};
 }
 
 bool wait_for_exit(std::vector<NodeProcess>& processes) {
@@ -82,13 +84,17 @@ Result<LocalCluster> start_local_cluster(const LocalClusterOptions& options) {
                       "retires a node",
                       node_count, existing_count, options.directory.string());
   }
+  if (node_count > existing_count) RETURN_IF_ERROR(refuse_running_original(*directory));
   RETURN_IF_ERROR(directory->extend(node_count, options.node_settings));
 
-  Result<void> started = is_new ? found_cluster(*directory, options) : Result<void>{};
-  if (started) started = start_nodes(*directory, node_count, options.lifetime);
+  // An earlier command may have been killed while it founded the cluster.
+  const Result<void> founded =
+      is_new ? found_cluster(*directory, options) : directory->restore_founder_seeds();
+  const Result<std::set<std::string>> started =
+      founded ? start_nodes(*directory, node_count, options.lifetime) : founded.error();
   if (!started && is_new) RETURN_IF_ERROR(stop_nodes(directory->get_nodes()));
   RETURN_IF_ERROR(started);
-  return LocalCluster{directory->get_client_config_path(), directory->get_nodes()};
+  return LocalCluster{directory->get_client_config_path(), directory->get_nodes(), *started};
 }
 
 Result<int> stop_local_cluster(const fs::path& directory) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cli/cluster/cluster_directory.h"
@@ -21,6 +22,7 @@ struct LocalClusterOptions {
 struct LocalCluster {
   std::filesystem::path client_config_path;
   std::vector<LocalNode> nodes;
+  std::set<std::string> removed_names;
 };
 
 // Creates the cluster if necessary and starts the nodes that are down. Returns when every node is

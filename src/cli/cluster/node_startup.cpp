@@ -45,7 +45,7 @@ class NodeStarter {
     }
   }
 
-  Result<void> run() {
+  Result<std::set<std::string>> run() {
     ProgressBars progress;
     Stopwatch time_since_progress;
     for (int64_t highest_count = 0; !nodes_.empty();) {
@@ -65,7 +65,7 @@ class NodeStarter {
       if (time_since_progress.get_elapsed_s() > kStallTimeoutS) return describe_stall();
       RETURN_IF_ERROR(sleep_interruptibly(kPollInterval + node_count * 1ms));
     }
-    return {};
+    return removed_names_;
   }
 
  private:
@@ -161,8 +161,9 @@ class NodeStarter {
 
 }  // namespace
 
-Result<void> start_nodes_until_ready(const std::vector<LocalNode>& nodes, ClientConfig config,
-                                     ProcessLifetime lifetime) {
+Result<std::set<std::string>> start_nodes_until_ready(const std::vector<LocalNode>& nodes,
+                                                      ClientConfig config,
+                                                      ProcessLifetime lifetime) {
   return NodeStarter(nodes, std::move(config), lifetime).run();
 }
 

@@ -88,6 +88,11 @@ Result<void> refuse_running_copy(const std::filesystem::path& path) {
 
 }  // namespace
 
+Result<void> refuse_running_original(const ClusterDirectory& directory) {
+  if (find_occupied_ports(directory.get_nodes()).empty()) return {};
+  return refuse_running_copy(directory.get_client_config_path().parent_path());
+}
+
 Result<int> replace_occupied_ports(ClusterDirectory& directory) {
   std::map<int, std::string> node_names = find_occupied_ports(directory.get_nodes());
   for (const Stopwatch stopwatch;
@@ -95,9 +100,7 @@ Result<int> replace_occupied_ports(ClusterDirectory& directory) {
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
     node_names = find_occupied_ports(directory.get_nodes());
   }
-  if (!node_names.empty()) {
-    RETURN_IF_ERROR(refuse_running_copy(directory.get_client_config_path().parent_path()));
-  }
+  RETURN_IF_ERROR(refuse_running_original(directory));
   for (const auto& [port, node_name] : node_names) {
     const Result<int> new_port = directory.replace_port(port);
     RETURN_IF_ERROR(new_port);

@@ -18,6 +18,9 @@ std::string format_faults(const nlohmann::json& node) {
                         fault.at("model").get<std::string>(), format_time(fault.at("retry_at_ms")),
                         fault.at("message").get<std::string>());
   }
+  if (node.value("disk_full", false)) {
+    text += fmt::format("\n{} gets no work: its disk is full or refuses writes", name);
+  }
   if (node.value("bad_links", false)) {
     return text + fmt::format("\n{} gets no work: most of its links are broken or slow", name);
   }

@@ -13,13 +13,15 @@ constexpr int kMaxSolveSlotCount = 1024;
 constexpr int kMaxHeartbeatIntervalMs = 60'000;
 constexpr double kMaxCostScale = 1000;
 
-// A removed node has no process.
-bool is_ready(const LocalNode& node) {
-  return node.get_process().find_pid() && !node.get_process().is_paused();
+// A removed node may not have exited yet.
+bool is_ready(const LocalCluster& cluster, const LocalNode& node) {
+  return !cluster.removed_names.contains(node.name) && node.get_process().find_pid() &&
+         !node.get_process().is_paused();
 }
 
 std::string format_ready_count(const LocalCluster& cluster) {
-  const auto ready_count = std::ranges::count_if(cluster.nodes, is_ready);
+  const auto ready_count = std::ranges::count_if(
+      cluster.nodes, [&](const LocalNode& node) { return is_ready(cluster, node); });
   if (ready_count == std::ssize(cluster.nodes)) return std::to_string(ready_count);
   return fmt::format("{} of {}", ready_count, cluster.nodes.size());
 }
@@ -31,7 +33,7 @@ nlohmann::json format_cluster(const LocalCluster& cluster) {
     const std::optional<pid_t> pid = node.get_process().find_pid();
     document["nodes"].push_back({{"name", node.name},
                                  {"pid", pid ? nlohmann::json(*pid) : nlohmann::json()},
-                                 {"ready", is_ready(node)},
+                                 {"ready", is_ready(cluster, node)},
                                  {"api_url", node.get_api_url()},
                                  {"data_directory", node.get_data_directory()},
                                  {"config", node.get_config_path()},
