@@ -17,10 +17,17 @@ ssh() {
     "sudo systemctl stop parareald") parareal cluster down --directory "$CLUSTER" ;;
     "sudo systemctl start parareald") parareal cluster up --directory "$CLUSTER" ;;
     *)
-      [[ $1 != sudo ]] || shift 3
+      [[ $1 != sudo ]] || set -- run_from_private_home "${@:4}"
       "${@/\\/var\\/lib\\/parareal/$data_directory}" ;;
   esac
 }
+run_from_private_home() (
+  cd "$(mktemp -d home.XXXXXX)"
+  trap 'rmdir "$PWD"' EXIT
+  chmod 0 .
+  [[ $EUID != 0 ]] || set -- setpriv --bounding-set=-dac_override,-dac_read_search "$@"
+  "$@"
+)
 """
 
 
