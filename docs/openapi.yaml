@@ -77,6 +77,12 @@ paths:
                   description: >-
                     Nodes that get the mode in the same change. Remove nodes together only if they
                     are permanently lost.
+                permanently_lost:
+                  type: boolean
+                  default: false
+                  description: >-
+                    Permits a removal that neither these nodes nor a majority of every run's holders
+                    confirm. Set it only for stopped or destroyed nodes, never for cut-off ones.
       responses:
         "200":
           description: The mode is set.
