@@ -28,3 +28,14 @@ catch-up, and granted no vote.
 **Cost.** None.
 
 **Test.** `RecordQuorumTest.VoterDiskThatNoRosterKnowsIsRetired`.
+
+## One absent voter counted twice
+
+**Found by** 2 of 8,000 further seeds, with the same symptom.
+
+**Cause.** While a roster is unsettled, a creation asks both the former and the present disk of a node. The catch-up of a restarted voter
+counted them as two missing votes, although no group has both.
+
+**Fix.** Before the creation is decided, the catch-up counts nodes instead of disks. This has no cost.
+
+**Test.** `RecordQuorumTest.TwoDisksOfAnAbsentVoterCountAsOneInACatchUp`.

@@ -219,6 +219,23 @@ TEST_F(RecordQuorumTest, VoterDiskThatNoRosterKnowsIsRetired) {
   EXPECT_EQ(submit_run(0).error_message(), "");
 }
 
+TEST_F(RecordQuorumTest, TwoDisksOfAnAbsentVoterCountAsOneInACatchUp) {
+  form_cluster(4, 4);
+  // The roster stays unsettled, so the interrupted creation names both disks of n3.
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    return !envelope.has_handover_query() && !envelope.vote_request().has_value();
+  });
+  restore_disks({3});
+  run_for(5s);
+  ASSERT_TRUE(is_retryable(submit_run(0)));
+  crash_nodes({0, 1, 2, 3});
+  cluster_.get_network().set_filter({});
+  start_nodes({0, 1, 2});
+  run_for(20s);
+  EXPECT_EQ(submit_run(0).error_message(), "");
+}
+
 TEST_F(RecordQuorumTest, HolderThatMissedTheCreationInAPartitionNeedsNoCatchUp) {
   form_cluster(3, 3);
   isolate_node(cluster_, 2);

@@ -1,6 +1,7 @@
 #include "protocol/record/record_sync.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/runs/run_directory.h"
 
@@ -313,17 +314,24 @@ void RecordSync::check_catch_up() {
   const pb::RunSummary& summary = state_.get_summary();
   // A majority that included this node has holder_count / 2 other members. At least one of them has
   // answered if fewer than that many holders are missing.
-  int missing_count = 0;
+  // The voters of an undecided creation can include several disks of a node, but no group does.
+  const auto get_key = [&](const pb::NodeReference& node) {
+    return std::pair(std::string_view(node.name()), is_created(summary) ? node.disk_id() : 0);
+  };
+  const auto own_key = get_key(context_.membership.get_self_reference());
+  std::map<std::pair<std::string_view, uint64_t>, bool> is_missing_by_key;
   int silent_count = 0;
   for (const pb::NodeReference& holder : summary.holders()) {
-    if (is_same_disk(holder, context_.membership.get_self_reference())) continue;
+    bool& is_missing = is_missing_by_key[get_key(holder)];
+    if (get_key(holder) == own_key) continue;
     const auto peer = peers_by_disk_id_.find(holder.disk_id());
     const bool has_answered =
         peer != peers_by_disk_id_.end() && peer->second.call_number >= first_catch_up_call_number_;
-    missing_count += !has_answered || !counts_in_catch_up(holder, peer->second);
+    is_missing |= !has_answered || !counts_in_catch_up(holder, peer->second);
     silent_count += !has_answered && !context_.membership.is_retired(holder);
   }
-  is_caught_up_ = missing_count < summary.holders_size() / 2 ||
+  const int64_t missing_count = std::ranges::count(std::views::values(is_missing_by_key), true);
+  is_caught_up_ = missing_count < std::ssize(is_missing_by_key) / 2 ||
                   (silent_count == 0 && count_surviving_holders(context_.membership, summary) >=
                                             get_quorum_size(context_, summary));
 }
