@@ -102,6 +102,16 @@ void FaultInjector::stop() {
     start_node(node);
     node.scrub_blobs();
   }
+  // A node that was paused may still apply a request that a later one was meant to undo.
+  const auto has_earlier_request = [stopped_at = loop_.get_time()](const SimulatedNode& node) {
+    return node.get_oldest_request_time().value_or(Instant::max()) <= stopped_at;
+  };
+  loop_.run_until(
+      [&] {
+        return intended_modes_.empty() ||
+               std::ranges::none_of(cluster_.get_nodes(), has_earlier_request);
+      },
+      kModeChangeTimeout);
   wait_for_modes();
 }
 

@@ -1,0 +1,19 @@
+# test-1: the simulator avoided some faults
+
+**Found by** a model's review of the fault generator.
+
+**Removed.**
+
+- The 30 s between a data loss or a growth and the next period.
+- The surviving seed address that every node was given.
+- The end of most checks after a second data loss. Only the runs submitted until that period's end are now exempt.
+
+**Added.** Periods without reads, histories of up to 40 ended runs, a clock that is wrong by up to a year against a retention of 30
+days, and the completeness of every successful list of up to 17 nodes.
+
+The new seeds found one bug, which [hang-30](hang-30-simulated-liveness.md) describes, and one fault of the generator: a paused node
+applied a drain after the operator had seen the later reactivation. The operator now awaits such requests.
+
+**Open.** The operator still removes a destroyed machine from a cluster with few failure domains. Without that, 40 of 1,679 seeds
+failed. Those were not traced; a restart during such an outage is [hang-15](hang-15-dead-holders-dropped.md). Processes are not
+simulated, so they cannot be counted.
