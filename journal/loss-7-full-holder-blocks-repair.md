@@ -39,3 +39,14 @@ added node had the input. One disk replacement then lost it.
 **Fix.** A holder requests only inputs that fit. This has no cost.
 
 **Test.** `LargeInputTest.NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput`.
+
+## A full holder was never replaced
+
+**Found by** the same test. Two domains were left, and the holder of one was full. An input kept one copy, although that domain had
+an added, empty node.
+
+**Cause.** A balanced group had no room for a third holder, and a full holder preceded every spare node.
+
+**Fix.** While an input has fewer than two copies, spare nodes precede full holders. Other records stay where they are, so this has no cost.
+
+**Test.** `RepairTest.FullHolderIsReplacedIfAnInputNeedsACopy`.

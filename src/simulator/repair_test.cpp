@@ -119,6 +119,25 @@ TEST(RepairTest, ReplayOfAnEndedRunFinishesDespiteAHungNode) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RepairTest, FullHolderIsReplacedIfAnInputNeedsACopy) {
+  Scenario scenario({.node_count = 3, .has_input = true});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_node(0).get_disk().set_free_bytes(0);
+  scenario.get_loop().run_for(5s);
+  cluster.execute_request(scenario.get_node(1),
+                          make_submit_request("scenario", scenario.get_job()));
+  scenario.wait_until_complete();
+  SimulatedNode& added_node = cluster.add_node({.failure_domain = "n0"});
+  scenario.get_loop().run_for(20s);
+  scenario.get_node(2).crash(CrashKind::kPowerLoss);
+  scenario.get_loop().run_for(20s);
+  cluster.execute_request(make_removal_request({"n2"}));
+  scenario.get_loop().run_for(1min);
+  const Digest& digest = scenario.get_job().problem().model().inputs(0).blob().digest();
+  EXPECT_TRUE(added_node.get_disk().has_durable_blob(digest));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // A status awaits only a majority of the holders.
 TEST(RepairTest, EveryInfrequentStatusCountsALostInput) {
   RepairScenario scenario({.node_count = 9, .has_input = true});

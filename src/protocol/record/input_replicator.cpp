@@ -61,6 +61,15 @@ int InputReplicator::count_degraded_inputs() const {
   return degraded_count;
 }
 
+bool InputReplicator::is_blocked_by_full_holder() const {
+  const auto is_full = [&](const pb::NodeReference& holder) {
+    const pb::Member* member = context_.membership.find(holder.name());
+    return member && member->process().is_disk_full();
+  };
+  return std::ranges::any_of(state_.get_summary().holders(), is_full) &&
+         needs_new_copies(state_.get_summary());
+}
+
 bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
   for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
     if (is_degraded(index, next)) return true;

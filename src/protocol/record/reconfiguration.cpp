@@ -59,8 +59,13 @@ Members list_surviving_holders(const pb::RunSummary& summary, const Membership& 
 }
 
 // A smaller group survives fewer losses, so holders leave without a replacement only if they must.
-Members choose_target_group(const pb::RunSummary& summary, const Membership& membership) {
+Members choose_target_group(const pb::RunSummary& summary, const Membership& membership,
+                            bool avoids_full_disks) {
   Members candidates = list_candidates(summary, membership);
+  if (avoids_full_disks) {
+    std::ranges::stable_partition(
+        candidates, [](const pb::Member* member) { return !member->process().is_disk_full(); });
+  }
   const auto append_holders = [&](const auto& predicate) {
     for (const pb::Member* member : list_surviving_holders(summary, membership)) {
       if (predicate(*member) && std::ranges::count(candidates, member) == 0) {
@@ -107,7 +112,8 @@ bool may_remove_holder(const pb::RunSummary& summary, const Membership& membersh
 
 }  // namespace
 
-bool reconfigure_replicas(pb::Register& value, const Membership& membership) {
+bool reconfigure_replicas(pb::Register& value, const Membership& membership,
+                          bool avoids_full_disks) {
   pb::RunSummary& summary = *value.mutable_summary();
   auto& holders = *summary.mutable_holders();
   // The register can arrive before a holder's roster entry.
@@ -115,7 +121,7 @@ bool reconfigure_replicas(pb::Register& value, const Membership& membership) {
                           [&](const auto& holder) { return !membership.find(holder.name()); })) {
     return false;
   }
-  const Members group = choose_target_group(summary, membership);
+  const Members group = choose_target_group(summary, membership, avoids_full_disks);
   Members added_members = group;
   std::vector<int> leaving_indexes;
   for (int index = 0; index < holders.size(); ++index) {

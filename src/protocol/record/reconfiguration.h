@@ -10,6 +10,9 @@ namespace parareal {
 //
 // After such a step, a new holder's catch-up reaches a member of every earlier majority, and so
 // does every new majority that has no new holder.
-bool reconfigure_replicas(pb::Register& value, const Membership& membership);
+//
+// With `avoids_full_disks`, spare nodes are preferred to holders whose disks are full.
+bool reconfigure_replicas(pb::Register& value, const Membership& membership,
+                          bool avoids_full_disks = false);
 
 }  // namespace parareal

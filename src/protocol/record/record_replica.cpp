@@ -304,10 +304,11 @@ bool RecordReplica::needs_decision(bool is_acting) {
     return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
-  if (checked == checked_holder_versions_) return false;
+  const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
+  if (checked == checked_holder_versions_ && !avoids_full_disks) return false;
   pb::Register value;
   *value.mutable_summary() = summary;
-  if (reconfigure_replicas(value, context_.membership)) return true;
+  if (reconfigure_replicas(value, context_.membership, avoids_full_disks)) return true;
   checked_holder_versions_ = checked;
   return false;
 }
@@ -405,26 +406,29 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
 }
 
 bool RecordReplica::change_holders(pb::Register& value) const {
-  if (!reconfigure_replicas(value, context_.membership)) return false;
-  if (!inputs_.allows_holder_change(value.summary())) {
-    const auto& holders = state_.get_summary().holders();
-    if (value.summary().holders_size() < holders.size() ||
-        !inputs_.needs_new_copies(value.summary())) {
-      return false;
-    }
-    // Only holders copy the inputs, so the new one joins before the one that it replaces leaves.
-    const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
-    for (const pb::NodeReference& holder : next.holders())
-      add_holder(*value.mutable_summary(), holder);
+  if (!reconfigure_replicas(value, context_.membership, inputs_.is_blocked_by_full_holder()))
+    return false;
+  if (inputs_.allows_holder_change(value.summary()) && can_serve_record(value.summary()))
+    return true;
+  if (value.summary().holders_size() != state_.get_summary().holders_size() ||
+      !inputs_.needs_new_copies(value.summary())) {
+    return false;
   }
+  // Only holders copy the inputs, so the new one joins before the one that it replaces leaves.
+  const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
+  for (const pb::NodeReference& holder : next.holders())
+    add_holder(*value.mutable_summary(), holder);
+  return can_serve_record(value.summary());
+}
+
+bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
   // The new holders may have failed unnoticed, so only a forced change may come to depend on them.
-  const int responsive_count = sync_.count_responsive_holders(value.summary());
-  if (2 * responsive_count > value.summary().holders_size()) return true;
+  const int responsive_count = sync_.count_responsive_holders(next);
+  if (2 * responsive_count > next.holders_size()) return true;
   // The new holder's catch-up then needs every other surviving holder.
-  return responsive_count + 1 >= count_surviving_holders(context_.membership, value.summary()) &&
+  return responsive_count + 1 >= count_surviving_holders(context_.membership, next) &&
          std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
-           return context_.membership.needs_replacement(holder) &&
-                  !is_holder(value.summary(), holder);
+           return context_.membership.needs_replacement(holder) && !is_holder(next, holder);
          });
 }
 

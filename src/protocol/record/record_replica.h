@@ -76,6 +76,8 @@ class RecordReplica {
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
   bool change_holders(pb::Register& value) const;
+  // Whether enough of the holders of `next` have just answered for it to replace the summary.
+  bool can_serve_record(const pb::RunSummary& next) const;
   std::optional<pb::Failure> find_failure() const;
   std::optional<int64_t> get_expiry_time_ms() const;
   void prompt_frontier();
