@@ -45,3 +45,8 @@ if only a is silent, and c has since restarted or lost its disk: they may have c
 The only remedy is to forbid that creation, by requiring one cluster-wide quorum for all acknowledgements. Every such quorum
 refuses submissions that succeed today, since here it must exclude either {a, c} or the other five. We kept the
 submissions, and the error that names the silent nodes. `tests/known_issues/test_run_lists.py` shows it.
+
+An independent test of the operator's tools, run by a model, met the second form in plain use: domains of 2, 2 and 1 nodes, one
+drained and stopped, and a rolling restart. A drained node still votes on creations, so the argument holds for it too. Two designs
+would avoid that, and neither was built. Taking it out of the voters is a change of the roster, which might then never settle if other
+nodes are down. Requiring two active domains to store each new run needs proof that the drained node has handed over its earlier ones.
