@@ -14,6 +14,7 @@ days, and the completeness of every successful list of up to 17 nodes.
 The new seeds found one bug, which [hang-30](hang-30-simulated-liveness.md) describes, and one fault of the generator: a paused node
 applied a drain after the operator had seen the later reactivation. The operator now awaits such requests.
 
-**Open.** The operator still removes a destroyed machine from a cluster with few failure domains. Without that, 40 of 1,679 seeds
+**Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or with a record that still
+has three holders just after a growth. Without that, 40 of 1,679 seeds
 failed. Those were not traced; a restart during such an outage is [hang-15](hang-15-dead-holders-dropped.md). Processes are not
 simulated, so they cannot be counted.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/core/metadata_writer.h"
+#include "protocol/state.pb.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -17,6 +19,16 @@ constexpr size_t kMaxOldMessageCount = 256;
 // With fewer, one lost disk is a lost majority of a run's holders.
 constexpr int kMinRedundantDomainCount = 3;
 constexpr Duration kModeChangeTimeout = 300s;
+
+// As in a cluster that has just grown.
+bool has_small_record(SimulatedNode& node) {
+  const auto is_small = [](const pb::RunSummary& summary) {
+    return !summary.is_deleted() && summary.holders_size() <= kMinRedundantDomainCount;
+  };
+  return node.is_running() &&
+         std::ranges::any_of(
+             load_messages<pb::RunSummary>(node.get_disk().get_stored_state(), "run/"), is_small);
+}
 
 }  // namespace
 
@@ -134,7 +146,8 @@ void FaultInjector::wait_for_modes() {
 
 bool FaultInjector::needs_operator() const {
   return cluster_.get_checker().is_record_loss_allowed() ||
-         min_domain_count_ <= kMinRedundantDomainCount;
+         min_domain_count_ <= kMinRedundantDomainCount ||
+         std::ranges::any_of(cluster_.get_nodes(), has_small_record);
 }
 
 void FaultInjector::schedule(Duration delay, Action action) {
