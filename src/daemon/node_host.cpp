@@ -4,6 +4,7 @@
 
 #include "protocol/core/task_properties.h"
 #include "protocol/core/timing.h"
+#include "worker/model_queries.h"
 
 namespace parareal {
 namespace {
@@ -212,6 +213,15 @@ void NodeHost::resume_task(TaskId task_id) {
 void NodeHost::cancel_task(TaskId task_id) {
   trace_.record_end(task_id, "cancelled");
   services_.task_runner.cancel_task(task_id);
+}
+
+void NodeHost::compare_model_files(const std::string& model_name,
+                                   const pb::ModelFingerprint& fingerprint,
+                                   const std::function<void(const Result<void>&)>& handler) {
+  query_model_comparison(services_.event_loop.get_executor(), services_.worker_pool.get_command(),
+                         model_name, fingerprint, [this, handler](const Result<void>& outcome) {
+                           if (!is_stopped_) handler(outcome);
+                         });
 }
 
 void NodeHost::send_response(RequestId request_id, pb::ClientResponse response) {

@@ -344,7 +344,7 @@ pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
   return fingerprint;
 }
 
-Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected) const {
+Result<void> ModelFiles::compare_contents(const pb::ModelFingerprint& expected) const {
   // Several installed libraries may have one name.
   std::multimap<uint64_t, pb::ModelFingerprint::File> entries;
   std::map<uint64_t, pb::ModelFingerprint::File> unused_entries;
@@ -353,12 +353,10 @@ Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected)
     entries.emplace(entry.path_hash(), entry);
     if (!entry.is_written()) unused_entries.emplace(entry.path_hash(), entry);
   }
-  std::map<uint64_t, fs::path> paths;
   std::optional<fs::path> edited_cache_path;  // Its source explains more.
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity) continue;
     const uint64_t path_hash = compute_path_hash(path, file);
-    paths[path_hash] = path;
     unused_entries.erase(path_hash);
     const auto [begin, end] = entries.equal_range(path_hash);
     const auto is_match = [&](const auto& entry) {
@@ -378,12 +376,27 @@ Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected)
   if (const auto path = find_edited_file(std::move(unused_entries)))
     return make_mismatch_error(*path, "edited");
   if (edited_cache_path) return make_mismatch_error(*edited_cache_path, "edited");
-  const std::optional<uint64_t> path_hash =
-      find_unmatched_data_file(compute_fingerprint(), expected);
+  return {};
+}
+
+Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected) const {
+  RETURN_IF_ERROR(compare_contents(expected));
+  const auto path_hash = find_unmatched_data_file(compute_fingerprint(), expected);
   if (!path_hash) return {};
-  return paths.contains(*path_hash)
-             ? make_mismatch_error(paths.at(*path_hash), "added or edited")
-             : make_mismatch_error("a data file in " + directory_.string(), "removed");
+  for (const auto& [path, file] : files_) {
+    if (compute_path_hash(path, file) == path_hash)
+      return make_mismatch_error(path, "added or edited");
+  }
+  return make_mismatch_error("a data file in " + directory_.string(), "removed");
+}
+
+Result<void> ModelFiles::compare_source_files(const pb::ModelFingerprint& expected) const {
+  pb::ModelFingerprint sources;
+  *sources.mutable_programs() = expected.programs();
+  for (const auto& entry : expected.data_files()) {
+    if (entry.source_hash() == 0 && !entry.is_solver_output()) *sources.add_data_files() = entry;
+  }
+  return compare_contents(sources);
 }
 
 Result<void> ModelFiles::check_data_directory() {

@@ -45,6 +45,8 @@ class ModelFiles {
   // Without the probes.
   pb::ModelFingerprint compute_fingerprint() const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
+  // Compares only contents, and omits caches, which a constructor might refresh.
+  Result<void> compare_source_files(const pb::ModelFingerprint& expected) const;
   // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.
   bool has_missing_files() const { return has_missing_files_; }
 
@@ -91,6 +93,7 @@ class ModelFiles {
   bool is_rebuilt_cache(const File& file) const;
   bool matches_entry(const std::filesystem::path& path, const File& file,
                      const pb::ModelFingerprint::File& entry) const;
+  Result<void> compare_contents(const pb::ModelFingerprint& expected) const;
   // Searches the directory for the files of `entries`, whose keys are path hashes.
   std::optional<std::filesystem::path> find_edited_file(
       std::map<uint64_t, pb::ModelFingerprint::File> entries) const;

@@ -287,6 +287,12 @@ Result<void> check_file_fingerprint(const PararealModel& model,
   return plugin == nullptr ? Result<void>() : plugin->files.check_fingerprint(expected);
 }
 
+Result<void> compare_source_files(const PararealModel& model,
+                                  const pb::ModelFingerprint& expected) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  return plugin == nullptr ? Result<void>() : plugin->files.compare_source_files(expected);
+}
+
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {
   std::set<std::string> names = {ocean_heat::get_model().name};
   std::error_code ignored_error;  // A missing directory holds no models.

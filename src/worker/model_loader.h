@@ -40,6 +40,8 @@ ModelIdentity get_model_identity(const PararealModel& model);
 pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model);
 Result<void> check_file_fingerprint(const PararealModel& model,
                                     const pb::ModelFingerprint& expected);
+// The part of that check which needs no call of `create`.
+Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
 
 // Loads the shared library at `path` and checks its ABI version and required members.
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path);

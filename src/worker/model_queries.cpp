@@ -131,6 +131,18 @@ void query_model_identity(const asio::any_io_executor& executor, const WorkerCom
                });
 }
 
+void query_model_comparison(const asio::any_io_executor& executor, const WorkerCommand& command,
+                            const std::string& model_name, const pb::ModelFingerprint& fingerprint,
+                            const std::function<void(const Result<void>&)>& callback) {
+  pb::WorkerRequest request;
+  request.mutable_compare_model()->set_model_name(model_name);
+  *request.mutable_compare_model()->mutable_fingerprint() = fingerprint;
+  query_worker(executor, command, {request}, kIdentificationTimeout,
+               [callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
+                 callback(response ? Result<void>() : response.error());
+               });
+}
+
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store,
                 const WorkerCommand& command, double cost_scale, const pb::Job& job,
                 const std::function<void(Result<SolverSample>)>& callback) {

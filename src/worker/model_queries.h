@@ -20,6 +20,12 @@ void query_model_identity(const boost::asio::any_io_executor& executor,
                           const WorkerCommand& command, const std::string& name,
                           const std::function<void(const Result<ModelIdentity>&)>& callback);
 
+// Passes the result of compare_source_files to `callback` later.
+void query_model_comparison(const boost::asio::any_io_executor& executor,
+                            const WorkerCommand& command, const std::string& model_name,
+                            const pb::ModelFingerprint& fingerprint,
+                            const std::function<void(const Result<void>&)>& callback);
+
 // Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
 // with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.
 void sample_job(const boost::asio::any_io_executor& executor, const BlobStore& store,

@@ -485,6 +485,8 @@ class ModelServer:
             header = {"handle": handle, "value_count": instance.value_count}
             libraries = self._library_finder.describe_libraries(self._importer.imported_names)
             return header | libraries, instance.info_values
+        if method_name == "describe_libraries":
+            return self._library_finder.describe_libraries(self._importer.imported_names), ()
         if method_name == "destroy":
             del self._instances[request["handle"]]
             return {}, ()

@@ -227,6 +227,9 @@ Result<PythonModel> load_python_model(const std::string& name, const std::filesy
   if (description.at("has_advance_coarse")) table.advance_coarse = advance_coarse;
   if (description.at("has_get_error_bounds")) table.get_error_bounds = get_error_bounds;
   model_classes[index]->used_files = {model_classes[index]->process.get_open_log().stop_tracing()};
+  add_libraries(
+      model_classes[index]->process.exchange_messages({{"method", "describe_libraries"}}).header,
+      model_classes[index]->used_files);
   return PythonModel{table,
                      description.at("source_paths"),
                      {{ModelFiles::DigestRules::kCurrent, description.at("source_digest")},

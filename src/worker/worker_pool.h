@@ -63,6 +63,7 @@ class WorkerPool {
   void provide_input(const BlobHandle& blob);
 
   WorkerPoolStatistics get_statistics() const;
+  const WorkerCommand& get_command() const { return options_.command; }
   // The node has started so recently that a file system may yet be mounted.
   bool may_await_mount() const;
 

@@ -157,6 +157,8 @@ class WorkerServer {
         return {};
       case pb::WorkerRequest::kIdentifiedModelName:
         return identify_model(request.identified_model_name(), response);
+      case pb::WorkerRequest::kCompareModel:
+        return compare_model(request.compare_model());
       case pb::WorkerRequest::kStartMember:
         gang_roles_.start_member(request.start_member());
         return {};
@@ -278,6 +280,12 @@ class WorkerServer {
     response.mutable_model_ids()->Assign(identity.model_ids.begin(), identity.model_ids.end());
     response.set_has_missing_files(identity.has_missing_files);
     return {};
+  }
+
+  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request) const {
+    const auto model = load_model(request.model_name(), model_directory_);
+    RETURN_IF_ERROR(model);
+    return compare_source_files(**model, request.fingerprint());
   }
 
   Result<void> take_sample(pb::WorkerResponse& response) {

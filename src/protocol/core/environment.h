@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -91,6 +92,11 @@ class Environment {
   virtual void suspend_task(TaskId task_id) = 0;
   virtual void resume_task(TaskId task_id) = 0;
   virtual void cancel_task(TaskId task_id) = 0;
+  // May call `handler` later, as an event of its own. kConflict means that this node's files
+  // differ.
+  virtual void compare_model_files(const std::string& /*model_name*/,
+                                   const pb::ModelFingerprint& /*fingerprint*/,
+                                   const std::function<void(const Result<void>&)>& /*handler*/) {}
   // Null if this node runs no gangs.
   virtual GangEnvironment* get_gang_environment() { return nullptr; }
 

@@ -1,0 +1,21 @@
+// Compares the files that validation found on this node with those of other nodes. Unlike a model's
+// ID, they depend on the job, so the roster cannot show a node whose copies are outdated.
+#pragma once
+
+#include <functional>
+
+#include "common/result.h"
+#include "protocol/context/node_context.h"
+
+namespace parareal {
+
+void serve_model_comparisons(NodeContext& context);
+
+// Succeeds if most nodes of a sample, which is the same for all jobs of a model, have the files of
+// `fingerprint`. Fails with kUnavailable if most have others, and with kConflict for a tie. Calls
+// `handler` once, possibly before returning.
+void compare_model_files(NodeContext& context, const pb::Problem& problem,
+                         const pb::ModelFingerprint& fingerprint,
+                         std::function<void(const Result<void>&)> handler);
+
+}  // namespace parareal
