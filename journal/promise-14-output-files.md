@@ -8,6 +8,9 @@
 | SIGHUP left a `.tmp` file. | Only SIGINT and SIGTERM unwound the command. | SIGHUP does too, unless it is ignored. |
 | A step index had `axis = "T"`, for which CF requires a unit of time. | The attribute was unconditional. | It needs a step duration. |
 
+An independent test of these fixes, run by a model, found that a long solve now outlived SIGHUP, so an alarm ends it after 2 s. It also mixed two
+series in an existing directory, which was checked only at the start. Each commit now checks it under a lock.
+
 **Cost.** None.
 
 **Open.** SIGKILL, and the death of the model process that writes the file, leave it. An unnamed file has not been tried: HDF5 opens

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A run was overdue after 8 minutes behind a higher priority. | Only its last save counted. | The time counts from the end of the last run of a higher priority, unless that is stalled. |
-| A drained, stopped node was "Down" after a reload. | The drain status takes 2 s, and a new record names the node briefly. | A draining node is down once its drain has been unsafe for 30 s. |
+| A drained, stopped node was "Down" after a reload. | The drain status takes 2 s, and a new record names the node briefly. | A draining node is down once it has been dead for 30 s without being safe to stop. |
 
 **Cost.** A node that dies early in its drain is shown as down up to 30 s later. No run is overdue while one of a higher priority runs.
 

@@ -17,6 +17,8 @@ def start_paused_solve(model_directory, model_environment, make_job, tmp_path):
     compile_slab_plugin(model_directory, fine_body)
     client = Client(environment=model_environment | {"TMPDIR": tmp_path})
     with contextlib.ExitStack() as stack:
+        inherited_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # nohup ignores it.
+        stack.callback(signal.signal, signal.SIGHUP, inherited_handler)
 
         def start_solve(*options):
             process = stack.enter_context(
@@ -37,9 +39,12 @@ def test_concurrent_commands_write_into_one_new_directory(start_paused_solve, tm
     assert len(list((tmp_path / "raw").iterdir())) == 2
 
 
-def test_series_is_not_mixed_with_a_concurrent_longer_one(start_paused_solve, tmp_path):
+@pytest.mark.parametrize("is_new", [False, True])
+def test_series_is_not_mixed_with_a_concurrent_longer_one(start_paused_solve, tmp_path, is_new):
+    if not is_new:
+        (tmp_path / "raw").mkdir()
     process = start_paused_solve("--raw", tmp_path / "raw")
-    (tmp_path / "raw").mkdir()
+    (tmp_path / "raw").mkdir(exist_ok=True)
     (tmp_path / "raw" / "slice_4000.f64").touch()
     (tmp_path / "resumed").touch()
     assert "slice_4000.f64" in process.communicate()[1]
@@ -50,13 +55,17 @@ def test_series_is_not_mixed_with_a_concurrent_longer_one(start_paused_solve, tm
 def test_sighup_leaves_no_temporary_output(start_paused_solve, tmp_path):
     output_directory = tmp_path / "results"
     output_directory.mkdir()
-    inherited_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # nohup ignores it.
     process = start_paused_solve("--output", output_directory / "result.nc")
-    signal.signal(signal.SIGHUP, inherited_handler)
     process.send_signal(signal.SIGHUP)
     (tmp_path / "resumed").touch()
     process.wait()
     assert {path.name for path in output_directory.iterdir()} <= {"result.nc"}
+
+
+def test_sighup_ends_a_long_solve(start_paused_solve, tmp_path):
+    process = start_paused_solve("--raw", tmp_path / "raw")
+    process.send_signal(signal.SIGHUP)
+    assert process.wait(timeout=30) < 0
 
 
 def test_sigterm_ends_serial_solve_of_one_step(

@@ -137,6 +137,16 @@ def test_hole_below_the_surface_is_not_a_seamount(solver, tmp_path, patch, is_ho
     assert np.isnan(result.temperature.values[0, 1][patch]).all()
 
 
+def test_missing_last_level_over_a_deep_floor_is_refused(solver, tmp_path):
+    dataset = make_dataset(10, depth=5.0 + 10 * np.arange(20), **AXES)
+    dataset.thetao.values[-1] = np.nan
+    inputs = {
+        "bathymetry": solver.write_input(make_dataset(4000, **AXES), "floor.nc", units="m"),
+        "initial_temperature": solver.write_input(dataset),
+    }
+    assert "depth 195 m" in solve_job(tmp_path, {"inputs": inputs}, exit_code=2)[1]
+
+
 def test_bathymetry_with_contradictory_names_needs_the_key_positive(solver):
     floor = make_dataset([-4000, 300])
     floor.thetao.attrs = {

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <functional>
+#include <regex>
 #include <sstream>
 #include <utility>
 
@@ -76,27 +77,21 @@ std::string find_time_cell_method(const Variable& variable, const Variable& time
 // `ncks -A` moves the history of its source to this attribute.
 constexpr const char* kAppendedHistoryName = "history_of_appended_files";
 
-// Whether a word of the history, without its hyphen and arguments, satisfies `is_operator`.
-bool has_cdo_operator(const Variable& variable, const char* attribute_name,
-                      const std::function<bool(const std::string&)>& is_operator) {
+// Whether a word of the history is one of cdo's operators for a mean, such as "-monmean" for the
+// prefix "mon".
+bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
+                  const char* attribute_name = "history") {
   std::istringstream words(variable.get_global_attribute(attribute_name));
   for (std::string word; words >> word;) {
     word = word.substr(0, word.find(','));
     if (word.starts_with('-')) word.erase(0, 1);
-    if (is_operator(word)) return true;
+    for (const std::string_view prefix : prefixes) {
+      if (word.starts_with(prefix) && is_one_of(word.substr(prefix.size()), {"mean", "avg"})) {
+        return true;
+      }
+    }
   }
   return false;
-}
-
-// Whether the history has one of cdo's operators for a mean, such as "-monmean" for the prefix
-// "mon".
-bool has_cdo_mean(const Variable& variable, std::initializer_list<std::string_view> prefixes,
-                  const char* attribute_name = "history") {
-  return has_cdo_operator(variable, attribute_name, [&](const std::string& word) {
-    return std::ranges::any_of(prefixes, [&](std::string_view prefix) {
-      return word.starts_with(prefix) && is_one_of(word.substr(prefix.size()), {"mean", "avg"});
-    });
-  });
 }
 
 bool has_cdo_time_mean(const Variable& variable, const char* attribute_name) {
@@ -104,6 +99,11 @@ bool has_cdo_time_mean(const Variable& variable, const char* attribute_name) {
                       {"tim", "timsel", "run", "hour", "day", "mon", "seas", "year", "yearmon",
                        "dhour", "yhour", "yday", "ydrun", "ymon", "yseas"},
                       attribute_name);
+}
+
+std::string join_histories(const Variable& variable) {
+  return variable.get_global_attribute("history") + " " +
+         variable.get_global_attribute(kAppendedHistoryName);
 }
 
 bool has_cdo_attribute(const Variable& variable) {
@@ -158,14 +158,16 @@ bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
              : has_cdo_mean(variable, {"timsel", "mon", "seas", "yseas", "year", "yearmon"});
 }
 
-bool has_cdo_sampling_of_spacing(const Variable& variable, double spacing_days) {
-  const auto is_sampling = [&](const std::string& word) {
-    const bool is_monthly = spacing_days > 27;
-    return is_one_of(word, {"inttime", "intntime"}) || (is_monthly && word == "selday") ||
-           (spacing_days > 0.99 && is_one_of(word, {"selhour", "seltime"}));
-  };
-  return has_cdo_operator(variable, "history", is_sampling) ||
-         has_cdo_operator(variable, kAppendedHistoryName, is_sampling);
+bool has_sampling_of_spacing(const Variable& variable, double spacing_days) {
+  static const std::regex kInterpolation(R"(\bintn?time,)");
+  static const std::regex kHoursOrStride(
+      R"(\b(selhour,|seltime,|splithour)|,hour=|timestep[,=]\d+/-?\d+/\d|)"
+      R"(-d ?\w{0,16}time\w{0,16},[^ ,]{0,32},[^ ,]{0,32},\d)");
+  static const std::regex kDays(R"(\b(selday,|splitday)|,(day|dom)=)");
+  const std::string history = join_histories(variable);
+  return std::regex_search(history, kInterpolation) ||
+         (spacing_days > 0.99 && std::regex_search(history, kHoursOrStride)) ||
+         (spacing_days > 27 && std::regex_search(history, kDays));
 }
 
 bool has_incomplete_cdo_history(const Variable& variable) {
@@ -181,8 +183,7 @@ bool has_incomplete_cdo_history(const Variable& variable) {
 }
 
 bool has_cdo_history_without_sum(const Variable& variable) {
-  const std::string history = variable.get_global_attribute("history") + " " +
-                              variable.get_global_attribute(kAppendedHistoryName);
+  const std::string history = join_histories(variable);
   return (has_cdo_attribute(variable) || contains_any(history, {"cdo "})) &&
          !contains_any(history, {"daysum", "monsum", "seassum", "yearsum", "timselsum"});
 }

@@ -37,7 +37,7 @@ bool may_have_stale_cell_methods(const Variable& variable);
 // unknown).
 bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days);
 // The same for an interpolation, or a selection of records that are shorter than that spacing.
-bool has_cdo_sampling_of_spacing(const Variable& variable, double spacing_days);
+bool has_sampling_of_spacing(const Variable& variable, double spacing_days);
 // Whether cdo wrote the file and may have omitted a mean of `variable` from the history.
 bool has_incomplete_cdo_history(const Variable& variable);
 // Whether cdo processed the file, but no history shows that it summed the records.

@@ -127,11 +127,7 @@ Result<void> check_open_water(const OceanField& field, const TargetGrid& grid,
   const size_t column_count = bathymetry.values.size();
   for (size_t level = 0; level < values.size() / column_count; ++level) {
     const std::span level_values = values.subspan(level * column_count, column_count);
-    const size_t missing_count =
-        std::ranges::count_if(level_values, [](double value) { return std::isnan(value); });
-    // A level without any value is where the data set ends.
-    if (level > 0 && missing_count == column_count) break;
-    if (missing_count > 0)
+    if (std::ranges::any_of(level_values, [](double value) { return std::isnan(value); }))
       RETURN_IF_ERROR(check_level(field, grid, bathymetry, level, level_values));
   }
   return {};

@@ -188,7 +188,7 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const StampConvention convention = identify_stamp_convention(variable, time);
   const bool may_be_stale = may_have_stale_cell_methods(variable) ||
                             (!stamps->are_centres && has_incomplete_cdo_history(variable));
-  const bool may_be_sample = has_cdo_sampling_of_spacing(variable, spacing_days);
+  const bool may_be_sample = has_sampling_of_spacing(variable, spacing_days);
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back(
         {stamp, {}, method, convention, stamps->zone_days, may_be_stale, may_be_sample});

@@ -173,7 +173,7 @@ Result<double> StampSeries::infer_centre(const RecordTime& record) const {
   if (*centre == record.stamp) return *centre;
   if (!is_even_) return refuse_record(record, "belongs to a series with several spacings");
   if (record.may_be_sample)
-    return refuse_record(record, "may lie at its stamp, since cdo interpolated or selected it");
+    return refuse_record(record, "may lie at its stamp, since a tool interpolated or selected it");
   if (record.method == TimeMethod::kGribInstant) {
     return refuse_record(record, "may be an instant, as its attributes say, or a mean of instants");
   }

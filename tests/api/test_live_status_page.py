@@ -4,7 +4,8 @@ import shlex
 import signal
 import time
 
-from harness import SLOW_JOB, read_state, start_daemon, wait_until
+from harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
+from known_issues.support import SLEEPING_JOB, TINY_JOB, submit_to_node
 from selenium.webdriver.common.keys import Keys
 
 
@@ -187,3 +188,18 @@ def test_drained_and_stopped_node_is_not_down_after_a_reload(browser, start_clus
         return browser.get_text("[data-key=node-3] .state") == "stopped"
 
     wait_until(is_stopped)
+
+
+def test_run_behind_higher_priority_gives_no_warning(browser, start_cluster):
+    cluster = start_cluster(2)
+    waiting_id = submit_to_node(cluster, 0, TINY_JOB | SLOW_JOB | {"priority": "low"})
+    cluster.wait_for_slices(waiting_id, 1)
+    for index in range(4):
+        submit_to_node(cluster, 0, SLEEPING_JOB | {"priority": "urgent"}, f"urgent-{index}")
+    script = "{ const getTime = Date.now; Date.now = () => getTime() + 3600000; }"
+    added = browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
+    try:
+        open_overview(browser, cluster)
+        assert not poll_until(lambda: "No slice saved" in browser.get_text("#warnings"), 10)
+    finally:
+        browser.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", added)

@@ -4,6 +4,8 @@ import { fetchJson } from "./api.js";
 
 // A new run's record briefly names a stopped node too, but stores nothing on it.
 const MAX_TRANSIENT_REFERENCE_MS = 30_000;
+// For the name of each node that is not alive, when the page first saw that.
+const deathTimesMs = new Map();
 
 function describeModes(nodes) {
   return nodes.map((node) => [node.name, node.mode_version, node.mode === "active" && node.alive])
@@ -26,8 +28,7 @@ export async function loadDrainStatuses(nodes, previousStatuses) {
     if (!node.alive && previousStatus?.safe_to_stop) return [node.name, previousStatus];
     const status = await fetchJson(`v1/nodes/${encodeURIComponent(node.name)}/drain`);
     const modes = node.alive ? describeModes(nodes) : null;
-    const firstReadAtMs = previousStatus?.firstReadAtMs ?? Date.now();
-    return [node.name, { ...status, modeVersion: node.mode_version, modes, firstReadAtMs }];
+    return [node.name, { ...status, modeVersion: node.mode_version, modes }];
   };
   const drainingNodes = nodes.filter((node) => node.mode === "draining");
   return new Map(await Promise.all(drainingNodes.map(loadEntry)));
@@ -47,8 +48,8 @@ function getCondition(node, drainStatus) {
   if (node.mode === "removed") return "removed";
   if (node.mode === "draining") {
     if (drainStatus?.safe_to_stop) return node.alive ? "drained" : "stopped";
-    const unsafeDurationMs = drainStatus ? Date.now() - drainStatus.firstReadAtMs : 0;
-    return node.alive || unsafeDurationMs < MAX_TRANSIENT_REFERENCE_MS ? "draining" : "down";
+    const deadDurationMs = node.alive ? 0 : Date.now() - deathTimesMs.get(node.name);
+    return deadDurationMs < MAX_TRANSIENT_REFERENCE_MS ? "draining" : "down";
   }
   if (!node.alive) return "down";
   if (isDiskFull(node)) return "disk-full";
@@ -59,6 +60,8 @@ function getCondition(node, drainStatus) {
 // Returns copies of `nodes` with the fields `condition` and `drainObstacle`.
 export function addConditions(nodes, drainStatuses) {
   return nodes.map((node) => {
+    if (node.alive) deathTimesMs.delete(node.name);
+    else if (!deathTimesMs.has(node.name)) deathTimesMs.set(node.name, Date.now());
     const status = findDrainStatus(node, nodes, drainStatuses);
     const condition = getCondition(node, status);
     return { ...node, condition, drainObstacle: status?.obstacle?.message };

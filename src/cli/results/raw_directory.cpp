@@ -1,5 +1,8 @@
 #include "cli/results/raw_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <bit>
 #include <cerrno>
@@ -86,13 +89,16 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
     if (errno != ENOTEMPTY && errno != EEXIST) return make_errno_error("rename to", path_);
     // Another command has created the directory meanwhile.
     fs::remove(staging_path_ / kPartialLabelFileName);
-    std::set<std::string> file_names;
-    for (const fs::directory_entry& entry : fs::directory_iterator(staging_path_))
-      file_names.insert(entry.path().filename());
-    RETURN_IF_ERROR(check_no_other_states(path_, file_names, is_single_step_));
   }
   const fs::path label_path = path_ / kPartialLabelFileName;
   const std::vector<fs::path> files(fs::directory_iterator(staging_path_), {});
+  // Concurrent commands commit in turn, except on a file system without locks on directories.
+  const Result<FileDescriptor> directory = open_file(path_, O_RDONLY | O_DIRECTORY);
+  RETURN_IF_ERROR(directory);
+  flock(directory->get(), LOCK_EX);
+  std::set<std::string> file_names;
+  for (const fs::path& file : files) file_names.insert(file.filename());
+  RETURN_IF_ERROR(check_no_other_states(path_, file_names, is_single_step_));
   const auto is_kept_state = [&](const fs::path& file) {
     return (is_slice_file(file) || is_step_file(file)) &&
            !fs::exists(staging_path_ / file.filename());

@@ -1,11 +1,15 @@
 #include "cli/support/interrupt.h"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
 #include <thread>
 
 namespace parareal::cli {
 namespace {
+
+constexpr unsigned kHangupTimeoutS = 2;
 
 std::atomic<int> pending_signal = 0;
 
@@ -17,7 +21,12 @@ void install_interrupt_handlers(bool is_second_signal_fatal) {
   action.sa_flags = is_second_signal_fatal ? SA_RESETHAND | SA_RESTART : SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
-  // nohup ignores SIGHUP. A closing terminal may send it twice, so a second one is not fatal.
+  // nohup ignores SIGHUP. A closing terminal may send it twice and nobody sends a later one, so
+  // SIGALRM ends a command that is within a long solve.
+  action.sa_handler = [](int signal_number) {
+    pending_signal = signal_number;
+    alarm(kHangupTimeoutS);
+  };
   action.sa_flags = SA_RESTART;
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
 }
