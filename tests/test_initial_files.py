@@ -2,7 +2,8 @@
 
 import shutil
 
-from harness import Client
+import pytest
+from harness import Client, read_state
 from model_builders import SLAB_JOB, write_slab_python_model
 
 
@@ -33,3 +34,22 @@ def test_perturbation_needs_the_data_files_of_the_nodes(
     (client_directory / "initial.txt").write_text("5 5")
     assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
     assert len(cluster.read_json("list")["runs"]) == 2
+
+
+@pytest.mark.parametrize("init_body", ["pass", '(DIRECTORY / "grid.txt").read_text()'])
+def test_continuation_need_not_read_the_initial_file(
+    start_cluster, model_directory, model_environment, make_job, tmp_path, init_body
+):
+    write_model(model_directory, init_body)
+    (model_directory / "grid.txt").write_text("1")
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    job_path = make_job(**SLAB_JOB, continue_from=first_id)
+    keys = {"predecessor_run_id": first_id, "first_step": 8, "awaits_predecessor": True}
+    for run_id in (cluster.submit(job_path), cluster.submit_by_http(SLAB_JOB | keys)):
+        cluster.run("wait", run_id)
+        cluster.run("fetch", run_id, "--raw", tmp_path / run_id)
+        assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 17
+    if init_body != "pass":
+        (model_directory / "grid.txt").write_text("2")
+        assert "was edited" in cluster.run("serial", job_path, "--step", 9, exit_code=None).stderr

@@ -99,6 +99,8 @@ class Config:
         self._channel: Channel | None = channel
         self.tolerance = tolerance
         self.slots_per_solve = max(slots_per_solve, 1)
+        self.hides_initial_state = False
+        self.has_read_initial_state = False
         self.shapes: dict[str, tuple[int, ...]] = {}
         self.fields: list[dict[str, object]] = []
         self.coordinate_values: list[float] = []
@@ -129,8 +131,15 @@ class Config:
     def get_text(self, key: str, default: str) -> str:
         return str(self._call_getter("get_text", key, str(default))[0])
 
+    def find_data_digest(self) -> str | None:
+        text = self._call_getter("get_text", DATA_DIGEST_KEY)[0]
+        return None if text is None else str(text)
+
     def get_input(self, name: str) -> Values | None:
+        if name == "initial_state" and self.hides_initial_state:
+            return None
         shape, values = self._call_getter("get_input", name)
+        self.has_read_initial_state |= name == "initial_state" and shape is not None
         return None if shape is None else values.reshape(shape)
 
     def get_variable_scale(self, name: str) -> float:
@@ -499,21 +508,41 @@ class ModelServer:
         try:
             with trace_child_processes(), self._importer.collect_opened_paths() as data_paths:
                 model = self._model_class(config)
-            return Instance(model, config, find_data_conflict(config, data_paths))
+            conflict = find_data_conflict(config, data_paths)
+            if (
+                conflict
+                and config.has_read_initial_state
+                and self._has_unedited_initial_files(config)
+            ):
+                conflict = ""
+            return Instance(model, config, conflict)
+        finally:
+            config.invalidate()
+
+    def _has_unedited_initial_files(self, job_config: Config) -> bool:
+        """A continuation inherits the digest of a run whose constructor got no initial state."""
+        config = Config(self._channel, job_config.tolerance, job_config.slots_per_solve)
+        config.hides_initial_state = True
+        try:
+            with self._importer.collect_opened_paths() as data_paths:
+                self._model_class(config)
+            return bool(data_paths) and not find_data_conflict(config, data_paths)
+        except Exception:  # The caller reports the conflict.
+            return False
         finally:
             config.invalidate()
 
 
 def find_data_conflict(config: Config, paths: set[Path]) -> str:
     """The files that a constructor reads depend on the job, so their digest is a key's default."""
-    if not paths:
+    if not paths and not (config.has_read_initial_state and config.find_data_digest()):
         return ""
     digest = compute_digest({path: path.read_bytes() for path in paths})[:16]
     expected_digest = config.get_text(DATA_DIGEST_KEY, digest)
     if digest == expected_digest:
         return ""
     return (
-        f"{' or '.join(sorted(map(str, paths)))} was edited: the job has "
+        f"{' or '.join(sorted(map(str, paths))) or 'a data file'} was edited: the job has "
         f'model.{DATA_DIGEST_KEY}="{expected_digest}"; restore the files, or submit it with '
         f'"{digest}"'
     )

@@ -66,8 +66,10 @@ PythonMessage answer_config_query(const PythonProcess& process, const PararealCo
   if (getter == "get_boolean")
     return process.exchange_messages(config->get_boolean(config, key.c_str(), arguments[0]));
   if (getter == "get_text") {
-    return process.exchange_messages(
-        config->get_text(config, key.c_str(), arguments[0].get_ref<const std::string&>().c_str()));
+    const char* text = config->get_text(
+        config, key.c_str(),
+        arguments.empty() ? nullptr : arguments[0].get_ref<const std::string&>().c_str());
+    return process.exchange_messages(text == nullptr ? json() : json(text));
   }
   const PararealArray* array = config->get_input(config, key.c_str());
   if (array == nullptr) return process.exchange_messages(nullptr);
