@@ -193,8 +193,8 @@ TEST_F(TwoTileTest, SlowNetworkGetsDeepHaloWhoseRedundantCellsAreReported) {
 
 class FailingChannel final : public GangChannel {
  public:
-  Result<void> send(int, std::span<const std::byte>) override { return {}; }
-  Result<void> receive(int, std::span<std::byte>) override {
+  Result<void> send(int, MessageStream, std::span<const std::byte>) override { return {}; }
+  Result<void> receive(int, MessageStream, std::span<std::byte>) override {
     return make_error(ErrorCode::kUnavailable, "the peer is lost");
   }
   Result<void> report_work(double) override { return {}; }

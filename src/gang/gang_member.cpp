@@ -266,17 +266,18 @@ class AttemptSolver final : private GangChannel {
         {FrameKind::kTile, tag_, std::as_bytes(std::span(diagnostics))});
   }
 
-  Result<void> send(int member_index, std::span<const std::byte> data) override {
+  Result<void> send(int member_index, MessageStream stream,
+                    std::span<const std::byte> data) override {
     meter_.start_communication();
-    Result<void> status = attempt_.send_message(member_index, tag_, data);
+    Result<void> status = attempt_.send_message(member_index, stream, tag_, data);
     meter_.finish_send(data.size());
     return status;
   }
 
-  Result<void> receive(int member_index, std::span<std::byte> data) override {
+  Result<void> receive(int member_index, MessageStream stream, std::span<std::byte> data) override {
     meter_.start_communication();
     const Result<ReceivedFrame> frame =
-        attempt_.receive_message(member_index, tag_, has_own_core_ && has_short_steps());
+        attempt_.receive_message(member_index, stream, tag_, has_own_core_ && has_short_steps());
     meter_.finish_receive();
     RETURN_IF_ERROR(frame);
     if (frame->payload.size() != data.size()) {

@@ -14,6 +14,11 @@ std::string_view get_host_name(const pb::GangPeer& member) {
   return std::string_view(member.node_address()).substr(0, member.node_address().rfind(':'));
 }
 
+FrameKind get_frame_kind(MessageStream stream) {
+  return stream == MessageStream::kCollective ? FrameKind::kMessage
+                                              : FrameKind::kPointToPointMessage;
+}
+
 bool lacks_input(const MemberCommand& command) {
   return command.description.has_input() && command.input.empty();
 }
@@ -116,8 +121,8 @@ Result<void> MemberAttempt::send_to_coordinator(const FrameTag& tag,
   return send_to_coordinator(make_control_frame(tag, control.SerializeAsString()));
 }
 
-Result<void> MemberAttempt::send_message(int member_index, const FrameTag& tag,
-                                         std::span<const std::byte> data) {
+Result<void> MemberAttempt::send_message(int member_index, MessageStream stream,
+                                         const FrameTag& tag, std::span<const std::byte> data) {
   const PeerId member_id = get_member_id(member_index);
   if (const size_t size_bytes = data.size() + links_.get_queued_size(member_id);
       size_bytes > kMaxQueuedSizeBytes) {
@@ -125,20 +130,54 @@ Result<void> MemberAttempt::send_message(int member_index, const FrameTag& tag,
                       "the model queued size_bytes={} for member_index={}; expected at most {}",
                       size_bytes, member_index, kMaxQueuedSizeBytes);
   }
-  return links_.send_frame(member_id, {FrameKind::kMessage, tag, data});
+  return links_.send_frame(member_id, {get_frame_kind(stream), tag, data});
 }
 
-Result<ReceivedFrame> MemberAttempt::receive_message(int member_index, const FrameTag& tag,
-                                                     bool should_spin) {
-  Result<ReceivedFrame> frame = links_.receive_frame(get_member_id(member_index), tag, should_spin);
-  if (frame && (frame->kind != FrameKind::kMessage || frame->tag != tag)) {
-    return make_unexpected_frame_error(*frame);
-  }
+Result<ReceivedFrame> MemberAttempt::receive_message(int member_index, MessageStream stream,
+                                                     const FrameTag& tag, bool should_spin) {
+  std::deque<ReceivedFrame>& frames =
+      get_buffered_frames(member_index, get_frame_kind(stream), tag);
+  while (frames.empty()) RETURN_IF_ERROR(buffer_frame(member_index, tag, should_spin));
+  ReceivedFrame frame = std::move(frames.front());
+  frames.pop_front();
+  buffered_size_bytes_ -= frame.payload.size();
   return frame;
 }
 
 Result<bool> MemberAttempt::has_message(int member_index, const FrameTag& tag) {
-  return links_.has_frame(get_member_id(member_index), tag);
+  const std::deque<ReceivedFrame>& frames =
+      get_buffered_frames(member_index, FrameKind::kMessage, tag);
+  while (frames.empty()) {
+    Result<bool> has_frame = links_.has_frame(get_member_id(member_index), tag);
+    if (!has_frame || !*has_frame) return has_frame;
+    RETURN_IF_ERROR(buffer_frame(member_index, tag, /*should_spin=*/false));
+  }
+  return true;
+}
+
+std::deque<ReceivedFrame>& MemberAttempt::get_buffered_frames(int member_index, FrameKind kind,
+                                                              const FrameTag& tag) {
+  if (std::exchange(buffered_tag_, tag) != tag) {
+    buffered_frames_.clear();
+    buffered_size_bytes_ = 0;
+  }
+  return buffered_frames_[{member_index, kind}];
+}
+
+Result<void> MemberAttempt::buffer_frame(int member_index, const FrameTag& tag, bool should_spin) {
+  if (buffered_size_bytes_ > kMaxQueuedSizeBytes) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the model left messages of size_bytes={} unreceived; expected at most {}",
+                      buffered_size_bytes_, kMaxQueuedSizeBytes);
+  }
+  Result<ReceivedFrame> frame = links_.receive_frame(get_member_id(member_index), tag, should_spin);
+  RETURN_IF_ERROR(frame);
+  const FrameKind kind = frame->kind;
+  if ((kind != FrameKind::kMessage && kind != FrameKind::kPointToPointMessage) || frame->tag != tag)
+    return make_unexpected_frame_error(*frame);
+  buffered_size_bytes_ += frame->payload.size();
+  buffered_frames_[{member_index, kind}].push_back(*std::move(frame));
+  return {};
 }
 
 }  // namespace parareal

@@ -4,10 +4,12 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <mutex>
 #include <vector>
 
 #include "gang/mesh/link_table.h"
+#include "scheme/tiling/gang_channel.h"
 
 namespace parareal {
 
@@ -47,13 +49,21 @@ class MemberAttempt {
   Result<MemberCommand> wait_for_command();
   Result<void> sleep_for(double duration_s);
   // Does not block.
-  Result<void> send_message(int member_index, const FrameTag& tag, std::span<const std::byte> data);
-  Result<ReceivedFrame> receive_message(int member_index, const FrameTag& tag, bool should_spin);
+  Result<void> send_message(int member_index, MessageStream stream, const FrameTag& tag,
+                            std::span<const std::byte> data);
+  Result<ReceivedFrame> receive_message(int member_index, MessageStream stream, const FrameTag& tag,
+                                        bool should_spin);
+  // Of the collective stream.
   Result<bool> has_message(int member_index, const FrameTag& tag);
 
  private:
   PeerId get_member_id(int member_index) const { return roster_.members(member_index).member_id(); }
   int find_member_index(PeerId member_id) const;
+  // Drops the buffered frames of an earlier solve.
+  std::deque<ReceivedFrame>& get_buffered_frames(int member_index, FrameKind kind,
+                                                 const FrameTag& tag);
+  // Waits for the member's next frame of either stream.
+  Result<void> buffer_frame(int member_index, const FrameTag& tag, bool should_spin);
   // Tells the coordinator of the first failure.
   void report_failure(pb::GangFailureReport::Cause cause, int member_index, const Error& error);
 
@@ -64,6 +74,11 @@ class MemberAttempt {
   LinkTable& links_;
   std::atomic<bool> has_ended_ = false;
   std::atomic<bool> has_failed_ = false;
+
+  // The solver thread's own. By sender and kind; all have `buffered_tag_`.
+  std::map<std::pair<int, FrameKind>, std::deque<ReceivedFrame>> buffered_frames_;
+  FrameTag buffered_tag_;
+  size_t buffered_size_bytes_ = 0;
 
   std::mutex mutex_;  // Guards `commands_`.
   std::condition_variable state_changed_;

@@ -31,6 +31,7 @@ struct MemberEvent {
   int peer_index = 0;
   int64_t size_bytes = 0;
   double work = 0;
+  MessageStream stream = MessageStream::kCollective;
 };
 
 Result<void> transfer_bytes(auto transfer, int socket, auto bytes) {
@@ -66,12 +67,17 @@ class ChildMember final : public GangChannel {
     _exit(write_event({.kind = MemberEvent::Kind::kFailed}, text) ? 0 : 1);
   }
 
-  Result<void> send(int member_index, std::span<const std::byte> data) override {
-    return write_event({.kind = MemberEvent::Kind::kSend, .peer_index = member_index}, data);
+  Result<void> send(int member_index, MessageStream stream,
+                    std::span<const std::byte> data) override {
+    return write_event(
+        {.kind = MemberEvent::Kind::kSend, .peer_index = member_index, .stream = stream}, data);
   }
 
-  Result<void> receive(int member_index, std::span<std::byte> data) override {
-    const MemberEvent event{MemberEvent::Kind::kReceive, member_index, std::ssize(data)};
+  Result<void> receive(int member_index, MessageStream stream, std::span<std::byte> data) override {
+    const MemberEvent event{.kind = MemberEvent::Kind::kReceive,
+                            .peer_index = member_index,
+                            .size_bytes = std::ssize(data),
+                            .stream = stream};
     RETURN_IF_ERROR(write_values(socket_, &event));
     return read_values(socket_, data.data(), data.size());
   }
@@ -124,14 +130,14 @@ Result<double> relay_events(int socket, TileGang& member, std::span<double> tile
     MemberEvent event;
     RETURN_IF_ERROR(read_values(socket, &event));
     payload.resize(event.size_bytes);
+    const std::span<std::byte> bytes = std::as_writable_bytes(std::span(payload));
     switch (event.kind) {
       case MemberEvent::Kind::kSend:
         RETURN_IF_ERROR(read_values(socket, payload.data(), payload.size()));
-        gang.send_message(gang.host, event.peer_index, payload.data(), event.size_bytes);
+        RETURN_IF_ERROR(member.get_channel().send(event.peer_index, event.stream, bytes));
         break;
       case MemberEvent::Kind::kReceive:
-        gang.receive_message(gang.host, event.peer_index, payload.data(), event.size_bytes);
-        RETURN_IF_ERROR(member.get_status());
+        RETURN_IF_ERROR(member.get_channel().receive(event.peer_index, event.stream, bytes));
         RETURN_IF_ERROR(write_values(socket, payload.data(), payload.size()));
         break;
       case MemberEvent::Kind::kWork:

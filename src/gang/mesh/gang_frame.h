@@ -13,9 +13,10 @@ enum class FrameKind : uint32_t {
   kHeartbeat = 1,
   kControl = 2,  // A pb::GangControl.
   kTile = 3,     // The values of a scattered or gathered tile.
-  kMessage = 4,  // A halo, a reduction or another message of the model.
+  kMessage = 4,  // A halo, a reduction or a migrating part of a tile.
   kPing = 5,     // Asks for a heartbeat.
   kCancel = 6,   // Ends the attempt of its tag.
+  kPointToPointMessage = 7,
 };
 
 // Identifies the state to which a frame belongs.

@@ -54,7 +54,9 @@ Result<void> GangLink::send_frame(const GangFrame& frame) {
   if (sent_size_bytes == sizeof(header) + payload.size()) return {};
   QueuedFrame& queued_frame = output_.emplace_back();
   queued_frame.is_discardable =
-      sent_size_bytes == 0 && (frame.kind == FrameKind::kTile || frame.kind == FrameKind::kMessage);
+      sent_size_bytes == 0 &&
+      (frame.kind == FrameKind::kTile || frame.kind == FrameKind::kMessage ||
+       frame.kind == FrameKind::kPointToPointMessage);
   for (const std::span bytes : buffers) {
     const std::span remainder = bytes.subspan(std::min(sent_size_bytes, bytes.size()));
     sent_size_bytes -= bytes.size() - remainder.size();

@@ -19,9 +19,10 @@ struct Message {
 };
 
 struct Member {
-  std::map<int, std::deque<Message>> messages_by_sender;
+  std::map<int, std::map<MessageStream, std::deque<Message>>> messages_by_sender;
   std::condition_variable changed;
   int awaited_index = -1;  // The member from which this one needs a message that is not sent yet.
+  MessageStream awaited_stream = MessageStream::kCollective;
   bool has_ended = false;
 };
 
@@ -37,7 +38,8 @@ class ThreadChannel final : public GangChannel {
   ThreadChannel(SharedState& shared, int member_index, const GangHints& hints)
       : shared_(shared), member_index_(member_index), hints_(hints) {}
 
-  Result<void> send(int member_index, std::span<const std::byte> data) override {
+  Result<void> send(int member_index, MessageStream stream,
+                    std::span<const std::byte> data) override {
     ++counters_.sent_message_count;
     counters_.sent_size_bytes += std::ssize(data);
     link_idle_time_s_ = std::max(link_idle_time_s_, counters_.modeled_time_s) +
@@ -45,8 +47,9 @@ class ThreadChannel final : public GangChannel {
     Message message{{data.begin(), data.end()}, link_idle_time_s_ + hints_.exchange_latency_s};
     const std::scoped_lock lock(shared_.mutex);
     Member& receiver = shared_.members[member_index];
-    receiver.messages_by_sender[member_index_].push_back(std::move(message));
-    if (receiver.awaited_index == member_index_) receiver.awaited_index = -1;
+    receiver.messages_by_sender[member_index_][stream].push_back(std::move(message));
+    if (receiver.awaited_index == member_index_ && receiver.awaited_stream == stream)
+      receiver.awaited_index = -1;
     ++shared_.queued_message_count;
     receiver.changed.notify_one();
     return {};
@@ -55,15 +58,15 @@ class ThreadChannel final : public GangChannel {
   // In modeled time, so that the answer does not depend on the threads' speeds.
   Result<bool> has_message(int member_index) override {
     std::unique_lock lock(shared_.mutex);
-    RETURN_IF_ERROR(wait_for_message(member_index, lock));
-    const std::deque<Message>& messages = get_messages(member_index);
+    RETURN_IF_ERROR(wait_for_message(member_index, MessageStream::kCollective, lock));
+    const std::deque<Message>& messages = get_messages(member_index, MessageStream::kCollective);
     return messages.empty() || messages.front().arrival_time_s <= counters_.modeled_time_s;
   }
 
-  Result<void> receive(int member_index, std::span<std::byte> data) override {
+  Result<void> receive(int member_index, MessageStream stream, std::span<std::byte> data) override {
     std::unique_lock lock(shared_.mutex);
-    RETURN_IF_ERROR(wait_for_message(member_index, lock));
-    std::deque<Message>& messages = get_messages(member_index);
+    RETURN_IF_ERROR(wait_for_message(member_index, stream, lock));
+    std::deque<Message>& messages = get_messages(member_index, stream);
     if (messages.empty() || messages.front().data.size() != data.size()) {
       return make_error(ErrorCode::kModelFailure,
                         "member {} expected a message of {} bytes from member {}", member_index_,
@@ -93,14 +96,15 @@ class ThreadChannel final : public GangChannel {
   }
 
  private:
-  std::deque<Message>& get_messages(int sender_index) {
-    return shared_.members[member_index_].messages_by_sender[sender_index];
+  std::deque<Message>& get_messages(int sender_index, MessageStream stream) {
+    return shared_.members[member_index_].messages_by_sender[sender_index][stream];
   }
 
   // Also returns once that member has ended.
-  Result<void> wait_for_message(int member_index, std::unique_lock<std::mutex>& lock) {
+  Result<void> wait_for_message(int member_index, MessageStream stream,
+                                std::unique_lock<std::mutex>& lock) {
     Member& receiver = shared_.members[member_index_];
-    std::deque<Message>& messages = get_messages(member_index);
+    std::deque<Message>& messages = get_messages(member_index, stream);
     if (messages.empty()) {
       for (int index = member_index; index >= 0; index = shared_.members[index].awaited_index) {
         if (index != member_index_) continue;
@@ -109,6 +113,7 @@ class ThreadChannel final : public GangChannel {
                           member_index);
       }
       receiver.awaited_index = member_index;
+      receiver.awaited_stream = stream;
     }
     receiver.changed.wait(
         lock, [&] { return !messages.empty() || shared_.members[member_index].has_ended; });

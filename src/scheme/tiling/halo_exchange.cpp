@@ -66,7 +66,8 @@ Result<void> HaloExchange::start(const PararealHalo& halo) {
     if (transfer.peer_index == member_index_) {
       exchange.own_message = buffer_;
     } else {
-      RETURN_IF_ERROR(channel_.send(transfer.peer_index, std::as_bytes(std::span(buffer_))));
+      RETURN_IF_ERROR(channel_.send(transfer.peer_index, MessageStream::kCollective,
+                                    std::as_bytes(std::span(buffer_))));
     }
   }
   return {};
@@ -101,8 +102,8 @@ Result<void> HaloExchange::finish(const PararealHalo& halo) {
       if (buffer_.size() != exchange.own_message.size()) return make_mismatch_error();
       buffer_ = exchange.own_message;
     } else {
-      RETURN_IF_ERROR(
-          channel_.receive(transfer.peer_index, std::as_writable_bytes(std::span(buffer_))));
+      RETURN_IF_ERROR(channel_.receive(transfer.peer_index, MessageStream::kCollective,
+                                       std::as_writable_bytes(std::span(buffer_))));
     }
     unpack_buffer(halo, transfer);
   }

@@ -48,12 +48,14 @@ Result<void> reduce_range(GangChannel& channel, int member_index, MemberRange ra
   const int own_offset = member_index - own_part.first_index;
   for (const MemberRange part : parts) {
     for (int offset = own_offset; offset < part.count; offset += own_part.count) {
-      RETURN_IF_ERROR(channel.send(part.first_index + offset, std::as_bytes(values)));
+      RETURN_IF_ERROR(channel.send(part.first_index + offset, MessageStream::kCollective,
+                                   std::as_bytes(values)));
     }
   }
   std::vector<int64_t> received(values.size());
   for (const MemberRange part : parts) {
     RETURN_IF_ERROR(channel.receive(part.first_index + own_offset % part.count,
+                                    MessageStream::kCollective,
                                     std::as_writable_bytes(std::span(received))));
     for (size_t index = 0; index < values.size(); ++index) {
       values[index] = combine_values(reduction, values[index], received[index]);

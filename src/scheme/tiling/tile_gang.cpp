@@ -72,12 +72,14 @@ Result<void> TileGang::reduce_values(PararealReduction reduction, int64_t* value
 
 Result<void> TileGang::send_message(int32_t member_index, const void* data, int64_t size_bytes) {
   RETURN_IF_ERROR(validate_message(member_index, size_bytes));
-  return channel_.send(member_index, std::span(static_cast<const std::byte*>(data), size_bytes));
+  return channel_.send(member_index, MessageStream::kPointToPoint,
+                       std::span(static_cast<const std::byte*>(data), size_bytes));
 }
 
 Result<void> TileGang::receive_message(int32_t member_index, void* data, int64_t size_bytes) {
   RETURN_IF_ERROR(validate_message(member_index, size_bytes));
-  return channel_.receive(member_index, std::span(static_cast<std::byte*>(data), size_bytes));
+  return channel_.receive(member_index, MessageStream::kPointToPoint,
+                          std::span(static_cast<std::byte*>(data), size_bytes));
 }
 
 Result<void> TileGang::validate_message(int32_t member_index, int64_t size_bytes) const {

@@ -201,5 +201,29 @@ TEST(TileMigrationTest, EachMemberGetsTheValuesOfItsNewTile) {
   }));
 }
 
+TEST(TileGangTest, MessageMayBeReceivedAfterCollectiveOperations) {
+  PararealHalo shape{};
+  shape.depth[0] = shape.depth[1] = 1;
+  const auto exchange_messages = [&](TileGang& member) -> Result<void> {
+    const PararealGang& gang = member.get_interface();
+    const int peer_index = 1 - gang.member_index;
+    int64_t message = 10 + gang.member_index;
+    gang.send_message(gang.host, peer_index, &message, sizeof(message));
+    int64_t sum = 1;
+    gang.reduce_integers(gang.host, PARAREAL_REDUCE_SUM, &sum, 1);
+    PaddedTile padded = make_padded_tile(6, 6, member.get_tile(), shape, false);
+    const PararealHalo halo = attach_array(shape, padded);
+    gang.start_halo_exchange(gang.host, &halo);
+    gang.finish_halo_exchange(gang.host, &halo);
+    gang.receive_message(gang.host, peer_index, &message, sizeof(message));
+    EXPECT_EQ(sum, 2);
+    EXPECT_EQ(padded.values, make_padded_tile(6, 6, member.get_tile(), shape, true).values);
+    EXPECT_EQ(message, 10 + peer_index);
+    return {};
+  };
+  const auto result = run_thread_gang(make_tiles(6, 6, 2), exchange_messages);
+  ASSERT_TRUE(result) << result.error().message;
+}
+
 }  // namespace
 }  // namespace parareal

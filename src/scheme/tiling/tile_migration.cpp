@@ -19,7 +19,8 @@ Result<std::vector<double>> migrate_tile(const TileGang& gang, const PararealTil
     if (index == member_index || is_tile_empty(region)) continue;
     message.resize(get_tile_value_count(tiling, region));
     copy_region(region, shape, tile_state.data(), old_tile, message.data(), region);
-    RETURN_IF_ERROR(channel.send(index, std::as_bytes(std::span(message))));
+    RETURN_IF_ERROR(
+        channel.send(index, MessageStream::kCollective, std::as_bytes(std::span(message))));
   }
   std::vector<double> new_state(get_tile_value_count(tiling, new_tile));
   for (int index = 0; index < std::ssize(old_tiles); ++index) {
@@ -30,7 +31,8 @@ Result<std::vector<double>> migrate_tile(const TileGang& gang, const PararealTil
       continue;
     }
     message.resize(get_tile_value_count(tiling, region));
-    RETURN_IF_ERROR(channel.receive(index, std::as_writable_bytes(std::span(message))));
+    RETURN_IF_ERROR(channel.receive(index, MessageStream::kCollective,
+                                    std::as_writable_bytes(std::span(message))));
     copy_region(region, shape, message.data(), region, new_state.data(), new_tile);
   }
   return new_state;
