@@ -40,8 +40,15 @@ int spawn_process(const WorkerCommand& command, int channel, int descriptor_sock
   sigaddset(&restored_signals, SIGPIPE);
   sigaddset(&restored_signals, SIGXFSZ);
   posix_spawnattr_setsigdefault(&attributes, &restored_signals);
+  // Linux discards a SIGCONT that is neither blocked nor handled before it reaches a child that is
+  // being forked, which then stays stopped. A blocked SIGCONT still resumes the process.
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGCONT);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
   // Not a new session: its scheduler autogroup would cancel the effect of the worker's nice value.
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
 
   const std::array<const char*, 5> arguments = {"parareald", kWorkerFlag,
                                                 command.model_directory.c_str(),

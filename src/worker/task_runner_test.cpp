@@ -367,6 +367,18 @@ TEST_F(TaskRunnerTest, GrandchildThatMissesTheResumptionContinues) {
   EXPECT_TRUE(run_until([&] { return get_process_state(grandchild_id) == 'S'; }));
 }
 
+TEST_F(TaskRunnerTest, OneSigcontResumesAChildThatIsBeingForked) {
+  start_task(make_job("fork-loop"));
+  const pid_t worker_id = getpgid(wait_for_grandchild());
+  ASSERT_GT(worker_id, 1);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(kill(-worker_id, SIGSTOP), 0);
+    ASSERT_EQ(kill(-worker_id, SIGCONT), 0);
+    std::filesystem::remove(pid_file_);
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(pid_file_); })) << count;
+  }
+}
+
 TEST_F(TaskRunnerTest, CancelledTaskLeavesNoTemporaryFile) {
   const std::filesystem::path& root = temporary_root_.get_path();
   const TaskId task_id = start_task(make_job("leak"));

@@ -54,12 +54,15 @@ int choose_gang_size(const SlotRequest& request, double needed_count) {
 }
 
 // In slice order, each gang gets at least the slots with which it ends with its run. Further slots
-// even out the sizes.
-void divide_among_gangs(const RunRequests& run, int slot_count, RunGrants& grants) {
+// even out the sizes. The sizes follow `nominal_count`, which no held slot affects. Otherwise a
+// gang that takes its slot could enlarge the earlier ones, and thereby lose that slot again.
+void divide_among_gangs(const RunRequests& run, int slot_count, int nominal_count,
+                        RunGrants& grants) {
   const std::vector<SlotRequest> requests = list_gang_requests(run);
   const double slots_per_work =
-      slot_count / std::max(requests[0].work + get_segment_work(run), 1e-9);
-  const double even_size = slot_count / std::max(kRunningSegmentShare * run.segments.size(), 1.0);
+      nominal_count / std::max(requests[0].work + get_segment_work(run), 1e-9);
+  const double even_size =
+      nominal_count / std::max(kRunningSegmentShare * run.segments.size(), 1.0);
   std::vector<int> counts;
   for (const SlotRequest& request : requests) {
     const double paced_count = request.work * slots_per_work;
@@ -86,6 +89,19 @@ SlotRequest sum_gang_requests(const RunRequests& run, int slot_count) {
     total.held_count += request.held_count;
   }
   return total;
+}
+
+std::vector<int> divide_among_runs(std::span<const SlotRequest> requests,
+                                   std::span<const double> shares, int slot_count) {
+  std::vector<int> counts(requests.size());
+  apportion_slots(requests, slot_count, counts, [&](int index) {
+    const bool is_held = counts[index] < requests[index].held_count;
+    // Each run gets one slot first, the shortest before the others.
+    if (counts[index] == 0)
+      return std::pair(true, -requests[index].work / (is_held ? kHolderAdvantage : 1));
+    return std::pair(false, shares[index] / (counts[index] + (is_held ? 0.1 : 0.9)));
+  });
+  return counts;
 }
 
 }  // namespace
@@ -119,18 +135,13 @@ std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slo
     // A small run must not wait for the end of the night, so both kinds get some slots.
     const int task_count = std::min(task_share > 0 ? std::max<int>(std::lround(task_share), 1) : 0,
                                     free_count - std::min(gang_run_count, (free_count + 1) / 2));
-    std::vector<int> counts(requests.size());
-    apportion_slots(requests, free_count - task_count, counts, [&](int index) {
-      const bool is_held = counts[index] < requests[index].held_count;
-      // Each run gets one slot first, the shortest before the others.
-      if (counts[index] == 0)
-        return std::pair(true, -requests[index].work / (is_held ? kHolderAdvantage : 1));
-      return std::pair(false, gang_shares[index] / (counts[index] + (is_held ? 0.1 : 0.9)));
-    });
     free_count -= task_count;
+    const std::vector<int> counts = divide_among_runs(requests, gang_shares, free_count);
+    for (SlotRequest& request : requests) request.held_count = 0;
+    const std::vector<int> nominal_counts = divide_among_runs(requests, gang_shares, free_count);
     for (size_t position = 0; position < counts.size(); ++position) {
       const size_t index = run_indexes[position];
-      divide_among_gangs(runs[index], counts[position], grants[index]);
+      divide_among_gangs(runs[index], counts[position], nominal_counts[position], grants[index]);
       free_count -= counts[position];
     }
   }

@@ -133,5 +133,28 @@ TEST(SlotAllocationTest, GrantsRespectEveryLimitAndLeaveNoUsableSlotIdle) {
   }
 }
 
+// The other gangs keep their members until their tasks end.
+TEST(SlotAllocationTest, GrantOfAGangThatFollowsItAloneDoesNotOscillate) {
+  std::mt19937 random(2);
+  const auto draw_count = [&](int limit) { return static_cast<int>(random() % limit); };
+  for (int trial_index = 0; trial_index < 50000; ++trial_index) {
+    std::vector<RunRequests> runs(2 + draw_count(2));
+    for (RunRequests& run : runs) {
+      run.chain = {0.5 * draw_count(100), draw_count(4), draw_count(3)};
+      run.tasks.work = 10.0 * draw_count(50);
+      for (int count = 1 + draw_count(7); count > 0; --count)
+        run.segments.push_back({1.0 + draw_count(50), 1 + draw_count(20), draw_count(3)});
+    }
+    const int slot_count = draw_count(20);
+    const int segment_index = draw_count(std::ssize(runs[0].segments));
+    int& held_count = runs[0].segments[segment_index].held_count;
+    for (int resize_count = 0;; ++resize_count) {
+      const int grant = allocate_slots(runs, slot_count)[0].segment_slot_counts[segment_index];
+      if (std::exchange(held_count, grant) == grant) break;
+      ASSERT_LT(resize_count, 10) << "trial_index=" << trial_index;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace parareal

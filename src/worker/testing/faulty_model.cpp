@@ -2,12 +2,14 @@
 //
 //   fault = "none"    or what every fine solve does first: "crash", "exit", "hang", "print", or
 //                     "fork", which hangs together with a child process; "crash-on-create";
+//                     "fork-loop", which forks without end and then creates pid_file each time;
 //                     "wait", which creates pid_file and waits until it is removed;
 //                     "leak", which creates the file "leaked" in TMPDIR and hangs;
 //                     "exit-with-thread-count", whose exit code is OMP_NUM_THREADS;
 //                     "read", which fails unless two threads read 1 from "forcing.part1"
 //   pid_file = ""     where "fork" writes the child's process ID
 #include <parareal/model.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,12 +19,25 @@
 #include <fstream>
 #include <future>
 #include <string>
+#include <vector>
 
 namespace {
 
 std::string fault;
 std::string pid_file;
 PararealConfig job_config;
+
+[[noreturn]] void fork_repeatedly() {
+  static const std::vector<char> memory(20 << 20, 1);  // Its page tables lengthen each fork.
+  while (true) {
+    const pid_t child_process_id = fork();
+    if (child_process_id == 0) _exit(0);
+    waitpid(child_process_id, nullptr, 0);
+    if (std::filesystem::exists(pid_file)) continue;
+    std::ofstream(pid_file + ".partial") << getpid();
+    std::filesystem::rename(pid_file + ".partial", pid_file);
+  }
+}
 
 void start_child() {
   const pid_t child_process_id = fork();
@@ -67,6 +82,7 @@ int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_ind
     std::_Exit(std::stoi(count));
   if (fault == "print") dprintf(STDOUT_FILENO, "faulty model: a line on standard output\n");
   if (fault == "fork") start_child();
+  if (fault == "fork-loop") fork_repeatedly();
   if (fault == "wait") wait_for_pid_file_removal();
   if (fault == "leak") std::ofstream(std::filesystem::temp_directory_path() / "leaked") << "state";
   if (fault == "read") {
