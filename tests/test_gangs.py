@@ -171,10 +171,10 @@ def test_default_parareal_run_survives_a_node_loss(start_cluster, make_job, tmp_
 
 
 def test_resizing_gangs_with_long_tasks_causes_no_failure(start_cluster, make_job, tmp_path):
-    """Two gangs yield half of their slots to an urgent run, and get them back.
+    """Two gangs yield 12 of their 16 slots to an urgent run, and get them back.
 
     The heartbeat interval is the default, so the failure timeout is 6 s. A task takes 15 s on a
-    gang of 8, and 30 s on a gang of 4, as does the urgent run.
+    gang of 8, and 60 s on a gang of 2. The urgent run takes 20 s.
     """
     cluster = start_cluster(16)
     step_cost_s, steps_per_slice = 1.2, 100
@@ -202,12 +202,12 @@ def test_resizing_gangs_with_long_tasks_causes_no_failure(start_cluster, make_jo
 
     normal_ids = [submit_run(4) for _ in range(2)]
     wait_until(lambda: all(run["accepted_count"] for run in sample_runs()), TIMEOUT_S)
-    urgent_id = submit_run(2, priority="urgent", max_gang_size=8)
+    urgent_id = submit_run(2, priority="urgent", max_gang_size=12)
     wait_until(lambda: all("finished_at_ms" in run for run in sample_runs()), TIMEOUT_S)
 
-    assert max(gang_sizes[urgent_id]) == 8
+    assert max(gang_sizes[urgent_id]) == 12
     for run_id in normal_ids:
-        sizes = gang_sizes[run_id][gang_sizes[urgent_id].index(8) :]
+        sizes = gang_sizes[run_id][gang_sizes[urgent_id].index(12) :]
         shrink_index = [size <= 4 for size in sizes].index(True)
         assert max(sizes[shrink_index:]) >= 8
     computed_step_count = sum(

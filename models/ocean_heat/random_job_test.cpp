@@ -156,7 +156,7 @@ class RandomJob {
     const auto draw_option = [&](const pb::ModelParameter& option) {
       if (draw_boolean(0.5)) *problem_.add_scheme_options() = option;
     };
-    problem_.mutable_scheme_options(0)->set_text(draw_text({"windowed", "multilevel"}));
+    problem_.mutable_scheme_options(0)->set_text(draw_text({"windowed", "textbook", "multilevel"}));
     draw_option(make_text_parameter(
         "coarse_solver", draw_text({"imex1", "red-black-short", "red-black", "multirate-middle"})));
     draw_option(make_number_parameter("window", static_cast<double>(draw_count(64))));

@@ -81,8 +81,10 @@ TEST(GangTest, JobLimitsTheSizeOfItsGang) {
   pb::Job job = scenario.get_job();
   job.set_max_gang_size(kNodeCount / 4);
   // A gang of two solves the references of its three checks on one slot.
-  const Duration duration = time_second_job(scenario, job) - 3 * kSolveDuration / 2;
-  EXPECT_NEAR(duration / (1.0 * kIdealDuration), 4, 0.1);
+  const Duration minimum_duration = kSliceCount * kSolveDuration / 2 + 3 * kSolveDuration;
+  const Duration duration = time_second_job(scenario, job);
+  EXPECT_GE(duration, minimum_duration);
+  EXPECT_LT(duration, 1.01 * minimum_duration);
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
