@@ -39,12 +39,28 @@ current part without need. `SlotLedgerTest.FreeSlotsOutsideItsPoolDoNotMeetAnUrg
 `test_urgent_gang_preempts_its_pool_while_other_slots_are_idle` fail without the change.
 All seven nights of the table print the same output with and without both corrections.
 
-**Open.** The first two have expected-failure tests in `tests/known_issues/test_scheduling.py`.
+**A tiny run waited for a whole part of a gang** of its own priority, because a gang shrank only between parts. Shrinking at once
+for every run would let a sequence of tiny runs stop the gang. `SlotConcession` bounds that. If gangs have held all slots of a run
+without a timing, or with under 15 s of work, for 1 s, one gang abandons its part. It does so at most once per finished part. It then
+leaves that slot free until this has cost as much slot time as the lost part, so later tiny runs start at once.
 
-- The demand of an unsplit chain is still a prediction. An urgent `cooling` run with `rate = 1e-3` and `tolerance = 1e-9`
-  has a wide window, uses few slots and reserves all. Limiting the demand by the window's growth did not change that.
-- A tiny run waits for the end of a part of a gang of its own priority. Shrinking at once would lose that part for each tiny run,
-  so a sequence of them would stop the gang.
+The cost is at most a factor of (n + 1) / (n - 1) for a gang of n slots, while tiny runs keep arriving at the worst moments. A script
+that submits 200 tiny runs in turn beside a gang did not end in 7 minutes, and now takes 72 s, of which it sleeps for 32. The tests
+are `TinyRunTest` and `test_tiny_run_does_not_wait_for_the_part_of_a_gang`.
+
+**The demand of an unsplit chain was only a prediction.** An urgent `cooling` run with a wide window used few slots and reserved all.
+Limiting the demand by the window's growth did not change that. While a lower priority is active, each node's load sample now lists
+its plain tasks of such runs. The leader demands at most 1.25 times their peak over the last 4 to 8 s. That costs four bytes per task
+in a sample, and a burst of tasks waits for the gossip before gangs shrink. The tests are
+`test_unsplit_urgent_run_leaves_its_idle_slots_to_other_runs` and, for that cost, `GangOfALowerPriorityHardlyDelaysAnUrgentUnsplitRun`.
+
+**A reduced step waited for a gang.** That last test showed an older fault: an urgent run of the latency schedule took 744 s beside a
+normal gang, and 422 s alone. Its node expected a free slot elsewhere to take a reduced step, but such tasks are never delegated. The node
+now reclaims a slot for them.
+
+**Limits.**
+
+- A gang of one slot cannot leave it free, so a second tiny run during the same part waits for that part.
 - Gangs leave a pool only if it is oversubscribed. Otherwise they may hold the slots that a restricted gang has been granted.
 - The claims are greedy. Of three priorities with overlapping pools, the highest can claim a slot that the second needs
   in place of one that only the lowest can use.

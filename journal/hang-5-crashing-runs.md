@@ -26,5 +26,14 @@ fail no run while another equipped node is absent, and beside them a healthy nod
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.
 
-**Open.** If crashing runs have themselves made every live node with enough slots faulty, they stall until an absent one
-returns or is removed. A node cannot tell that from faulty hosts, and a stall is the safer error.
+**An absent node.** That rule made crashing runs stall once they had made every live node with enough slots faulty. A fault is now
+*inconclusive* if workers have died only in runs that no node has solved, or that have failed or been cancelled since. Deaths on two
+nodes without a conclusive fault, with three declines each, fail the run once the other equipped nodes have been absent for 60 s.
+The cost: if two hosts are broken, no run has shown that yet, and the only healthy one is absent for longer, new runs fail with
+`worker_failure`. A single such run did so before. The tests are `AbsentLargeNodeTest` and
+`test_crashing_wide_runs_fail_while_a_large_node_is_down`.
+
+**Open.** A crashing run still stalls while only one equipped node is present, or while the present ones have conclusive faults.
+We tried to fail it after an absence of 10 minutes. The simulator's checker rejected that under guarantee 6, and rightly: a broken host
+beside an absent healthy one gives exactly the same events, and that run must complete when the node returns. No rule can serve
+both, so the run stays `running` with a `stall_cause` that quotes the crash. `tests/known_issues/test_scheduling.py` shows it.

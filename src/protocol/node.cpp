@@ -74,6 +74,7 @@ struct Node::Components {
     loads.record_own_load(static_cast<double>(scheduler.get_busy_slot_count()) /
                               runtime.get_config().solve_slot_count,
                           scheduler.get_measured_solve_time_ratio());
+    loads.record_task_run_hashes(scheduler.list_task_run_hashes());
     gossip.handle_tick();
     handover.handle_tick();
     ledger.handle_tick();

@@ -92,6 +92,24 @@ TEST(BlameTest, OnlyTheHungNodeIsBlamed) {
   }
 }
 
+TEST(BlameTest, SplitSolvesResetTheCountOfWorkerDeaths) {
+  ScenarioOptions options = make_options(/*is_split=*/true);
+  options.problem = {.step_count = 9600, .slice_count = 96, .tolerance = 0};
+  Scenario scenario(options);
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  for (int count = 0; count < 3; ++count) {
+    scenario.get_loop().run_for(2min);
+    scenario.get_node(2).set_worker_defect(WorkerDefect::kDies);
+    ASSERT_TRUE(scenario.get_loop().run_until(
+        [&] { return scenario.sum_statistic(&NodeStatistics::gang_failure_total) > count; }, 1min));
+    scenario.get_node(2).set_worker_defect(WorkerDefect::kNone);
+    scenario.get_loop().run_for(3s);
+    EXPECT_THAT(cluster.execute_request(make_cluster_request()).cluster().members(2).model_faults(),
+                testing::IsEmpty());
+  }
+}
+
 TEST(BlameTest, FirstSolveThatOutlastsSeveralDeadlinesIsNeitherKilledNorBlamed) {
   ScenarioOptions options = make_options(/*is_split=*/false);
   options.problem = {.step_count = 200, .slice_count = 2, .tolerance = 0};
@@ -135,6 +153,59 @@ TEST(WaitingTest, RunWithoutAGrantIsShownAsQueuedBehindTheUrgentRun) {
     ASSERT_EQ(status.activity(0).blocking_run_id(), compute_run_id("urgent"));
   }
 }
+
+// Its demand follows the reported tasks, which come in bursts.
+TEST(WaitingTest, GangOfALowerPriorityHardlyDelaysAnUrgentUnsplitRun) {
+  for (const pb::Schedule schedule : {pb::SCHEDULE_THROUGHPUT, pb::SCHEDULE_LATENCY}) {
+    const auto time_urgent_run = [&](bool has_gang) {
+      ScenarioOptions options = make_options(/*is_split=*/true);
+      options.node_count = 16;
+      options.solve_duration = 30min;
+      Scenario scenario(options);
+      if (has_gang) scenario.submit_job();
+      scenario.get_loop().run_for(20s);
+      pb::Job job = make_job(
+          scenario.add_problem({.step_count = 6400, .slice_count = 64, .schedule = schedule}), 10s);
+      job.set_priority(pb::PRIORITY_URGENT);
+      SimulatedCluster& cluster = scenario.get_cluster();
+      cluster.execute_request(make_submit_request("urgent", job));
+      return get_duration(cluster.wait_for_outcome(compute_run_id("urgent"), 1h).run());
+    };
+    EXPECT_LT(time_urgent_run(/*has_gang=*/true), 1.05 * time_urgent_run(/*has_gang=*/false) + 3s);
+  }
+}
+
+// Whether the tiny runs are split.
+using TinyRunTest = testing::TestWithParam<bool>;
+
+// A part of the gang takes 48 s.
+TEST_P(TinyRunTest, SequenceNeitherWaitsForAGangNorStopsIt) {
+  for (const Duration gap : {0s, 10s, 40s, 100s}) {
+    Scenario scenario({.node_count = 6,
+                       .problem = {.step_count = 400, .slice_count = 2, .tolerance = 0},
+                       .max_tile_count = 64,
+                       .solve_duration = 1h});
+    pb::Job job = make_job(scenario.get_job().problem(), /*solve_duration=*/10ms);
+    if (!GetParam()) job.set_max_gang_size(1);
+    SimulatedCluster& cluster = scenario.get_cluster();
+    scenario.submit_job();
+    scenario.get_loop().run_for(20s);
+    for (int index = 0; index < 30; ++index) {
+      const std::string request_id = std::to_string(index);
+      cluster.execute_request(make_submit_request(request_id, job));
+      ASSERT_LT(get_duration(cluster.wait_for_outcome(compute_run_id(request_id), 1h).run()), 8s)
+          << "gap_us=" << gap.count() << " index=" << index;
+      scenario.get_loop().run_for(gap);
+    }
+    // Each part may also be solved for a split check, on one slot less. In the worst case, the
+    // gang then takes (6 + 1) / (6 - 1) times as long.
+    EXPECT_LT(get_duration(cluster.wait_for_outcome(scenario.get_run_id(), 2h).run()),
+              1.4 * (120min / 6 + 120min / 5));
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Splitting, TinyRunTest, testing::Bool());
 
 }  // namespace
 }  // namespace parareal::simulator

@@ -1,6 +1,9 @@
 // Nodes that lack the slots for some of the cluster's runs.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
+#include "common/run_id.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -49,6 +52,64 @@ TEST(SmallNodeTest, FaultyLargeNodesDoNotFailARunWhileTheHealthyOneIsAbsent) {
   cluster.get_network().unblock_all();
   scenario.wait_until_complete();
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// Three small nodes, and large ones of which only the absent one has workers that survive.
+class AbsentLargeNodeTest : public testing::Test {
+ protected:
+  void add_large_nodes(int crashing_count) {
+    for (int count = 0; count < crashing_count; ++count)
+      cluster_.add_node({.solve_slot_count = 2}).set_worker_defect(WorkerDefect::kDies);
+    scenario_.get_loop().run_for(10s);
+  }
+
+  void submit_runs() {
+    for (int index = 0; index < kRunCount; ++index)
+      cluster_.execute_request(make_submit_request(std::to_string(index), scenario_.get_job()));
+  }
+
+  int64_t count_runs_after(Duration delay, pb::RunState state) {
+    scenario_.get_loop().run_for(delay);
+    return std::ranges::count(std::views::iota(0, kRunCount), state, [&](int index) {
+      const std::string run_id = compute_run_id(std::to_string(index));
+      return cluster_.execute_request(make_get_request(run_id)).run().state();
+    });
+  }
+
+  static constexpr int kRunCount = 6;
+  Scenario scenario_{
+      {.node_count = 3,
+       .problem = {.step_count = 4800, .slice_count = 48, .tolerance = 0, .slots_per_solve = 2},
+       .solve_duration = 10s}};
+  SimulatedCluster& cluster_ = scenario_.get_cluster();
+  const int absent_index_ = cluster_.add_node({.solve_slot_count = 2}).get_index();
+};
+
+TEST_F(AbsentLargeNodeTest, RunsThatCrashOnTwoNodesFailAfterOneMinute) {
+  add_large_nodes(2);
+  scenario_.get_node(absent_index_).crash(CrashKind::kPowerLoss);
+  submit_runs();
+  EXPECT_EQ(count_runs_after(2min, pb::RUN_STATE_FAILED), kRunCount);
+}
+
+TEST_F(AbsentLargeNodeTest, CrashingRunsAwaitADrainedNodeForOneMinute) {
+  add_large_nodes(2);
+  cluster_.execute_request(
+      make_mode_request(fmt::format("n{}", absent_index_), pb::NODE_MODE_DRAINING));
+  submit_runs();
+  EXPECT_EQ(count_runs_after(50s, pb::RUN_STATE_RUNNING), kRunCount);
+  EXPECT_EQ(count_runs_after(1min, pb::RUN_STATE_FAILED), kRunCount);
+}
+
+TEST_F(AbsentLargeNodeTest, RunThatHasSucceededThereWaitsWithoutTimeout) {
+  add_large_nodes(2);
+  scenario_.submit_job();
+  scenario_.wait_until_accepted(9);
+  isolate_node(cluster_, absent_index_);
+  scenario_.get_loop().run_for(15min);
+  cluster_.get_network().unblock_all();
+  scenario_.wait_until_complete();
+  EXPECT_EQ(scenario_.get_violation(), "");
 }
 
 }  // namespace

@@ -1,104 +1,25 @@
-"""Runs that get no slot, solves that are repeated, and healthy gangs that fail."""
+"""Runs that stall instead of failing."""
 
-import time
-
-from harness import poll_until, wait_until
+from harness import poll_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import (
-    FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
-    TINY_JOB,
     assert_promise,
-    assert_run_completes,
     known_issue,
     submit_to_node,
 )
 
-# Each member sends 7 to the next one, which receives it after a reduction.
-TILE_SOURCE = """
-static int32_t advance_tile(void* instance, const PararealGang* gang, int32_t solver_index,
-                            double* state, int64_t first_step_index, int64_t step_count,
-                            double* work) {
-  for (int64_t step_index = 0; step_index < step_count; ++step_index) {
-    int64_t message = 7, maximum = 1;
-    if (!gang || gang->member_count == 1) {
-      state[1] += message;
-      continue;
-    }
-    const int is_sender = gang->tiles[gang->member_index].begin[1] == 0;
-    const int peer_index = 1 - gang->member_index;
-    if ((is_sender && gang->send_message(gang->host, peer_index, &message, 8)) ||
-        gang->reduce_integers(gang->host, PARAREAL_REDUCE_MAX, &maximum, 1) ||
-        (!is_sender && gang->receive_message(gang->host, peer_index, &message, 8)) ||
-        gang->report_work(gang->host, 0.5)) {
-      return 1;
-    }
-    if (!is_sender) state[0] += message;
-  }
-  return 0;
-}
-"""
 
-
-@known_issue("promise-9")
-def test_gang_message_may_be_received_after_reduction(
-    start_cluster, model_directory, model_environment
-):
-    compile_slab_plugin(
-        model_directory,
-        header=TILE_SOURCE,
-        create_body="info->tiling = (PararealTiling){.shape = {1, 1, 2, 1}};",
-        fine_body="state[1] += 7 * step_count;",
-        members=".advance_tile = advance_tile",
-    )
-    cluster = start_cluster(3, environment=model_environment)
-    job = SLAB_JOB | {"steps": 120, "cost": {"mode": "sleep", "step_cost_us": 100000}}
-    status = cluster.wait_for_state(submit_to_node(cluster, 0, job), *FINAL_STATES)
-    assert_promise(status["state"] == "complete", status.get("error"))
-
-
-@known_issue("hang-17")
-def test_tiny_run_does_not_wait_for_the_part_of_a_gang(start_cluster):
-    """A gang releases a slot to a run of its own priority only between parts of 16 steps."""
-    cluster = start_cluster(3)
-    cost = {"mode": "sleep", "step_cost_us": 18e6}
-    job = {"steps": 200, "slices": 1, "model": {"grid": [12, 8, 4]}, "cost": cost}
-    gang_run_id = submit_to_node(cluster, 0, job, "gang")
-    wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
-    time.sleep(5)  # A task that has just started is restarted at once.
-    assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))
-
-
-@known_issue("hang-17")
-def test_unsplit_urgent_run_leaves_its_idle_slots_to_other_runs(start_cluster):
-    """The urgent run demands the tasks that its scheme predicts, but has few open ones."""
-    cluster = start_cluster(5, "--solve-slots", 2)
-    urgent_job = {
-        "steps": 256000,
-        "slices": 256,
-        "tolerance": 1e-9,
-        "priority": "urgent",
-        "model": {"name": "cooling", "rate": 1e-3},
-        "cost": {"mode": "sleep", "step_cost_us": 10000},
-    }
-    cluster.wait_for_slices(submit_to_node(cluster, 0, urgent_job, "urgent"), 1)
-    cost = {"mode": "sleep", "step_cost_us": 5000}
-    job = {"steps": 800, "slices": 8, "tolerance": 0, "model": {"grid": [32, 24, 6]}, "cost": cost}
-    run_id = submit_to_node(cluster, 0, job)
-    has_progress = poll_until(lambda: cluster.get_status(run_id).get("accepted_count"), 15)
-    assert_promise(has_progress, "the run of normal priority has no slice")
-
-
-@known_issue("hang-5", is_race=True)
-def test_crashing_wide_runs_fail_while_a_large_node_is_down(
+@known_issue("hang-5")
+def test_crashing_wide_runs_fail_on_the_only_live_large_node(
     start_cluster, model_directory, model_environment
 ):
     compile_slab_plugin(model_directory, "abort();")
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
     cluster.stop_nodes()
-    for index in range(3):
+    for index in (1, 2):
         cluster.configure_node(index, solve_slots=2)
     cluster.start_nodes()
     cluster.kill_node(2)

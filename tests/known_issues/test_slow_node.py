@@ -1,32 +1,25 @@
 """A node that is only slow. The scheduler needs over 60 s to blame one."""
 
-import signal
-import time
-
-from harness import poll_until, wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin
+from harness import poll_until
 
 from .support import assert_promise, get_member, known_issue, submit_to_node
 
 
 @known_issue("promise-13", is_race=True)
-def test_slow_node_is_not_blamed_for_model_fault(
-    start_cluster, model_directory, model_environment, tmp_path
-):
-    """One node takes 300 s for the third slice, and its hedge starts 4 s late on the other."""
-    pid_path = tmp_path / "slow-node.pid"
-    fine_body = f"""FILE* file = first_step_index == 4 ? fopen("{pid_path}", "wx") : NULL;
-                    if (file) fprintf(file, "%d", getppid()), fclose(file);
-                    usleep(file ? 300000000 : 300000);"""
-    compile_slab_plugin(model_directory, fine_body)
-    cluster = start_cluster(2, environment=model_environment)
-    submit_to_node(cluster, 0, SLAB_JOB | {"steps": 2000, "slices": 1000})
-    slow_pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))
-    slow_index = [node["pid"] for node in cluster.nodes].index(slow_pid)
-    cluster.signal_node(1 - slow_index, signal.SIGSTOP)
-    time.sleep(4)
-    cluster.signal_node(1 - slow_index, signal.SIGCONT)
-    model_faults = poll_until(
-        lambda: get_member(cluster, slow_index).get("model_faults"), timeout_s=80
-    )
+def test_node_that_is_slow_in_every_solve_is_not_blamed(start_cluster):
+    cluster = start_cluster(3)
+    cluster.stop_nodes()
+    cluster.configure_node(2, cost_scale=1000)
+    cluster.start_nodes()
+    job = {
+        "steps": 60000,
+        "slices": 600,
+        "splitting": False,
+        "scheme": {"method": "windowed"},
+        "model": {"grid": [16, 16, 6]},
+        "cost": {"mode": "sleep", "step_cost_us": 3000},
+    }
+    for index in range(8):  # Without an idle slot, a task is hedged only after its deadline.
+        submit_to_node(cluster, 0, job, f"run-{index}")
+    model_faults = poll_until(lambda: get_member(cluster, 2).get("model_faults"), timeout_s=160)
     assert_promise(not model_faults, model_faults)

@@ -69,7 +69,10 @@ void TaskExecution::advance(const TaskConditions& conditions) {
       has_discarded_work_ |= task->has_started();
       scheduler.cancel(std::exchange(task_id_, 0));
     } else {
-      if (task->is_hedge && !has_gang_) scheduler.promote_hedge(task_id_);
+      // Later tasks that hang leave no idle slot, and keep the run's new members from starting.
+      const bool is_starved = task->is_hedge && answer_.gang_size == 0 && task->is_frontier() &&
+                              scheduler.may_have_hung_task(run);
+      if (is_starved || (task->is_hedge && !has_gang_)) scheduler.promote_hedge(task_id_);
       scheduler.set_repair(task_id_, conditions.is_repair);
     }
   }

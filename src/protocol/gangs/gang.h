@@ -33,6 +33,8 @@ class Gang {
   int get_max_size(const pb::Task& task, int unmeasured_size);
   // The measured time of the last task; 0 before the first.
   Duration get_task_time() const { return task_time_; }
+  // Since the start of the current task.
+  Duration get_elapsed_time() const { return context_.runtime.get_time() - task_started_at_; }
   // The share of the current task, over all its parts, that should be done by now.
   double estimate_task_progress() const;
 
@@ -62,7 +64,6 @@ class Gang {
     Duration slot_time{};   // Per slice of the last task, over all members.
   };
 
-  Duration get_elapsed_time() const { return context_.runtime.get_time() - task_started_at_; }
   double count_slices(const pb::Task& task) const;
   // Both need an attempt.
   Duration estimate_slice_time(pb::TaskKind kind, bool is_chain) const;

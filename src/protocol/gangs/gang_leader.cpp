@@ -109,6 +109,7 @@ void GangLeader::handle_result(const pb::TaskResult& result, const GangTiming& t
   const double work = result.work() / run_->get_steps_per_slice();
   gang_.record_task(result, timing);
   last_size_ = gang_.get_size();
+  concession_.record_result();
   meter_.record_gang_task(work, timing, context_.runtime.get_time());
   const pb::Task task = *queue_.get_current_task();
   queue_.add_result(result, context_.runtime.get_time());
@@ -198,12 +199,19 @@ void GangLeader::advance_gang() {
     busy_at_ = runtime.get_time();
   update_demand();
   SlotLedger& ledger = services_.ledger;
-  const int slot_count = ledger.get_grant(key_);
+  const int grant = ledger.get_grant(key_);
   recruiter_.reclaim_excess_members();
+  const bool is_reclaimed = recruiter_.has_reclaimed_member();
+  const bool is_above_grant = grant < gang_.get_size();
+  concession_.update(queue_.get_current_task() && (is_reclaimed || is_above_grant)
+                         ? ledger.count_slots_for_short_run(key_, is_reclaimed)
+                         : 0,
+                     gang_.get_size(), gang_.get_elapsed_time());
+  const int slot_count = concession_.limit_grant(grant);
   const bool must_shrink_now =
-      recruiter_.has_reclaimed_member()
-          ? ledger.has_priority_above(demand_.priority())
-          : slot_count < gang_.get_size() && ledger.has_unmet_grant_above(demand_.priority());
+      concession_.must_shrink() ||
+      (is_reclaimed ? ledger.has_priority_above(demand_.priority())
+                    : is_above_grant && ledger.has_unmet_grant_above(demand_.priority()));
   gang_.advance(run_->fetch_job({}, advance_call_) ? slot_count : 0, must_shrink_now, limits);
   if (slot_count == 0 || queue_.get_current_task() || !has_request_with_input())
     unblocked_at_ = runtime.get_time();
@@ -343,6 +351,12 @@ void GangLeader::update_demand() {
   if (key_.is_chain()) {
     progress_.saved_count = run_->get_progress().saved_count();
     estimate_remaining_work(*run_->get_job(), progress_, demand_);
+    const std::optional<int> reported_count =
+        services_.ledger.needs_task_reports(*run_->get_job())
+            ? std::optional(services_.loads.count_tasks(compute_short_hash(key_.run_id)))
+            : std::nullopt;
+    demand_.set_open_task_count(
+        task_counts_.limit_task_count(demand_.open_task_count(), reported_count));
     update_excluded_nodes();
     if (is_busy) demand_.clear_is_chain_unsplit();
     // Work that fell in whole slices would move slots back and forth at each result.

@@ -11,6 +11,8 @@
 #include "protocol/gangs/demand_estimate.h"
 #include "protocol/gangs/demand_publisher.h"
 #include "protocol/gangs/gang.h"
+#include "protocol/gangs/slot_concession.h"
+#include "protocol/gangs/task_count_monitor.h"
 #include "protocol/gangs/usage_meter.h"
 
 namespace parareal {
@@ -78,6 +80,8 @@ class GangLeader {
   DemandPublisher publisher_;
   pb::SlotDemand& demand_ = publisher_.get_demand();
   UsageMeter meter_{demand_, context_.runtime.get_time()};
+  SlotConcession concession_{context_.runtime};
+  TaskCountMonitor task_counts_{context_.runtime};
 
   std::map<std::pair<std::string, std::string>, Request> requests_;  // By task and requester.
   pb::SweepReply::State state_ = pb::SweepReply::STATE_QUEUED;

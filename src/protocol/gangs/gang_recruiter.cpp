@@ -25,6 +25,9 @@ constexpr double kQueueDelayPerRefusal = 1.0 / 32;
 constexpr double kRecruitCountPerInterval = 128;
 // From this size on, the gathers need much of a core, so a one-slot leader takes no tile.
 constexpr int kDedicatedLeaderSize = 24;
+// Of the notices to one member that it has finished a fine solve. The first is sent at once.
+constexpr Intervals kSuccessNoticePeriod{30};
+
 }  // namespace
 
 pb::Envelope make_member_lease(GangMemberId member_id, bool is_needed) {
@@ -116,8 +119,15 @@ void GangRecruiter::record_fine_solve(const std::vector<GangMemberAddress>& memb
     ratios.push_back(members_by_id[address.member_id]->solve_time_ratio);
   }
   ratios = measure_solve_time_ratios(timing, ratios);
-  for (size_t index = 0; index < members.size(); ++index)
-    members_by_id[members[index].member_id]->measured_ratio = ratios[index];
+  for (size_t index = 0; index < members.size(); ++index) {
+    Member& member = *members_by_id[members[index].member_id];
+    member.measured_ratio = ratios[index];
+    if (!context_.runtime.restart_if_elapsed(member.success_sent_at, kSuccessNoticePeriod))
+      continue;
+    pb::Envelope message = make_member_lease(member.member_id, /*is_needed=*/true);
+    message.mutable_member_lease()->set_has_solved(true);
+    context_.messenger.send(member.node_name, std::move(message));
+  }
 }
 
 void GangRecruiter::expire_leases() {

@@ -41,7 +41,8 @@ class GangRecruiter {
   // The best `size` of the members that are ready, or all of them.
   std::vector<GangMemberAddress> choose_ready_members(int size) const;
 
-  // Measures the members' speeds, which their nodes then report to later gangs.
+  // Measures the members' speeds, which their nodes then report to later gangs. Also tells
+  // those nodes that their workers succeed.
   void record_fine_solve(const std::vector<GangMemberAddress>& members, const GangTiming& timing);
   void expire_leases();
   // Marks the members beyond the ledger's slot limit of their node as reclaimed.
@@ -62,6 +63,7 @@ class GangRecruiter {
     uint32_t node_hash;
     Instant state_changed_at;
     Instant reported_at;
+    Instant success_sent_at = kDistantPast;
     bool is_waiting_for_slot = false;
     bool is_reclaimed = false;
     pb::MemberReport::State state = pb::MemberReport::STATE_QUEUED;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "protocol/placement/placement.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -105,6 +106,8 @@ pb::Envelope SlotLeaseTable::make_report_message(const Lease& lease) const {
 bool SlotLeaseTable::can_run_elsewhere(const ScheduledTask& task) const {
   const Membership& membership = context_.membership;
   const Duration waiting_time = context_.runtime.get_time() - task.submitted_at;
+  // Of the chain's tasks, only coarse solves are delegated.
+  if (task.is_chain() && !task.is_chain_solve()) return false;
   // The ledger may name a slot that never takes the task.
   if (!task.can_move() || waiting_time > get_stall_timeout(context_.runtime, *task.run))
     return false;
@@ -175,6 +178,8 @@ void SlotLeaseTable::handle_lease(const pb::Envelope& message) {
   const auto lease = leases_.find(message.member_lease().member_id());
   if (lease == leases_.end()) return;
   lease->second.confirmed_at = context_.runtime.get_time();
+  if (message.member_lease().has_solved() && lease->second.has_model)
+    context_.health.record_fine_solve(get_model_id(lease->second.run->get_problem()));
   if (message.member_lease().is_needed()) return;
   scheduler_.record_solve_time_ratio(message.member_lease().solve_time_ratio());
   scheduler_.cancel(leases_.extract(lease).mapped().task_id);

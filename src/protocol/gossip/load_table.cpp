@@ -23,6 +23,7 @@ bool differs_significantly(const pb::LoadSample& sample, const pb::LoadSample& p
          std::abs(sample.load() - previous.load()) > kSignificantLoadChange ||
          std::abs(sample.solve_time_ratio() - previous.solve_time_ratio()) >
              kSignificantSolveTimeRatioChange * previous.solve_time_ratio() ||
+         !std::ranges::equal(sample.task_run_hashes(), previous.task_run_hashes()) ||
          !std::ranges::equal(sample.unreachable_names(), previous.unreachable_names());
 }
 
@@ -42,6 +43,19 @@ pb::LoadSample LoadTable::get_sample(const pb::Member& member) const {
   pb::LoadSample sample;
   sample.set_free_disk_bytes(member.process().initial_free_disk_bytes());
   return sample;
+}
+
+int LoadTable::count_tasks(uint32_t run_hash) const {
+  int task_count = 0;
+  for (const Entry& entry : entries_) {
+    const int count = std::ranges::count(entry.sample.task_run_hashes(), run_hash);
+    if (count > 0 && context_.membership.is_alive(entry.sample.node_name())) task_count += count;
+  }
+  return task_count;
+}
+
+void LoadTable::record_task_run_hashes(const std::vector<uint32_t>& hashes) {
+  entries_[0].sample.mutable_task_run_hashes()->Assign(hashes.begin(), hashes.end());
 }
 
 void LoadTable::record_own_load(double busy_fraction, double solve_time_ratio) {

@@ -17,10 +17,13 @@ class LoadTable {
   explicit LoadTable(NodeContext& context);
 
   pb::LoadSample get_sample(const pb::Member& member) const;
+  // The sum over the live nodes; see pb::LoadSample.task_run_hashes.
+  int count_tasks(uint32_t run_hash) const;
 
   // `busy_fraction` is the share of this node's solve slots in use now. `solve_time_ratio` is as in
   // pb::LoadSample.
   void record_own_load(double busy_fraction, double solve_time_ratio);
+  void record_task_run_hashes(const std::vector<uint32_t>& hashes);
   void record_unreachable_names(const std::set<std::string>& names);
   void add_samples(pb::Heartbeat& heartbeat);
   void merge_samples(const pb::Heartbeat& heartbeat);

@@ -63,8 +63,14 @@ struct ScheduledTask {
   bool is_waiting_on_thief = false;
   // Of a task that another node has finished. Beyond this active time, this node is faulty.
   std::optional<Duration> probe_end_time;
+  // This node has since finished another fine solve of the model, so only this task is slow.
+  bool is_probe_refuted = false;
 
   bool is_member() const { return member_id != 0; }
+  // Whether the run's next saved slice, or an earlier one, needs the task.
+  bool is_frontier() const {
+    return !is_member() && task.slice_index() <= run->get_progress().saved_count();
+  }
   // Whether the task preempts solves. Otherwise it is one.
   bool is_chain() const;
   // Unlike the other chain tasks, a coarse solve can be long enough to be worth a transfer.

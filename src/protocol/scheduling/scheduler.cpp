@@ -102,6 +102,19 @@ int Scheduler::get_busy_slot_count() const {
   return slot_count;
 }
 
+std::vector<uint32_t> Scheduler::list_task_run_hashes() const {
+  std::vector<uint32_t> hashes;
+  for (const auto& [task_id, task] : tasks_) {
+    // A delegated task is listed by its thief.
+    if (!task.is_member() && !is_arithmetic(task.task) && task.state != State::kDelegated &&
+        ledger_.needs_task_reports(*task.job)) {
+      hashes.push_back(compute_short_hash(task.run->get_id()));
+    }
+  }
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
 bool Scheduler::is_testing_node(const Run* run) const {
   return std::ranges::any_of(tasks_, [&](const auto& entry) {
     const ScheduledTask& task = entry.second;
@@ -213,8 +226,8 @@ void Scheduler::handle_tick(Duration pause) {
     task.must_yield = may_be_hung(task) && 2 * active_time > now - task.started_at;
     task.has_yielded |= task.must_yield;
     if (!task.probe_end_time) continue;
-    const bool is_faulty = active_time > *task.probe_end_time;
-    if (is_faulty || context_.catalog.has_ended(task.run->get_id()))
+    const bool is_faulty = !task.is_probe_refuted && active_time > *task.probe_end_time;
+    if (is_faulty || task.is_probe_refuted || context_.catalog.has_ended(task.run->get_id()))
       ended_probe_ids.push_back(task_id);
     if (!is_faulty) continue;
     context_.health.record_model_fault(
@@ -261,6 +274,12 @@ bool Scheduler::may_be_hung(const ScheduledTask& task) const {
              .has_expired(task.get_active_time(runtime.get_time()), kYieldExpiryCount);
 }
 
+bool Scheduler::may_have_hung_task(const Run& run) const {
+  return std::ranges::any_of(tasks_, [&](const auto& entry) {
+    return entry.second.run.get() == &run && may_be_hung(entry.second);
+  });
+}
+
 std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
   // A run whose tasks hang must not fill the node with more of them. Its frontier's tasks start,
   // since the stall defence ignores a task that is queued.
@@ -272,11 +291,10 @@ std::vector<TaskSnapshot> Scheduler::take_snapshot(bool of_arithmetic) const {
   std::vector<TaskSnapshot> snapshot;
   for (const auto& [task_id, task] : tasks_) {
     if (is_arithmetic(task.task) != of_arithmetic) continue;
-    const bool is_frontier =
-        !task.is_member() && task.task.slice_index() <= task.run->get_progress().saved_count();
-    const bool may_start = task.state == State::kQueued &&
-                           (is_frontier || stalled_counts[{task.run.get(), task.is_chain()}] <
-                                               context_.runtime.get_config().solve_slot_count);
+    const bool may_start =
+        task.state == State::kQueued &&
+        (task.is_frontier() || stalled_counts[{task.run.get(), task.is_chain()}] <
+                                   context_.runtime.get_config().solve_slot_count);
     if (!may_start && !task.has_started()) continue;
     snapshot.push_back({task_id, get_key(task), std::max(task.get_slot_count(), 1),
                         task.state == State::kRunning});
@@ -314,7 +332,12 @@ void Scheduler::record_solve_time(const ScheduledTask& task, double work) {
   const Duration time = std::max(task.get_active_time(context_.runtime.get_time()), Duration(1));
   task.run->record_task_time(task.task, work, time, /*is_split=*/false);
   if (task.task.kind() != pb::TASK_KIND_FINE) return;
-  context_.health.record_fine_solve(get_model_id(task.run->get_problem()));
+  const std::string model_id = get_model_id(task.run->get_problem());
+  context_.health.record_fine_solve(model_id);
+  for (auto& [task_id, other] : tasks_) {
+    other.is_probe_refuted |= other.probe_end_time && other.started_at < task.started_at &&
+                              get_model_id(other.run->get_problem()) == model_id;
+  }
   record_solve_time_ratio(static_cast<double>(time.count()) /
                           task.run->get_progress().fastest_solve_us());
 }

@@ -41,8 +41,11 @@ class Scheduler {
   const ScheduledTask* find_task(TaskId task_id) const;
   int get_running_count() const;
   int get_busy_slot_count() const;
+  // As in pb::LoadSample.
+  std::vector<uint32_t> list_task_run_hashes() const;
   // Whether an overtaken task, or a self-test with `run`, has yet to show that this node works.
   bool is_testing_node(const Run* run = nullptr) const;
+  bool may_have_hung_task(const Run& run) const;
   // The slots that no gang member holds or waits for.
   int get_unreserved_slot_count() const;
   // This node's time for a fine solve, relative to the fastest node's.

@@ -19,6 +19,8 @@ namespace {
 constexpr double kDemandCountPerHeartbeat = 10;
 // A demand is forgotten after this many missed publications.
 constexpr double kExpiryPeriodCount = 10;
+// A run with less work than this would wait longer for the part of a gang than it computes.
+constexpr Intervals kMaxShortRunTime{15};
 
 bool is_valid_demand(const pb::SlotDemand& demand) {
   const auto is_amount = [](float value) { return std::isfinite(value) && value >= 0; };
@@ -175,6 +177,12 @@ bool SlotLedger::has_priority_above(pb::Priority priority) const {
          entry_counts_by_priority_rank_.begin()->first < get_priority_rank(priority);
 }
 
+bool SlotLedger::needs_task_reports(const pb::Job& job) const {
+  return entry_count_ > 0 &&
+         entry_counts_by_priority_rank_.rbegin()->first > get_priority_rank(job.priority()) &&
+         !has_split_chain(job);
+}
+
 bool SlotLedger::has_unmet_grant_above(pb::Priority priority) {
   if (!has_priority_above(priority)) return false;
   refresh_view();
@@ -213,6 +221,58 @@ int SlotLedger::count_free_pool_slots(const RunEntries& run) const {
       free_count += std::min(count_free_slots(*member), get_slot_limit(run_id, hash));
   }
   return free_count;
+}
+
+int SlotLedger::count_slots_for_short_run(const GangKey& key, bool has_reclaimed_member) {
+  const pb::SlotDemand* own_demand = find(key);
+  get_view();
+  for (const auto& [run_id, run] : runs_) {
+    if (!own_demand || run_id == key.run_id || !run.requests ||
+        run.requests->priority != own_demand->priority() || !is_blocked_short_run(run)) {
+      continue;
+    }
+    // The node of a plain task chooses the gang itself.
+    const bool has_gang_grant =
+        std::reduce(run.grants.segment_slot_counts.begin(), run.grants.segment_slot_counts.end(),
+                    run.grants.chain_slot_count) > 0;
+    if (has_gang_grant ? find_yielding_gang(*run.requests) == own_demand : has_reclaimed_member)
+      return run.requests->slots_per_solve;
+  }
+  return 0;
+}
+
+bool SlotLedger::is_blocked_short_run(const RunEntries& run) const {
+  const RunRequests& requests = *run.requests;
+  const double work =
+      requests.chain.work + std::max(requests.tasks.work, get_segment_work(requests));
+  const auto has_member = [](const auto& entry) {
+    return !entry.second.demand.member_node_hashes().empty();
+  };
+  const auto has_enough_slots = [&](const pb::Member* member) {
+    return count_free_slots(*member) >= requests.slots_per_solve &&
+           context_.membership.is_eligible(member->name()) &&
+           !is_node_excluded(requests, compute_short_hash(member->name()));
+  };
+  return work * requests.fine_solve_us < context_.runtime.get_duration(kMaxShortRunTime).count() &&
+         std::ranges::none_of(run.entries, has_member) &&
+         std::ranges::none_of(list_free_nodes(), has_enough_slots);
+}
+
+const pb::SlotDemand* SlotLedger::find_yielding_gang(const RunRequests& waiting) const {
+  const pb::SlotDemand* smallest = nullptr;
+  for (const auto& [run_id, run] : runs_) {
+    if (!run.requests || run.requests->priority != waiting.priority) continue;
+    run.visit_grants([&](const pb::SlotDemand& demand, int grant) {
+      const int size = demand.member_node_hashes_size();
+      if (grant < size && (!smallest || size < smallest->member_node_hashes_size()) &&
+          !std::ranges::all_of(
+              demand.member_node_hashes(),
+              [&](uint32_t hash) { return is_node_excluded(waiting, hash); })) {
+        smallest = &demand;
+      }
+    });
+  }
+  return smallest;
 }
 
 std::string SlotLedger::find_blocking_run(const std::string& run_id, pb::Priority priority) const {

@@ -49,8 +49,13 @@ class SlotLedger {
   // The time in which the cluster could do all remaining work.
   double get_horizon_us() { return get_view().horizon_us; }
   bool has_priority_above(pb::Priority priority) const;
+  // Whether the job's demand is only a prediction, which keeps slots from a lower priority.
+  bool needs_task_reports(const pb::Job& job) const;
   // Whether runs of a higher priority lack slots that they have been granted.
   bool has_unmet_grant_above(pb::Priority priority);
+  // The slots that the gang should release within its task, because gangs hold all those of another
+  // run of its priority that is short or has no timing yet. One gang is chosen for each such run.
+  int count_slots_for_short_run(const GangKey& key, bool has_reclaimed_member);
   // Of the other runs with the highest priority, that with the largest gang; empty if none is at
   // least as urgent as `priority`.
   std::string find_blocking_run(const std::string& run_id, pb::Priority priority) const;
@@ -103,6 +108,9 @@ class SlotLedger {
   const RunEntries* find_allocated_run(const std::string& run_id);
   // The slots within the run's pool and slot limits that no gang holds.
   int count_free_pool_slots(const RunEntries& run) const;
+  bool is_blocked_short_run(const RunEntries& run) const;
+  // The smallest gang that is above its grant and holds a slot of the run's pool, or nullptr.
+  const pb::SlotDemand* find_yielding_gang(const RunRequests& waiting) const;
   void mark_changed(RunEntries& run);
   void count_entry(const pb::SlotDemand& demand, int increment);
   Entries::iterator remove_entry(RunEntries& run, Entries::iterator entry);

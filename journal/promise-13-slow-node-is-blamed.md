@@ -1,0 +1,17 @@
+# promise-13: a slow node got a model fault
+
+**Found by** a reading of the journal, and shown by an independent test, both by a model.
+
+**Symptom.** One solve that took 300 s instead of 0.3 s gave its node a model fault, although that node solved other slices meanwhile.
+
+**Cause.** A task that outlasted its hedge by a factor of eight, and by 60 s, counted as proof of a hung node.
+
+**Fix.** If the node finishes a later fine solve of the same model, the late task is cancelled without a fault.
+
+**Cost.** A node on which only some solves hang keeps getting work. Each such solve is hedged.
+
+**Test.** `test_slow_node_is_not_blamed_for_model_fault`.
+
+**Open.** A node on which every solve is that slow still gets the fault; `tests/known_issues/test_slow_node.py` shows it. A model
+reports no progress within a solve. Until one ends, that node thus gives the same events as a hung one, which must be avoided and
+shown (`BlameTest.OnlyTheHungNodeIsBlamed`). Any timeout only moves the boundary, and another name for the fault would change nothing.

@@ -1,0 +1,61 @@
+"""No model fault is declared for a node whose solves succeed."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+from execution_benchmark.link_proxies import list_child_pids
+from harness import poll_until, wait_until
+from known_issues.support import (
+    HEARTBEAT_OPTIONS,
+    get_member,
+    submit_to_node,
+)
+from model_builders import SLAB_JOB, compile_slab_plugin
+
+SPLIT_JOB = {
+    "steps": 5000,
+    "slices": 500,
+    "tolerance": 0,
+    "model": {"grid": [48, 48, 4]},
+    "cost": {"mode": "sleep", "step_cost_us": 100000},
+}
+
+
+def test_split_solves_reset_count_of_worker_deaths(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = submit_to_node(cluster, 0, SPLIT_JOB)
+    for _ in range(4):
+        # On a busy host, a smaller gang may be faster.
+        if not poll_until(lambda: cluster.get_status(run_id).get("gang_size") == 3, timeout_s=30):
+            pytest.skip("node-2 is not in the gang after 30 s")
+        cluster.wait_for_slices(run_id, cluster.read_json("status", run_id)["accepted_count"] + 9)
+        for pid in list_child_pids(cluster.nodes[2]["pid"]):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        model_faults = poll_until(lambda: get_member(cluster, 2).get("model_faults"), timeout_s=2)
+        assert not model_faults, model_faults
+
+
+def test_slow_node_is_not_blamed_for_model_fault(
+    start_cluster, model_directory, model_environment, tmp_path
+):
+    """One node takes 300 s for the third slice, and its hedge starts 4 s late on the other."""
+    pid_path = tmp_path / "slow-node.pid"
+    fine_body = f"""FILE* file = first_step_index == 4 ? fopen("{pid_path}", "wx") : NULL;
+                    if (file) fprintf(file, "%d", getppid()), fclose(file);
+                    usleep(file ? 300000000 : 300000);"""
+    compile_slab_plugin(model_directory, fine_body)
+    cluster = start_cluster(2, environment=model_environment)
+    submit_to_node(cluster, 0, SLAB_JOB | {"steps": 2000, "slices": 1000})
+    slow_pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))
+    slow_index = [node["pid"] for node in cluster.nodes].index(slow_pid)
+    cluster.signal_node(1 - slow_index, signal.SIGSTOP)
+    time.sleep(4)
+    cluster.signal_node(1 - slow_index, signal.SIGCONT)
+    model_faults = poll_until(
+        lambda: get_member(cluster, slow_index).get("model_faults"), timeout_s=80
+    )
+    assert not model_faults, model_faults
