@@ -10,4 +10,5 @@
 
 **Cost.** Those messages, beside a lease renewal every 2 s.
 
-**Test.** `SplitSolvesResetTheCountOfWorkerDeaths` and `test_split_solves_reset_count_of_worker_deaths`.
+**Test.** `BlameTest.SplitSolvesResetTheCountOfWorkerDeaths`. It replaces a test on real processes, which skipped itself with and
+without the fix, because the node had not rejoined the gang in time.

@@ -1,42 +1,14 @@
 """No model fault is declared for a node whose solves succeed."""
 
-import contextlib
-import os
 import signal
 import time
 
-import pytest
-from execution_benchmark.link_proxies import list_child_pids
 from harness import poll_until, wait_until
 from known_issues.support import (
-    HEARTBEAT_OPTIONS,
     get_member,
     submit_to_node,
 )
 from model_builders import SLAB_JOB, compile_slab_plugin
-
-SPLIT_JOB = {
-    "steps": 5000,
-    "slices": 500,
-    "tolerance": 0,
-    "model": {"grid": [48, 48, 4]},
-    "cost": {"mode": "sleep", "step_cost_us": 100000},
-}
-
-
-def test_split_solves_reset_count_of_worker_deaths(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    run_id = submit_to_node(cluster, 0, SPLIT_JOB)
-    for _ in range(4):
-        # On a busy host, a smaller gang may be faster.
-        if not poll_until(lambda: cluster.get_status(run_id).get("gang_size") == 3, timeout_s=30):
-            pytest.skip("node-2 is not in the gang after 30 s")
-        cluster.wait_for_slices(run_id, cluster.read_json("status", run_id)["accepted_count"] + 9)
-        for pid in list_child_pids(cluster.nodes[2]["pid"]):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        model_faults = poll_until(lambda: get_member(cluster, 2).get("model_faults"), timeout_s=2)
-        assert not model_faults, model_faults
 
 
 def test_slow_node_is_not_blamed_for_model_fault(

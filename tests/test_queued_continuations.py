@@ -51,11 +51,19 @@ def list_digests(cluster, run_id):
     return [event["sha256"] for event in cluster.get_accepted_events(run_id)]
 
 
-def restart_all_nodes(cluster, run_id):
+def restart_all_nodes_and_kill_one(cluster, run_id):
     for node_index in range(len(cluster.nodes)):
         cluster.kill_node(node_index)
     cluster.start_nodes()
-    kill_first_holder(cluster, run_id)
+    return kill_first_holder(cluster, run_id)
+
+
+def restart_all_nodes_and_remove_one(cluster, run_id):
+    cluster.run("cluster", "remove", restart_all_nodes_and_kill_one(cluster, run_id))
+
+
+def restart_all_nodes(cluster, run_id):
+    restart_all_nodes_and_kill_one(cluster, run_id)
     # Each of three restarted holders needs both others to catch up.
     cluster.start_nodes()
 
@@ -63,9 +71,12 @@ def restart_all_nodes(cluster, run_id):
 def kill_first_holder(cluster, run_id):
     holder_name = cluster.read_json("status", run_id)["record_holders"][0]
     cluster.kill_node([node["name"] for node in cluster.nodes].index(holder_name))
+    return holder_name
 
 
-@pytest.mark.parametrize("inject_fault", [restart_all_nodes, kill_first_holder])
+@pytest.mark.parametrize(
+    "inject_fault", [restart_all_nodes, restart_all_nodes_and_remove_one, kill_first_holder]
+)
 def test_chain_survives_crashes_and_equals_later_submissions(start_cluster, make_job, inject_fault):
     cluster = start_cluster(3)
     run_ids = [cluster.submit(make_job(**FIRST_JOB))]
