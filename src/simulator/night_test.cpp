@@ -65,14 +65,6 @@ TEST_F(NightTest, SlowNodesDoNotLengthenAChain) {
   EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);
 }
 
-TEST_F(NightTest, SlowNodesDoNotLengthenASplitRun) {
-  options_.node_count = 64;
-  options_.run_count = 1;
-  const double equal_speeds_s = run_night(options_)->makespan_s;
-  options_.speed_spread = 2;
-  EXPECT_LT(run_night(options_)->makespan_s, 1.01 * equal_speeds_s);
-}
-
 // A split run has no idle fast node to move to, and its first tasks must measure the speeds.
 TEST_F(NightTest, SlowNodesLengthenASplitRunByAFewPercent) {
   options_.node_count = 64;
