@@ -112,9 +112,16 @@ TEST_P(RestartTest, RestoredSliceRecreatesNoRetiredSlice) {
                        .seed = static_cast<uint64_t>(accepted_count)});
     scenario.submit_job();
     scenario.wait_until_accepted(accepted_count);
+    // The first unsaved slice may need an iterate of its predecessor that no disk had synced.
+    bool is_iterate_lost = false;
+    scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      is_iterate_lost |= tolerance > 0 && envelope.slice_index() == accepted_count - 1 &&
+                         envelope.blob_request().must_regenerate();
+    });
     int repeated_count = 0;
     scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
-      repeated_count += start.task.slice_index() < accepted_count;
+      repeated_count += start.task.slice_index() < accepted_count - is_iterate_lost;
     });
     auto& nodes = scenario.get_cluster().get_nodes();
     for (SimulatedNode& node : nodes) node.crash(CrashKind::kPowerLoss);
