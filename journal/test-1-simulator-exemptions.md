@@ -15,6 +15,6 @@ The new seeds found one bug, which [hang-30](hang-30-simulated-liveness.md) desc
 applied a drain after the operator had seen the later reactivation. The operator now awaits such requests.
 
 **Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or with a record that still
-has three holders just after a growth. Without that, 40 of 1,679 seeds
+has three holders or a retired one just after a growth or a loss. Without that, 40 of 1,679 seeds
 failed. Those were not traced; a restart during such an outage is [hang-15](hang-15-dead-holders-dropped.md). Processes are not
 simulated, so they cannot be counted.

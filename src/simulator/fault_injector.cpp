@@ -20,14 +20,20 @@ constexpr size_t kMaxOldMessageCount = 256;
 constexpr int kMinRedundantDomainCount = 3;
 constexpr Duration kModeChangeTimeout = 300s;
 
-// As in a cluster that has just grown.
+// Whether one more absent holder blocks the catch-up of a restarted one, as it can just after a
+// growth or a data loss.
 bool has_small_record(SimulatedNode& node) {
-  const auto is_small = [](const pb::RunSummary& summary) {
-    return !summary.is_deleted() && summary.holders_size() <= kMinRedundantDomainCount;
-  };
-  return node.is_running() &&
-         std::ranges::any_of(
-             load_messages<pb::RunSummary>(node.get_disk().get_stored_state(), "run/"), is_small);
+  if (!node.is_running()) return false;
+  const StoredState state = node.get_disk().get_stored_state();
+  std::set<uint64_t> retired_ids;
+  for (const pb::Member& member : load_messages<pb::Member>(state, "member/")) {
+    retired_ids.insert(member.retired_disk_ids().begin(), member.retired_disk_ids().end());
+  }
+  return std::ranges::any_of(load_messages<pb::RunSummary>(state, "run/"), [&](const auto& run) {
+    const int64_t retired_count = std::ranges::count_if(
+        run.holders(), [&](const auto& holder) { return retired_ids.contains(holder.disk_id()); });
+    return !run.is_deleted() && retired_count + 1 >= run.holders_size() / 2;
+  });
 }
 
 }  // namespace
