@@ -15,3 +15,7 @@ library's initializers leave it.
 may not pass `verify --recompute`.
 
 **Test.** `test_rounding_mode_applies_only_to_the_model`, for a mode set in the solver, in `create` and in an initializer.
+
+**A further form.** An independent test of the clients, run by a model, found that the model's mode also applied within the gang's functions. With downward rounding,
+`pow` gave `reduce_integers` an empty part, and the member died of SIGFPE. `TileGang::call_member` now sets the default mode for each such call.
+The test is `test_model_that_rounds_downward_can_reduce`.

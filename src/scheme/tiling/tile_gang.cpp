@@ -1,6 +1,7 @@
 #include "scheme/tiling/tile_gang.h"
 
 #include <atomic>
+#include <cfenv>
 #include <cmath>
 
 #include "scheme/tiling/integer_reduction.h"
@@ -10,7 +11,12 @@ namespace parareal {
 template <auto kFunction, typename... Arguments>
 int32_t TileGang::call_member(void* host, Arguments... arguments) {
   TileGang& gang = *static_cast<TileGang*>(host);
+  // The model's rounding mode and traps apply to its own code only.
+  femode_t model_mode;
+  fegetmode(&model_mode);
+  fesetmode(FE_DFL_MODE);
   if (gang.status_) gang.status_ = (gang.*kFunction)(arguments...);
+  fesetmode(&model_mode);
   return gang.status_ ? 0 : 1;
 }
 
