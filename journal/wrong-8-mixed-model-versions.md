@@ -23,3 +23,18 @@ needs the nodes' files or build ID.
 data file, which the model ID omits. The member was certified. The job now has `expected_data_files`, and the node creates the model without the
 perturbed state and compares the files that both read, except caches. It costs one more validation for each member of such a model.
 Test: `test_perturbation_needs_the_data_files_of_the_nodes`.
+
+## Outdated files of the fingerprint
+
+An independent test of the clients, run by a model, gave one of five nodes an older `parameters.nc`. The ensemble member that this node validated
+completed with another result and the same `problem_sha256`: the node recorded its own files as the fingerprint, and solved every slice.
+
+**Fix.** Before a submission or the start of a queued continuation, `compare_model_files` has up to five live nodes, the same for all jobs of a model, compare
+the fingerprint's files with theirs. A node in the minority answers 503, and a tie gives 409. These files depend on the job, so the roster cannot list them.
+
+**Cost.** Up to five workers on other nodes load the model for each submission whose fingerprint has files. A node that does not answer can delay it by 40 heartbeat intervals.
+
+**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks, an outdated cache or
+external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and three outdated nodes can be most of the five.
+
+**Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.

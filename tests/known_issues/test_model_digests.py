@@ -1,8 +1,10 @@
 """Changes that a model's digest and a job's fingerprint miss."""
 
+import numpy as np
+from model_builders import SLAB_JOB, write_slab_python_model
 from paused_run import PausedRun, write_flux_model
 
-from .support import assert_promise, known_issue
+from .support import RECOVERY_TIMEOUT_S, assert_promise, known_issue
 
 
 @known_issue("wrong-10")
@@ -16,3 +18,22 @@ def test_external_data_file_that_changes_only_later_steps_fails_the_run(
     path.write_text("100")
     _, values = run.finish_run()
     assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+@known_issue("wrong-8")
+def test_node_that_lacks_a_data_file_accepts_no_job(
+    start_cluster, model_environment, model_directory, make_job, tmp_path
+):
+    other_directory = tmp_path / "other-models"
+    init_body = 'self.flux = sum(np.memmap(path, float)[0] for path in DIRECTORY.glob("*.f64"))'
+    for directory in (model_directory, other_directory):
+        write_slab_python_model(directory, "heat += self.flux", init_body)
+    np.ones(1).tofile(model_directory / "flux.f64")
+    cluster = start_cluster(3, environment=model_environment)
+    cluster.kill_node(2)
+    cluster.configure_node(2, model_directory=str(other_directory))
+    cluster.start_nodes()
+    cluster.wait_until_connected()
+    arguments = ["submit", make_job(**SLAB_JOB), "--retry-timeout", RECOVERY_TIMEOUT_S]
+    process = cluster.make_client(2).run(*arguments, exit_code=None)
+    assert_promise(process.returncode != 0, "the outdated node accepted the job")

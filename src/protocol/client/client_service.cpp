@@ -4,8 +4,10 @@
 
 #include <memory>
 
+#include "common/run_id.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/mode_change.h"
+#include "protocol/client/model_comparison.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/submission.h"
 #include "protocol/core/failure.h"
@@ -58,6 +60,7 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       loads_(loads),
       lister_(lister) {
   serve_mode_exchanges(context);
+  serve_model_comparisons(context);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
@@ -70,8 +73,17 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
                                      : gossip_.check_seed_majority();
   if (!readiness) return handler(make_error_response(readiness.error()));
   switch (request.request_case()) {
-    case pb::ClientRequest::kSubmit:
-      return submit_job(context_, blobs_, loads_, reservations_, request, std::move(handler));
+    case pb::ClientRequest::kSubmit: {
+      const auto handle_comparison = [this, request, handler](const Result<void>& outcome) {
+        if (!outcome) return handler(make_error_response(outcome.error()));
+        submit_job(context_, blobs_, loads_, reservations_, request, handler);
+      };
+      if (context_.catalog.find(compute_run_id(request.submit().request_id())))
+        return handle_comparison({});
+      const pb::Job& job = request.submit().job();
+      return compare_model_files(context_, job.problem(), job.state_description().fingerprint(),
+                                 handle_comparison);
+    }
     case pb::ClientRequest::kGetRun:
       return route_request(context_, request.get_run().run_id(), request, std::move(handler));
     case pb::ClientRequest::kCancelRun:
@@ -125,12 +137,19 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
   pb::Register value;
   *value.mutable_summary() = *summary;
   *value.mutable_definition()->mutable_job()->mutable_problem() = request.dequeue_run().problem();
-  const auto handle_inputs = [this, request, holders = *summary,
-                              handler = std::move(handler)](bool is_on_majority) {
+  const auto handle_inputs = [this, request, holders = *summary, handler](bool is_on_majority) {
     if (!is_on_majority) return handler(make_unavailable_response(context_.membership, holders));
     route_request(context_, holders.run_id(), request, handler);
   };
-  distribute_inputs(context_, value, handle_inputs);
+  const pb::ClientRequest::DequeueRun& start = request.dequeue_run();
+  compare_model_files(context_, start.problem(), start.state_description().fingerprint(),
+                      [=, this](const Result<void>& outcome) {
+                        if (outcome) return distribute_inputs(context_, value, handle_inputs);
+                        pb::ClientRequest::DequeueRun refusal;
+                        refusal.set_run_id(run_id);
+                        refusal.set_refusal(outcome.error().message);
+                        decline_start(refusal, handler);
+                      });
 }
 
 // The holders ask the owner of slice 0 to start a run, so declining that slice moves the start.

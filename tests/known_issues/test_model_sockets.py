@@ -1,0 +1,20 @@
+"""The private TMPDIR of a worker leaves too few bytes for the path of a Unix socket."""
+
+import tempfile
+
+from model_builders import SLAB_JOB, write_slab_python_model
+
+from .support import assert_promise, known_issue
+
+
+@known_issue("promise-33")
+def test_model_may_start_a_process_manager(
+    start_cluster, model_environment, model_directory, make_job
+):
+    init_body = "import multiprocessing; multiprocessing.Manager().shutdown()"
+    write_slab_python_model(model_directory, init_body=init_body)
+    with tempfile.TemporaryDirectory(dir="/tmp", prefix="x" * 27) as directory:
+        cluster = start_cluster(2, environment=model_environment | {"TMPDIR": directory})
+        process = cluster.run("submit", make_job(**SLAB_JOB), exit_code=None)
+        cluster.stop_nodes()
+    assert_promise(process.returncode == 0, process.stderr)
