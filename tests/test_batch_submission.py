@@ -1,5 +1,6 @@
 """`submit` creates no run of an invalid batch, and hides no run that it has created."""
 
+import contextlib
 import json
 import os
 import threading
@@ -8,8 +9,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import faults
 import numpy as np
 import pytest
-from harness import Client, format_toml, wait_until, write_job
+from harness import Client, format_toml, poll_until, wait_until, write_job
 from model_builders import SLAB_JOB, compile_slab_plugin
+from netcdf_files import make_dataset, make_input
 
 
 @pytest.fixture
@@ -93,18 +95,60 @@ class ExpiringUploadHandler(BaseHTTPRequestHandler):
         self.do_GET()
 
 
-def test_expired_input_is_uploaded_again(start_cluster, make_job, state_path, tmp_path):
-    with ThreadingHTTPServer(("127.0.0.1", 0), ExpiringUploadHandler) as proxy:
-        proxy.cluster, proxy.upload_count = start_cluster(2), 0
-        config = {
-            "api_urls": [f"http://127.0.0.1:{proxy.server_port}"],
-            "token_file": str(proxy.cluster.directory / "token"),
-        }
-        (tmp_path / "client.toml").write_text(format_toml(config))
+class SlowUploadHandler(ExpiringUploadHandler):
+    """Each upload lasts so long that an earlier one expires, unless it is renewed meanwhile."""
+
+    def do_GET(self):
+        server = self.server
+        content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, body = 200, {}
+        if self.command == "PUT":
+            server.renewed_paths = set()
+            if not poll_until(lambda: server.renewed_paths >= server.uploads.keys(), 20):
+                server.uploads.clear()
+            server.uploads[self.path] = content
+        else:
+            if self.path == "/v1/runs" and len(server.uploads) == 2:
+                for path, upload in server.uploads.items():
+                    server.cluster.send_request(0, "PUT", path, upload)
+            status, body = server.cluster.send_request(0, self.command, self.path, content)
+            if self.path == "/v1/blobs/renew" and status == 200:
+                server.renewed_paths = {
+                    f"/v1/blobs/{digest}" for digest in json.loads(content)["sha256s"]
+                }
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+
+@contextlib.contextmanager
+def start_proxy(cluster, handler_class):
+    """Yields the server, and a client of it."""
+    with ThreadingHTTPServer(("127.0.0.1", 0), handler_class) as proxy:
+        proxy.cluster, proxy.upload_count, proxy.uploads = cluster, 0, {}
+        config = {"api_urls": [f"http://127.0.0.1:{proxy.server_port}"], "token_file": "token"}
+        (cluster.directory / "proxy.toml").write_text(format_toml(config))
         threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
         try:
-            job_path = make_job(continue_from={"path": state_path, "step": 0})
-            Client(tmp_path / "client.toml").submit(job_path)
+            yield proxy, Client(cluster.directory / "proxy.toml")
         finally:
             proxy.shutdown()
+
+
+def test_expired_input_is_uploaded_again(start_cluster, make_job, state_path):
+    with start_proxy(start_cluster(2), ExpiringUploadHandler) as (proxy, client):
+        client.submit(make_job(continue_from={"path": state_path, "step": 0}))
     assert proxy.upload_count == 2
+
+
+def test_input_is_renewed_during_a_slow_upload(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    create_body = 'config->get_input(config, "first"); config->get_input(config, "second");'
+    compile_slab_plugin(model_directory, create_body=create_body)
+    dataset = make_dataset(1)
+    dataset.assign(other=dataset.thetao + 1).to_netcdf(tmp_path / "input.nc")
+    model = {"name": "slab", "inputs": {"first": make_input(), "second": make_input("other")}}
+    cluster = start_cluster(2, environment=model_environment)
+    with start_proxy(cluster, SlowUploadHandler) as (_, client):
+        client.submit(make_job(**SLAB_JOB | {"model": model}))

@@ -36,7 +36,7 @@ struct Service {
 using Endpoint = Result<void>(Service& service, const Request& request, const Responder& respond);
 
 // job_endpoints.cpp
-Endpoint submit_run, plan_jobs;
+Endpoint submit_run, plan_jobs, renew_uploads;
 // run_endpoints.cpp
 Endpoint list_runs, get_run, cancel_run, delete_run, list_slices, download_blob;
 // node_endpoints.cpp

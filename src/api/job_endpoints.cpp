@@ -188,6 +188,31 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   return {};
 }
 
+Result<void> renew_uploads(Service& service, const Request& request, const Responder& respond) {
+  const Result<json> body = parse_json(request.body);
+  RETURN_IF_ERROR(body);
+  JsonReader reader(*body, "the request body");
+  const json* digests = reader.get_value("sha256s");
+  if (digests == nullptr || !digests->is_array())
+    reader.refuse_value("sha256s", "an array of digests");
+  reader.refuse_unread_keys();
+  RETURN_IF_ERROR(reader.get_result());
+  pb::ClientRequest node_request;
+  pb::ClientRequest::RenewUploads& renewal = *node_request.mutable_renew_uploads();
+  for (const json& digest : *digests) {
+    const json entry{{"sha256s", digest}};
+    JsonReader entry_reader(entry, "the request body");
+    renewal.add_digests(entry_reader.get_digest("sha256s"));
+    RETURN_IF_ERROR(entry_reader.get_result());
+  }
+  const auto handle_answer = [respond](const pb::ClientResponse&) {
+    respond(make_json_response(json::object()));
+  };
+  send_node_request(service.backend, node_request,
+                    forward_errors<pb::ClientResponse>(respond, handle_answer));
+  return {};
+}
+
 Result<void> plan_jobs(Service& service, const Request& request, const Responder& respond) {
   const Result<json> body = parse_json(request.body);
   RETURN_IF_ERROR(body);

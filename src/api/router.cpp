@@ -35,6 +35,7 @@ constexpr std::array kRoutes{
     Route{"PUT", "/v1/nodes/:node_name/mode", set_node_mode, true, false},
     Route{"GET", "/v1/nodes/:node_name/drain", get_drain_status},
     Route{"PUT", "/v1/blobs/:sha256", nullptr},
+    Route{"POST", "/v1/blobs/renew", renew_uploads},
     Route{"POST", "/v1/plan", plan_jobs},
     Route{"GET", "/v1/runs", list_runs},
     Route{"POST", "/v1/runs", submit_run},

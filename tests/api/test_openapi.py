@@ -86,6 +86,8 @@ def upload_initial_state(api, value_count):
     content = array.array("d", [10.0] * value_count).tobytes()
     sha256 = hashlib.sha256(content).hexdigest()
     assert api.call("uploadBlob", content, sha256=sha256)["size_bytes"] == len(content)
+    api.call("renewUploads", {"sha256s": [sha256, "0" * 64]})
+    api.call("renewUploads", {"sha256s": ["x"]}, expected_status=400)
     return {"shape": [value_count], "sha256": sha256}
 
 

@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "cli/jobs/upload_renewer.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
@@ -85,6 +86,7 @@ void print_retry_notes(std::span<const LoadedJob> jobs, const std::string& batch
 Result<void> upload_inputs(const ClusterClient& client, const std::string& node_url,
                            std::span<const LoadedJob> jobs,
                            const std::function<bool(const pb::ModelInput&)>& is_selected) {
+  const std::jthread renewal = start_upload_renewal(client, node_url, jobs);
   std::set<Digest> uploaded_digests;
   for (const LoadedJob& job : jobs) {
     for (const pb::ModelInput& input : job.get_problem().model().inputs()) {

@@ -101,6 +101,10 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       return lister_.list_runs(request.list_runs(), std::move(handler));
     case pb::ClientRequest::kFetchBlob:
       return fetch_blob(request.fetch_blob(), std::move(handler));
+    case pb::ClientRequest::kRenewUploads:
+      for (const Digest& digest : request.renew_uploads().digests())
+        blobs_.touch(digest, kUploadLifetime);
+      return handler({});
     case pb::ClientRequest::kGetCluster:
       return handler(describe_cluster());
     case pb::ClientRequest::kSetNodeMode:
