@@ -39,6 +39,28 @@ def test_batch_that_exceeds_the_disks_creates_no_run(start_cluster, make_job):
     assert cluster.read_json("list")["runs"] == []
 
 
+def test_batch_that_exceeds_the_unreserved_space_creates_no_run(start_cluster, make_job):
+    cluster = start_cluster(3)
+    faults.mount_small_disks(cluster, 0, 1, 2)
+    cost = {"mode": "sleep", "step_cost_us": 1e7}
+    path = make_job(slices=50, tolerance=0, cost=cost, model={"grid": [64, 48, 12]})
+    client = cluster.make_client(0)
+    client.run("submit", path, path)
+    assert "storage_bytes" in client.run("submit", *[path] * 2, exit_code=2).stderr
+    assert len(cluster.read_json("list")["runs"]) == 2
+
+
+def test_batch_that_exceeds_the_active_run_limit_creates_no_run(start_cluster, make_job):
+    cluster = start_cluster(2)
+    path = make_job(
+        slices=1, cost={"mode": "sleep", "step_cost_us": 1e7}, model={"name": "cooling"}
+    )
+    client = cluster.make_client(0)
+    client.submit(path)
+    assert "the limit is 256" in client.run("submit", *[path] * 256, exit_code=2).stderr
+    assert len(cluster.read_json("list")["runs"]) == 1
+
+
 def test_batch_with_a_conflicting_request_id_creates_no_run(start_cluster, make_job):
     cluster = start_cluster(2)
     paths = [make_job(steps=step_count, slices=2) for step_count in (2, 4, 6)]

@@ -223,7 +223,10 @@ json format_cluster(const pb::ClusterStatus& cluster) {
     if (!member.unreachable_names().empty())
       nodes.back()["relayed_peers"] = member.unreachable_names();
   }
-  return {{"answering_node", cluster.answering_node_name()}, {"nodes", std::move(nodes)}};
+  return {{"answering_node", cluster.answering_node_name()},
+          {"active_run_count", cluster.active_run_count()},
+          {"reserved_disk_bytes", cluster.reserved_disk_bytes()},
+          {"nodes", std::move(nodes)}};
 }
 
 json format_trace(const std::string& node_name, std::span<const TaskSpan> spans) {

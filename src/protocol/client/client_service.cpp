@@ -254,10 +254,12 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   context_.messenger.start_timer(kQuorumTimeout, [answer] { answer(kPendingBlobDescription); });
 }
 
-pb::ClientResponse ClientService::describe_cluster() const {
+pb::ClientResponse ClientService::describe_cluster() {
   pb::ClientResponse response;
   response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
   response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
+  response.mutable_cluster()->set_active_run_count(reservations_.count_active_runs());
+  response.mutable_cluster()->set_reserved_disk_bytes(reservations_.count_reserved_disk_bytes());
   for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
     const pb::LoadSample sample = loads_.get_sample(member);
     pb::MemberStatus& status = *response.mutable_cluster()->add_members();

@@ -27,7 +27,7 @@ class ClientService {
   pb::ClientResponse take_start_requests();
   void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
   void copy_blob(const pb::RunStatus& run, const Digest& digest, const ResponseHandler& handler);
-  pb::ClientResponse describe_cluster() const;
+  pb::ClientResponse describe_cluster();
 
   NodeContext& context_;
   const Gossip& gossip_;

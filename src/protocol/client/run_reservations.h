@@ -17,14 +17,16 @@ class RunReservations {
   // If the first node does not answer, this node decides: a fault may let the limit be exceeded,
   // but blocks no submission.
   void reserve_run(const std::string& run_id, ResponseHandler handler);
+  // Includes the reservations that this node has granted.
+  int64_t count_active_runs();
+  // The storage that the active runs need.
+  int64_t count_reserved_disk_bytes() const;
 
  private:
   void send_request(const std::string& node_name, const std::string& run_id,
                     ResponseHandler handler);
   void handle_request(const pb::Envelope& message);
   pb::ClientResponse add_reservation(const std::string& run_id);
-  // Includes the reservations that this node has granted.
-  int64_t count_active_runs();
 
   NodeContext& context_;
   std::map<std::string, Instant> reservation_times_;  // By run ID.
