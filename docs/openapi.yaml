@@ -144,6 +144,24 @@ paths:
                   sha256: { $ref: "#/components/schemas/Sha256" }
                   size_bytes: { type: integer }
         default: { $ref: "#/components/responses/Error" }
+  /v1/blobs/renew:
+    post:
+      operationId: renewUploads
+      summary: Keeps uploaded blobs for another 10 minutes. Ignores those that the node lacks.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sha256s]
+              properties:
+                sha256s: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
+      responses:
+        "200":
+          description: The blobs are renewed.
+          content: { application/json: { schema: { type: object } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/plan:
     post:
       operationId: planJobs
@@ -401,6 +419,8 @@ components:
       required: [answering_node, nodes]
       properties:
         answering_node: { type: string }
+        active_run_count: { type: integer }
+        reserved_disk_bytes: { type: integer, description: The storage that the active runs need. }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
     Node:
       type: object

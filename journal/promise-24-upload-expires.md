@@ -8,7 +8,9 @@
 
 **Cost.** That input is sent twice.
 
-**What remains.** If the repeated uploads take so long that others expire in turn, as with two inputs of over ten minutes each,
-the job is still refused. Fixing that needs a request that renews an upload.
+**A later form.** With two inputs of over ten minutes each, one had always expired. While it uploads, the client now renews all inputs of its
+jobs with `POST /v1/blobs/renew`, after 2 s and then at intervals that double up to 60 s. A longer lifetime was rejected, because it would keep
+every refused upload longer and only move the limit.
 
-**Test.** `test_expired_input_is_uploaded_again` in `tests/test_batch_submission.py`.
+**Tests.** `test_expired_input_is_uploaded_again` and `test_input_is_renewed_during_a_slow_upload` in `tests/test_batch_submission.py`.
+In both, a proxy imitates the expiry.

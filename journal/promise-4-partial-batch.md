@@ -14,8 +14,11 @@ file name become U+FFFD. The request ID is printed after an interrupt, and after
 
 **Cost.** One request per batch, and one more validation per plug-in.
 
-**What remains.** A batch is not a transaction. The limit of active runs, or space that other runs have reserved, can still refuse
-its later jobs; the printed request ID then completes it.
+**Limits.** The limit of active runs, or space that other runs had reserved, refused a batch's later jobs. The cluster's status now has both
+numbers, and the client checks them first.
+
+**What remains.** A batch is not a transaction, so a concurrent submission can take the capacity after that check. The printed request ID then
+completes the batch. Deleting its first runs instead was rejected, because a deleted run's request ID cannot be used again.
 
 **Test.** `tests/test_batch_submission.py`.
 
