@@ -27,3 +27,14 @@ digest of the job file equals that of the queued run. The same test file shows i
 **A regression.** An independent test of the fixes, run by a model, removed `edges` from a continuation after deleting its predecessor, and got
 the stored run. The omitted edges were inherited from that run before the digest was computed. The digest now records whether the file gives `edges`.
 The same test file shows it.
+
+## A full cluster refused to repeat a submission with an input
+
+**Found by** an independent test of the operator's tools, run by a model. `submit --request-id` of a complete run exited with 3.
+
+**Cause.** The client uploads the input again, and the node required free space even for a blob that it stored.
+
+**Fix.** If the stored file is intact, the uploaded bytes are only checked against the digest. A full node that lacks the
+input still answers 503, so the client must know a node that has it.
+
+**Test.** `tests/test_blob_uploads.py`.

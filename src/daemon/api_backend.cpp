@@ -23,16 +23,20 @@ class StoreUpload final : public api::BlobUpload {
 
   void append(std::span<const std::byte> bytes, api::Callback<void> callback) override {
     const auto write_bytes = [this, bytes]() -> Result<void> {
-      RETURN_IF_ERROR(ensure_writer());
-      return writer_->append(bytes);
+      RETURN_IF_ERROR(open_destination());
+      if (writer_) return writer_->append(bytes);
+      verifier_->append(bytes);
+      return {};
     };
     run_file_operation(services_, write_bytes, std::move(callback));
   }
 
   void commit(api::Callback<void> callback) override {
     const auto commit_file = [this]() -> Result<BlobHandle> {
-      RETURN_IF_ERROR(ensure_writer());
-      return services_.store.commit(*writer_);
+      RETURN_IF_ERROR(open_destination());
+      if (writer_) return services_.store.commit(*writer_);
+      RETURN_IF_ERROR(verifier_->finish());
+      return stored_blob_;
     };
     run_file_operation(
         services_, commit_file,
@@ -43,8 +47,14 @@ class StoreUpload final : public api::BlobUpload {
 
  private:
   // Creating the file may block, so the constructor does not.
-  Result<void> ensure_writer() {
-    if (writer_) return {};
+  Result<void> open_destination() {
+    if (writer_ || stored_blob_) return {};
+    // An intact stored blob needs no disk space, so the uploaded bytes are only verified.
+    if (BlobHandle blob = services_.store.find(digest_); blob && services_.store.verify(blob)) {
+      stored_blob_ = std::move(blob);
+      verifier_.emplace(BlobFile{{}, digest_, size_bytes_});
+      return {};
+    }
     auto writer = services_.store.create_writer(digest_, size_bytes_);
     RETURN_IF_ERROR(writer);
     writer_ = *std::move(writer);
@@ -55,6 +65,9 @@ class StoreUpload final : public api::BlobUpload {
   const Digest digest_;
   const int64_t size_bytes_;
   std::unique_ptr<BlobWriter> writer_;
+  // Both are set instead of `writer_` if the store has the blob.
+  BlobHandle stored_blob_;
+  std::optional<BlobVerifier> verifier_;
 };
 
 // Not a mapping: a read error or a truncation during the download would raise SIGBUS.
@@ -88,7 +101,7 @@ void ApiBackend::complete_problem(const pb::Problem& problem,
 
 Result<std::unique_ptr<api::BlobUpload>> ApiBackend::create_blob_upload(const Digest& digest,
                                                                         int64_t size_bytes) {
-  RETURN_IF_ERROR(services_.store.check_free_space(size_bytes));
+  if (!services_.store.find(digest)) RETURN_IF_ERROR(services_.store.check_free_space(size_bytes));
   return {std::make_unique<StoreUpload>(services_, digest, size_bytes)};
 }
 
