@@ -21,7 +21,7 @@ TEST(FullDiskTest, IdleNodesWithoutSpaceAdmitNoRunUntilTheyHaveSpaceAgain) {
 }
 
 TEST(FullDiskTest, InputsAreOnAMajorityOfTheHoldersWhileMostNodesAreFull) {
-  for (const auto [full_count, added_count] : {std::pair(3, 2), {4, 4}, {16, 2}, {20, 9}}) {
+  for (const auto& [full_count, added_count] : {std::pair(3, 2), {4, 4}, {16, 2}, {20, 9}}) {
     SCOPED_TRACE(fmt::format("full_count={} added_count={}", full_count, added_count));
     Scenario scenario({.node_count = full_count, .has_input = true});
     SimulatedCluster& cluster = scenario.get_cluster();
@@ -74,6 +74,37 @@ TEST(FullDiskTest, DrainingHolderStaysUntilAnInputHasTwoOtherCopies) {
   EXPECT_EQ(cluster.execute_request(request).run().node_reference_count(), 0);
   EXPECT_EQ(scenario.get_violation(), "");
 }
+
+// The parameter is whether all copies of one output are lost, so that it is recomputed.
+using NearlyFullDiskTest = testing::TestWithParam<bool>;
+
+TEST_P(NearlyFullDiskTest, RepairsSkipNodesWithLessThanOneStateFree) {
+  constexpr int kFullCount = 14;
+  Scenario scenario(
+      {.node_count = kFullCount,
+       .problem = {.step_count = 960,
+                   .slice_count = 96,
+                   .tolerance = 0,
+                   .model_parameters = {make_number_parameter("value_count", 1 << 14)}},
+       .solve_duration = 100ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  const pb::RunStatus run = scenario.wait_until_complete();
+  scenario.get_loop().run_for(30s);
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.get_disk().set_free_bytes(scenario.get_job().problem().state_size_bytes() - 1);
+  }
+  for (int count = 0; count < 2; ++count) cluster.add_node();
+  scenario.get_loop().run_for(30s);
+  for (int index = 0; index < (GetParam() ? 2 : 1); ++index) {
+    cluster.get_node(run.slices(3).output_copies(index).name()).crash(CrashKind::kPowerLoss);
+  }
+  scenario.get_loop().run_for(40s);
+  EXPECT_EQ(scenario.get_status().degraded_slice_count(), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(CopyAndSolve, NearlyFullDiskTest, testing::Bool());
 
 }  // namespace
 }  // namespace parareal::simulator

@@ -21,17 +21,18 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
     if (contains(pin.digest()) && !context.catalog.is_deleted(pin.run_id())) {
       blobs_[pin.digest()].pinning_run_ids.insert(pin.run_id());
       pins_by_run_id_[pin.run_id()].insert(pin.digest());
-      expiry_times_.erase(pin.digest());
+      unpinned_digests_.erase(pin.digest());
     } else {
       // The run's holders check every copy of a node that has restarted.
       context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
     }
   }
-  for (const auto& [digest, expiry_time] : expiry_times_) recovered_digests_.insert(digest);
+  recovered_digests_ = unpinned_digests_;
   // A power loss may have torn any of them. Verifying all now finds those together, and not each
   // only after the one that is computed from it.
   for (const Digest& digest : recovered_digests_) make_durable(digest);
   context.catalog.add_listener([this](const pb::RunSummary& summary) {
+    submission_pins_.erase(summary.run_id());
     if (summary.is_deleted()) unpin_run(summary.run_id());
   });
 }
@@ -52,9 +53,10 @@ void BlobTable::touch(const Digest& digest) {
 }
 
 void BlobTable::touch(const Digest& digest, Duration duration) {
-  const auto expiry = expiry_times_.find(digest);
-  if (expiry == expiry_times_.end()) return;
-  expiry->second = std::max(expiry->second, context_.runtime.get_time() + duration);
+  const auto blob = blobs_.find(digest);
+  if (blob == blobs_.end()) return;
+  Instant& expiry_time = blob->second.expiry_time;
+  expiry_time = std::max(expiry_time, context_.runtime.get_time() + duration);
 }
 
 bool BlobTable::make_durable(const Digest& digest) {
@@ -85,17 +87,47 @@ bool BlobTable::is_verified_since_drain(const Digest& digest, const pb::Member& 
   return blob != blobs_.end() && blob->second.verified_at >= drain_seen_at_;
 }
 
-void BlobTable::pin(const std::string& run_id, const Digest& digest) {
+void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t submission_id) {
   if (context_.catalog.is_deleted(run_id)) return;
   CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
+  record_pin_requester(run_id, digest, submission_id);
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
   pins_by_run_id_[run_id].insert(digest);
-  expiry_times_.erase(digest);
+  unpinned_digests_.erase(digest);
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
   pb::StoredPin pin;
   pin.set_run_id(run_id);
   pin.set_digest(digest);
   context_.metadata.put(get_pin_key(run_id, digest), pin);
+}
+
+void BlobTable::record_pin_requester(const std::string& run_id, const Digest& digest,
+                                     uint64_t submission_id) {
+  if (context_.catalog.find(run_id)) return;
+  auto& ids_by_digest = submission_pins_[run_id];
+  // A recovered blob may be a copy whose pin was lost.
+  const bool is_new_pin =
+      !pins_by_run_id_[run_id].contains(digest) && !recovered_digests_.contains(digest);
+  if (submission_id == 0) {
+    ids_by_digest.erase(digest);
+  } else if (is_new_pin || ids_by_digest.contains(digest)) {
+    ids_by_digest[digest].insert(submission_id);
+  }
+}
+
+void BlobTable::release_submission_pins(const std::string& run_id, uint64_t submission_id) {
+  const auto pins = submission_pins_.find(run_id);
+  if (pins == submission_pins_.end() || context_.catalog.find(run_id)) return;
+  for (auto& [digest, submission_ids] : pins->second) {
+    submission_ids.erase(submission_id);
+    if (!submission_ids.empty()) continue;
+    // A retry of the submission then need not transfer the blob again.
+    touch(digest, kUploadLifetime);
+    unpin(run_id, digest);
+  }
+  std::erase_if(pins->second, [](const auto& entry) { return entry.second.empty(); });
+  if (pins->second.empty()) submission_pins_.erase(pins);
+  if (pins_by_run_id_[run_id].empty()) pins_by_run_id_.erase(run_id);
 }
 
 void BlobTable::watch(const Digest& digest, DeferredCall& call) {
@@ -113,7 +145,7 @@ void BlobTable::notify(const Digest& digest) {
 
 void BlobTable::handle_added(const Digest& digest) {
   const auto [blob, is_new] = blobs_.try_emplace(digest);
-  if (is_new) expiry_times_[digest] = kDistantPast;
+  if (is_new) unpinned_digests_.insert(digest);
   // The new file may have replaced a corrupt one, whose fsync does not cover it.
   Entry& entry = blob->second;
   const bool was_syncing = entry.durability == Durability::kSyncing;
@@ -147,14 +179,14 @@ void BlobTable::handle_lost(const Digest& digest) {
     has_lost_pin_ = true;
   }
   blobs_.erase(digest);
-  expiry_times_.erase(digest);
+  unpinned_digests_.erase(digest);
   notify(digest);
 }
 
 void BlobTable::handle_unreadable(const Digest& digest) {
   const auto blob = blobs_.extract(digest);
   if (!blob) return;
-  expiry_times_.erase(digest);
+  unpinned_digests_.erase(digest);
   std::set<std::string>& run_ids = blob.mapped().pinning_run_ids;
   has_lost_pin_ |= !run_ids.empty();
   if (run_ids.empty() && !is_unreadable(digest) && !recovered_digests_.contains(digest)) {
@@ -188,14 +220,13 @@ void BlobTable::retain_recovered_blobs() {
 void BlobTable::remove_expired_blobs() {
   retain_recovered_blobs();
   const Runtime& runtime = context_.runtime;
-  std::erase_if(expiry_times_, [&](const auto& entry) {
-    const auto& [digest, expiry_time] = entry;
+  std::erase_if(unpinned_digests_, [&](const Digest& digest) {
+    const Entry& entry = blobs_.at(digest);
     // A slow sync may outlast the expiry time, and its watchers pin the blob only afterwards.
-    if (runtime.get_time() < expiry_time || blobs_.at(digest).durability == Durability::kSyncing) {
+    if (runtime.get_time() < entry.expiry_time || entry.durability == Durability::kSyncing) {
       return false;
     }
-    CHECK(blobs_.at(digest).pinning_run_ids.empty(), "pinned blob sha256={} has expired",
-          format_hex(digest));
+    CHECK(entry.pinning_run_ids.empty(), "pinned blob sha256={} has expired", format_hex(digest));
     runtime.get_environment().remove_blob(digest);
     blobs_.erase(digest);
     return true;
@@ -217,7 +248,7 @@ void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
   std::set<std::string>& run_ids = blobs_.at(digest).pinning_run_ids;
   run_ids.erase(run_id);
   if (!run_ids.empty()) return;
-  expiry_times_[digest] = kDistantPast;
+  unpinned_digests_.insert(digest);
   touch(digest);
 }
 

@@ -37,7 +37,10 @@ class BlobTable {
   // Whether the file was read since this function first saw the latest drain of any node.
   bool is_verified_since_drain(const Digest& digest, const pb::Member& draining_member);
   // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
-  void pin(const std::string& run_id, const Digest& digest);
+  void pin(const std::string& run_id, const Digest& digest, uint64_t submission_id = 0);
+  // Revokes each `pin` with this nonzero ID. A blob is unpinned once all its calls are revoked,
+  // unless the pin predates this process or the catalog has the run. It then counts as an upload.
+  void release_submission_pins(const std::string& run_id, uint64_t submission_id);
 
   // Calls `call` once, after the blob is next added, synced or lost, or `notify` is called for it.
   void watch(const Digest& digest, DeferredCall& call);
@@ -58,6 +61,7 @@ class BlobTable {
     // Of the sync in progress. An earlier one may have covered a file that has been replaced.
     uint64_t sync_id = 0;
     Instant verified_at = kDistantPast;
+    Instant expiry_time = kDistantPast;  // Also applies after the last pin is removed.
     std::set<std::string> pinning_run_ids;
   };
   struct Watchers {
@@ -66,6 +70,8 @@ class BlobTable {
     std::vector<std::pair<const DeferredCall*, Callback>> callbacks;
   };
 
+  void record_pin_requester(const std::string& run_id, const Digest& digest,
+                            uint64_t submission_id);
   void retain_recovered_blobs();
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
@@ -73,9 +79,11 @@ class BlobTable {
 
   NodeContext& context_;
   std::unordered_map<Digest, Entry> blobs_;
-  // Only of unpinned blobs, so that a sweep does not visit the stored results.
-  std::map<Digest, Instant> expiry_times_;
+  // An index, so that a sweep does not visit the stored results.
+  std::set<Digest> unpinned_digests_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
+  // By run ID and digest, for each pin that only submissions have requested: all their IDs.
+  std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;
   // The pinning run IDs of each unreadable blob, until it is durable again.
   std::map<Digest, std::set<std::string>> suspended_pins_;
   // The blobs that had no pin at the start, which damaged or old metadata may have lost. They are

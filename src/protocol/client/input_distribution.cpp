@@ -19,8 +19,11 @@ constexpr int64_t kCopyWindowBytes = 24 << 20;
 class InputDistribution : public std::enable_shared_from_this<InputDistribution> {
  public:
   InputDistribution(NodeContext& context, const pb::Register& value,
-                    std::function<void(bool)> handler)
-      : context_(context), summary_(value.summary()), handler_(std::move(handler)) {
+                    std::function<void(bool)> handler, uint64_t submission_id)
+      : context_(context),
+        summary_(value.summary()),
+        submission_id_(submission_id),
+        handler_(std::move(handler)) {
     for (const pb::ModelInput& input : value.definition().job().problem().model().inputs()) {
       blobs_.push_back(input.blob());
     }
@@ -64,6 +67,7 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
       pb::Envelope message = make_envelope(summary_.run_id());
       pb::CopyRequest& request = *message.mutable_copy_request();
       request.set_digest(blob.digest());
+      request.set_submission_id(submission_id_);
       if (copy->source_name != context_.runtime.get_name())
         request.add_source_names(copy->source_name);
       request.add_source_names(context_.runtime.get_name());
@@ -92,6 +96,7 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
 
   NodeContext& context_;
   const pb::RunSummary summary_;
+  const uint64_t submission_id_;
   std::function<void(bool)> handler_;
   std::vector<pb::Blob> blobs_;
   std::deque<pb::NodeReference> waiting_holders_;
@@ -102,8 +107,17 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
 }  // namespace
 
 void distribute_inputs(NodeContext& context, const pb::Register& value,
-                       std::function<void(bool)> handler) {
-  std::make_shared<InputDistribution>(context, value, std::move(handler))->start();
+                       std::function<void(bool)> handler, uint64_t submission_id) {
+  std::make_shared<InputDistribution>(context, value, std::move(handler), submission_id)->start();
+}
+
+void release_inputs(NodeContext& context, const pb::Register& value, uint64_t submission_id) {
+  if (value.definition().job().problem().model().inputs().empty()) return;
+  pb::Envelope message = make_envelope(value.summary().run_id());
+  message.mutable_submission_abort()->set_submission_id(submission_id);
+  for (const pb::NodeReference& holder : value.summary().holders()) {
+    context.messenger.send(holder.name(), message);
+  }
 }
 
 }  // namespace parareal

@@ -166,28 +166,30 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void handle_reservation(pb::ClientResponse response) {
     if (response.error_code() != 0) return handler_(std::move(response));
     distribute_inputs(context_, value_,
-                      std::bind_front(&Creation::handle_inputs, shared_from_this()));
+                      std::bind_front(&Creation::handle_inputs, shared_from_this()),
+                      submission_id_);
   }
 
   void handle_inputs(bool is_on_majority) {
     if (is_on_majority) return propose(/*round=*/1);
     if (const auto space = check_input_space(context_.membership, loads_, value_); !space) {
-      return handler_(make_error_response(space.error()));
+      return refuse_submission(make_error_response(space.error()));
     }
-    handler_(make_unavailable_response(context_.membership, value_.summary()));
+    refuse_submission(make_unavailable_response(context_.membership, value_.summary()));
   }
 
   void propose(uint64_t round) {
     ++proposal_count_;
     Result<CreationQuorum> quorum =
         context_.settled_roster.make_creation_quorum(value_.summary().run_id());
-    if (!quorum) return handler_(make_error_response(quorum.error()));
+    if (!quorum) return refuse_submission(make_error_response(quorum.error()));
     propose_creation(context_, std::move(*quorum), value_, round,
                      std::bind_front(&Creation::handle_outcome, shared_from_this()));
   }
 
   void handle_outcome(const ProposalOutcome& outcome) {
     const std::string& run_id = value_.summary().run_id();
+    has_sent_value_ |= outcome.has_sent_value;
     if (outcome.decided) {
       route_request(context_, *outcome.decided, request_, handler_);
     } else if (context_.catalog.find(run_id)) {
@@ -195,8 +197,14 @@ class Creation : public std::enable_shared_from_this<Creation> {
     } else if (proposal_count_ < kMaxProposalCount) {
       propose(outcome.highest_round + 1);
     } else {
-      handler_(make_unavailable_response(context_.membership, outcome.awaited_summary));
+      refuse_submission(make_unavailable_response(context_.membership, outcome.awaited_summary));
     }
+  }
+
+  void refuse_submission(pb::ClientResponse response) {
+    // Any later proposer may decide a value that one node has accepted.
+    if (!has_sent_value_) release_inputs(context_, value_, submission_id_);
+    handler_(std::move(response));
   }
 
   NodeContext& context_;
@@ -204,7 +212,9 @@ class Creation : public std::enable_shared_from_this<Creation> {
   pb::Register value_;
   pb::ClientRequest request_;
   ResponseHandler handler_;
+  const uint64_t submission_id_ = context_.runtime.generate_id();
   int proposal_count_ = 0;
+  bool has_sent_value_ = false;
 };
 
 }  // namespace

@@ -82,6 +82,7 @@ class PaxosRound : public std::enable_shared_from_this<PaxosRound> {
   void end() {
     const pb::RunSummary* awaited = counter_->find_awaited_summary();
     outcome_.awaited_summary = awaited ? *awaited : request_.base().summary();
+    outcome_.has_sent_value = request_.has_value();
     std::exchange(handler_, nullptr)(outcome_);
   }
 

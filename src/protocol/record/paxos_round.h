@@ -16,6 +16,8 @@ struct ProposalOutcome {
   uint64_t highest_round = 0;
   // Without a decision, too few of its holders granted their votes.
   pb::RunSummary awaited_summary;
+  // Whether the second phase has started, so that a node may accept a value at any later time.
+  bool has_sent_value = false;
 };
 
 // Runs once, within two call timeouts.

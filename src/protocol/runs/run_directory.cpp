@@ -208,6 +208,16 @@ void Run::poll_progress(Intervals period) {
   if (!names.empty()) query(names[failed_call_count_ % names.size()]);
 }
 
+void Run::confirm_progress(DeferredCall& call) {
+  progress_waiters_.push_back(call.make_requester());
+  if (!context_.runtime.restart_if_elapsed(confirmation_requested_at_, kTickPeriod)) return;
+  report({}, guard_.wrap([this](bool is_recorded) {
+    for (const Callback& waiter : std::exchange(progress_waiters_, {})) {
+      if (is_recorded) waiter();
+    }
+  }));
+}
+
 void Run::report(const pb::RecordReport& report, std::function<void(bool)> handler) {
   const std::vector<std::string> names = get_holder_names(failed_call_count_ + 1);
   if (names.empty()) {
@@ -219,6 +229,7 @@ void Run::report(const pb::RecordReport& report, std::function<void(bool)> handl
   const auto handle_reply = [this, handler = std::move(handler)](const pb::Envelope* reply) {
     const bool is_recorded = reply && reply->has_record_report();
     if (is_recorded) merge_progress(reply->progress());
+    has_confirmed_progress_ |= is_recorded;
     failed_call_count_ += !is_recorded;
     handler(is_recorded);
   };
@@ -286,6 +297,11 @@ std::shared_ptr<Run> RunDirectory::get_run(const std::string& run_id) {
   if (!run) run = std::make_shared<Run>(context_, blobs_, exchange_, run_id);
   run->used_at_ = context_.runtime.get_time();
   return run;
+}
+
+bool RunDirectory::has_record(const std::string& run_id) const {
+  pb::Envelope reply;
+  return record_reader_(make_envelope(run_id), reply);
 }
 
 std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {

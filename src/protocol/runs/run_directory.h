@@ -68,6 +68,10 @@ class Run {
 
   // Asks a holder for the progress, at most once per `period`.
   void poll_progress(Intervals period);
+  // Whether the progress includes what a majority of the holders had after this node's start.
+  bool has_confirmed_progress() const { return has_confirmed_progress_; }
+  // Level-triggered: requests `call` once has_confirmed_progress.
+  void confirm_progress(DeferredCall& call);
   // Calls a holder, and after a failure the next one. `handler` learns whether a majority has it.
   void report(const pb::RecordReport& report, std::function<void(bool is_recorded)> handler);
 
@@ -95,6 +99,7 @@ class Run {
   // For the time until the catalog has the run.
   google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;
   std::vector<Callback> definition_waiters_;
+  std::vector<Callback> progress_waiters_;
   std::string source_name_;
   std::map<Digest, Instant> part_request_times_;  // Of the first request by a worker.
   std::map<int, std::string> owner_names_;
@@ -102,6 +107,8 @@ class Run {
   size_t failed_call_count_ = 0;
   bool is_querying_ = false;
   bool is_duplicate_ = false;
+  bool has_confirmed_progress_ = false;
+  Instant confirmation_requested_at_ = kDistantPast;
   Instant queried_at_ = kDistantPast;
   Instant used_at_ = kDistantPast;
   CallbackGuard guard_;
@@ -117,6 +124,8 @@ class RunDirectory {
   // The run is cached while the pointer is held, and for a while after.
   std::shared_ptr<Run> get_run(const std::string& run_id);
   void set_record_reader(RecordReader reader) { record_reader_ = std::move(reader); }
+  // Whether this node has a decided version of the run's record.
+  bool has_record(const std::string& run_id) const;
   // The largest state of any cached run.
   // Of the cached runs, in bytes, by run ID.
   std::map<std::string, int64_t> get_state_sizes() const;

@@ -12,6 +12,7 @@ namespace parareal {
 namespace {
 
 constexpr size_t kMaxRefusalCount = 3;
+constexpr Intervals kFullNodeRetryPeriod{30};
 
 }  // namespace
 
@@ -35,7 +36,7 @@ bool BlobRecomputation::advance(const pb::CopyRequest& request, bool is_repair) 
     }
   }
   // If a solve fails or gives other bytes, the replay finds the cause and reports it.
-  is_replaying_ |= solvers_by_name_.empty() || count_refusals() > 0;
+  is_replaying_ |= (solvers_by_name_.empty() && full_names_.empty()) || count_refusals() > 0;
   if (!is_replaying_) return true;
   const std::string& owner_name = run_->get_owner_name(slice_index);
   if (owner_name.empty()) return is_searching || count_refusals() < solvers_by_name_.size();
@@ -59,6 +60,9 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   const Membership& membership = context_.membership;
   std::erase_if(solvers_by_name_,
                 [&](const auto& entry) { return !membership.is_eligible(entry.first); });
+  if (context_.runtime.restart_if_elapsed(full_nodes_reset_at_, kFullNodeRetryPeriod)) {
+    full_names_.clear();
+  }
   // A long solve may be hung, so it continues beside one more on another node.
   const Duration first_hedge_time = get_stall_timeout(context_.runtime, *run_) / 2;
   if ((context_.runtime.get_time() - started_at_) / first_hedge_time >= int64_t{1}
@@ -72,8 +76,8 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   std::vector<std::string> names =
       rank_copy_nodes(membership, run_->get_id(), slice_index, BlobRole::kOutput);
   std::erase_if(names, [&](const std::string& name) {
-    return membership.find(name)->process().solve_slot_count() <
-           run_->get_problem().slots_per_solve();
+    return full_names_.contains(name) || membership.find(name)->process().solve_slot_count() <
+                                             run_->get_problem().slots_per_solve();
   });
   std::ranges::stable_partition(names, [&](const std::string& name) {
     return can_solve(membership, name, run_->get_problem());
@@ -95,6 +99,10 @@ void BlobRecomputation::call_solver(const std::string& name, const pb::CopyReque
     SolverState& state = solvers_by_name_[name] = SolverState::kIdle;
     if (reply)
       state = reply->copy_result().is_stored() ? SolverState::kHasBlob : SolverState::kRefused;
+    if (reply && reply->copy_result().lacks_space()) {
+      solvers_by_name_.erase(name);
+      full_names_.insert(name);
+    }
     advance_call_.request();
   };
   context_.messenger.call(name, std::move(message), guard_.wrap(handle_reply));

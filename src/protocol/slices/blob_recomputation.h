@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "protocol/runs/run_directory.h"
@@ -35,6 +36,8 @@ class BlobRecomputation {
   DeferredCall& advance_call_;
   const Instant started_at_ = context_.runtime.get_time();
   std::map<std::string, SolverState> solvers_by_name_;
+  std::set<std::string> full_names_;  // The nodes that answered with lacks_space.
+  Instant full_nodes_reset_at_ = kDistantPast;
   // When a solver that no longer had the blob was last called again.
   Instant rechecked_at_ = kDistantPast;
   size_t hedge_count_ = 0;

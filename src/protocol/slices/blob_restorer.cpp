@@ -11,6 +11,8 @@ namespace {
 
 // After the last request. A client may spend minutes on a paused node before it asks a live one.
 constexpr Intervals kRecomputationLifetime{600};
+// The copies that a submission has requested may finish after its abort.
+constexpr Intervals kAbortLifetime{60};
 
 }  // namespace
 
@@ -32,6 +34,7 @@ class BlobRestorer::Attempt {
     waiters_.push_back(
         {.handler = std::move(handler),
          .requested_at = now,
+         .submission_id = request.submission_id(),
          .must_persist = must_persist,
          .must_solve = request.must_solve() && request.has_start_state(),
          .may_recompute = request.may_replay(),
@@ -72,6 +75,7 @@ class BlobRestorer::Attempt {
   struct Waiter {
     Handler handler;
     Instant requested_at;
+    uint64_t submission_id;
     bool must_persist;
     bool must_solve;
     bool may_recompute;
@@ -120,7 +124,11 @@ class BlobRestorer::Attempt {
         maker_.blobs_.watch(request_.digest(), advance_call_);
         return;
       }
-      maker_.blobs_.pin(run_id_, request_.digest());
+      if (has_solved_) maker_.blobs_.pin(run_id_, request_.digest());
+      for (const Waiter& waiter : waiters_) {
+        if (waiter.must_persist)
+          maker_.blobs_.pin(run_id_, request_.digest(), waiter.submission_id);
+      }
     }
     end(true);
   }
@@ -212,21 +220,47 @@ class BlobRestorer::Attempt {
 BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange& exchange,
                            RunDirectory& runs, Scheduler& scheduler)
     : context_(context), blobs_(blobs), exchange_(exchange), runs_(runs), scheduler_(scheduler) {
-  context.messenger.set_run_handler(pb::Envelope::kCopyRequest, [this](
-                                                                    const pb::Envelope& message) {
-    const auto send_result = [this, caller = Caller(message), run_id = message.run_id(),
-                              digest = message.copy_request().digest()](bool is_present) {
-      if (blobs_.is_unreadable(digest)) return;
-      pb::Envelope reply;
-      // The blob may have been lost while its pin was written.
-      reply.mutable_copy_result()->set_is_stored(is_present && blobs_.is_pinned(run_id, digest));
-      context_.messenger.reply(caller, std::move(reply));
-    };
-    make_copy(message.run_id(), message.copy_request(), /*must_persist=*/true, send_result);
-  });
+  context.messenger.set_run_handler(pb::Envelope::kCopyRequest,
+                                    std::bind_front(&BlobRestorer::handle_copy_request, this));
+  context.messenger.set_run_handler(
+      pb::Envelope::kSubmissionAbort, [this](const pb::Envelope& message) {
+        abort_times_[{message.run_id(), message.submission_abort().submission_id()}] =
+            context_.runtime.get_time();
+        release_aborted_pins();
+      });
 }
 
 BlobRestorer::~BlobRestorer() = default;
+
+void BlobRestorer::handle_copy_request(const pb::Envelope& message) {
+  if (lacks_space(message.copy_request())) {
+    pb::Envelope reply;
+    reply.mutable_copy_result()->set_lacks_space(true);
+    return context_.messenger.reply(Caller(message), std::move(reply));
+  }
+  const auto send_result = [this, caller = Caller(message), run_id = message.run_id(),
+                            digest = message.copy_request().digest()](bool is_present) {
+    if (blobs_.is_unreadable(digest)) return;
+    pb::Envelope reply;
+    // The blob may have been lost while its pin was written.
+    reply.mutable_copy_result()->set_is_stored(is_present && blobs_.is_pinned(run_id, digest));
+    context_.messenger.reply(caller, std::move(reply));
+  };
+  make_copy(message.run_id(), message.copy_request(), /*must_persist=*/true, send_result);
+}
+
+bool BlobRestorer::lacks_space(const pb::CopyRequest& request) const {
+  // The answer also denies the copy, which an unreadable file does not justify.
+  if (request.size_bytes() == 0 || blobs_.contains(request.digest()) ||
+      blobs_.is_unreadable(request.digest())) {
+    return false;
+  }
+  int64_t required_bytes = request.size_bytes();
+  if (request.must_solve() && !blobs_.contains(request.start_state().digest())) {
+    required_bytes += request.start_state().size_bytes();
+  }
+  return required_bytes > context_.runtime.get_environment().get_free_disk_bytes();
+}
 
 void BlobRestorer::make_copy(const std::string& run_id, const pb::CopyRequest& request,
                              bool must_persist, Handler handler) {
@@ -238,6 +272,17 @@ void BlobRestorer::make_copy(const std::string& run_id, const pb::CopyRequest& r
 void BlobRestorer::handle_tick() {
   for (const auto& [key, attempt] : attempts_) attempt->advance();
   std::erase_if(attempts_, [](const auto& entry) { return entry.second->has_ended(); });
+  release_aborted_pins();
+}
+
+void BlobRestorer::release_aborted_pins() {
+  std::erase_if(abort_times_, [&](const auto& entry) {
+    const auto& [run_id, submission_id] = entry.first;
+    // A holder reports its pinned inputs as copies, whichever submission has stored them.
+    if (runs_.has_record(run_id)) return true;
+    blobs_.release_submission_pins(run_id, submission_id);
+    return context_.runtime.has_elapsed(entry.second, kAbortLifetime);
+  });
 }
 
 }  // namespace parareal

@@ -30,12 +30,17 @@ class BlobRestorer {
  private:
   class Attempt;
 
+  void handle_copy_request(const pb::Envelope& message);
+  void release_aborted_pins();
+  bool lacks_space(const pb::CopyRequest& request) const;
+
   NodeContext& context_;
   BlobTable& blobs_;
   BlobExchange& exchange_;
   RunDirectory& runs_;
   Scheduler& scheduler_;
   std::map<std::pair<std::string, Digest>, std::unique_ptr<Attempt>> attempts_;
+  std::map<std::pair<std::string, uint64_t>, Instant> abort_times_;  // By run and submission ID.
 };
 
 }  // namespace parareal

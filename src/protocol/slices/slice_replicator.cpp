@@ -89,6 +89,7 @@ pb::CopyRequest make_copy_request(const pb::SavedSlice& slice, BlobRole role) {
   pb::CopyRequest request;
   request.set_slice_index(certificate.slice_index());
   request.set_digest(get_blob(certificate, role).digest());
+  request.set_size_bytes(get_blob(certificate, role).size_bytes());
   for (const auto& copy : get_copies(slice, role)) {
     request.add_source_names(copy.name());
   }
@@ -138,10 +139,12 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
   std::set<std::string> domains = get_trusted_domains(membership, copies);
   std::vector<std::string> names = list_candidates(role, preferred_names);
   std::erase_if(names, [&](const auto& name) {
-    return domains.contains(membership.get_failure_domain(name));
+    return domains.contains(membership.get_failure_domain(name)) ||
+           std::ranges::count(progress.full_names, name) > 0;
   });
   if (names.empty()) {
-    if (is_first_save) return false;
+    if (is_first_save && progress.full_names.empty()) return false;
+    if (!progress.full_names.empty()) progress.full_names.erase(progress.full_names.begin());
     ++progress.failure_count;
     progress.refused_at = context_.runtime.get_time();
     return false;
@@ -168,6 +171,8 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
   }
   if (std::exchange(progress.verified_skipped_count, skipped_count) != skipped_count) {
     verify_untrusted_copies(role);
+    // The other candidates may all be broken, and these may have space by now.
+    progress.full_names.clear();
   }
   return false;
 }
@@ -184,7 +189,9 @@ std::vector<std::string> SliceReplicator::list_candidates(
   // Ranking a large roster is costly, and a first attempt rarely needs another node.
   std::set<std::string_view> domains;
   for (const std::string& name : names) domains.insert(membership.get_failure_domain(name));
-  if (domains.size() >= kRequiredCopyCount && progress_[role].failure_count == 0) return names;
+  const bool is_first_attempt =
+      progress_[role].failure_count == 0 && progress_[role].full_names.empty();
+  if (domains.size() >= kRequiredCopyCount && is_first_attempt) return names;
 
   // With output and start state in three failure domains, a double loss costs one fine solve.
   std::vector<std::string> others =
@@ -220,14 +227,16 @@ void SliceReplicator::request_copy(BlobRole role, const std::string& name,
     progress.called_names.erase(name);
     change_call_.request();
     const bool is_stored = reply && reply->copy_result().is_stored();
-    progress.failure_count += !is_stored;
+    const bool lacks_space = reply && reply->copy_result().lacks_space();
+    progress.failure_count += !is_stored && !lacks_space;
     if (!reply) return;
-    progress.has_refusal |= !is_stored;
+    progress.has_refusal |= !is_stored && !lacks_space;
+    if (lacks_space) progress.full_names.push_back(name);
     Copies& copies = get_mutable_copies(slice_, role);
     const int listed_count = copies.size();
     erase_copies(copies, [&](const auto& copy) { return copy.name() == reply->sender().name(); });
     if (is_stored) *copies.Add() = reply->sender();
-    if (copies.size() < listed_count) return;
+    if (lacks_space || copies.size() < listed_count) return;
     // The reply may be ahead of the roster, in which case the copy is not trusted yet.
     if (!is_stored || !is_trusted(context_.membership, reply->sender())) {
       progress.refused_at = context_.runtime.get_time();

@@ -58,6 +58,9 @@ class SliceReplicator {
  private:
   struct Progress {
     std::set<std::string> called_names;
+    // The nodes that answered with lacks_space, oldest first. While no other candidate is left,
+    // one of them is asked again per kRetryPeriod.
+    std::vector<std::string> full_names;
     size_t failure_count = 0;
     bool has_refusal = false;
     // The number of candidates that had been passed over at the last verify_untrusted_copies.

@@ -1,0 +1,31 @@
+# Uploads vanished early, and refused inputs stayed forever
+
+**Found by** independent tests of storage and of the operator's tools, run by models.
+
+## An upload vanished with a deleted run
+
+**Cause.** A pinned blob had no expiry time, so it was removed 10 s after its last pin, even if it had just been uploaded.
+
+**Fix.** Every blob has an expiry time. **Cost.** Deleting a run frees its input on the submitting node only 10 minutes after
+the upload.
+
+## The inputs of a refused submission stayed
+
+**Cause.** The holders pin the inputs before the run is proposed, and only a run's deletion removed pins.
+
+**Fix.** Each submission has a random ID, which its copy requests carry. A node remembers which submissions have requested
+each new pin. A submitting node that gives up before any second Paxos phase sends `SubmissionAbort`: its value can never be
+decided. A pin is removed once all its requesters have aborted, unless the node knows the run, or the pin or an unclaimed
+file predates its process. The file stays for 10 more minutes, for a retry. Every lost message or restart therefore leaks.
+
+**Not chosen.** Releasing after a quorum denies the run: a paused proposer that has counted the copy may still create it.
+
+**Tests.** `InputRetentionTest`.
+
+## Open
+
+- Inputs stay if the submitting node crashes, if it fails in the second phase, or if a holder restarts before the abort or
+  misses it. Repeating the request ID and deleting that run frees them.
+- Replaced copies of slices stay until their run is deleted. No fix was attempted.
+
+`tests/known_issues/test_blob_retention.py` shows both.
