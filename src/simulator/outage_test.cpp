@@ -140,6 +140,32 @@ INSTANTIATE_TEST_SUITE_P(AllNodes, RestartTest,
                          testing::Combine(testing::Values(0, 1e-3), testing::Bool(),
                                           testing::Values(30ms, 1s, 2500ms)));
 
+// The node that stops first has an outdated record and outdated slice logs.
+TEST(StaggeredOutageTest, RestartedNodesAwaitConfirmedProgress) {
+  for (int first_index = 0; first_index < 5; ++first_index) {
+    Scenario scenario({.problem = make_options(0).problem});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    scenario.submit_job();
+    scenario.wait_until_accepted(8);
+    scenario.get_node(first_index).crash(CrashKind::kProcess);
+    scenario.wait_until_accepted(24);
+    int repeated_count = 0;
+    cluster.set_task_observer(
+        [&](const TaskStart& start) { repeated_count += start.task.slice_index() < 24; });
+    for (SimulatedNode& node : cluster.get_nodes()) {
+      if (node.is_running()) node.crash(CrashKind::kProcess);
+    }
+    cluster.get_network().set_filter(
+        [](const NetworkMessage& message) { return !parse_envelope(message).has_record_sync(); });
+    for (SimulatedNode& node : cluster.get_nodes()) node.start();
+    scenario.get_loop().run_for(10s);
+    cluster.get_network().set_filter({});
+    scenario.wait_until_complete();
+    EXPECT_EQ(repeated_count, 0) << "first_index=" << first_index;
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
 TEST(LastingOutageTest, LostStatesAreRecomputedAfterTheWait) {
   Scenario scenario({.node_count = 7, .problem = {.step_count = 2400, .slice_count = 24}});
   scenario.submit_job();

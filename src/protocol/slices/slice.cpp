@@ -43,7 +43,6 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
       slice_index_(stored.slice_index()),
       log_(std::move(stored)),
       stored_log_size_(log_.get_size()),
-      is_dormant_(stored_log_size_ > 0),
       advance_call_(context_.runtime, [this] { advance(); }),
       predecessor_link_(context_, *run_, log_),
       successor_link_(context_, *run_, log_),
@@ -53,7 +52,6 @@ Slice::Slice(const SliceServices& services, std::shared_ptr<Run> run, pb::Stored
 void Slice::handle_message(const pb::Envelope& message) {
   const Instant now = context_.runtime.get_time();
   job_source_name_ = message.sender().name();
-  if (message.has_slice_push() || is_demand(message, *run_)) is_dormant_ = false;
   const bool is_repair = message.blob_request().is_repair() || message.slice_pull().is_repair() ||
                          message.replay_demand().is_repair();
   if (is_demand(message, *run_) && is_repair) {
@@ -74,7 +72,8 @@ void Slice::handle_message(const pb::Envelope& message) {
       backup_source_names_.push_back(message.sender().name());
       break;
     case pb::Envelope::kResumeSliceRequest:
-      prompted_at_ = now;
+      // The sender may have an outdated record, and would have the run replayed up to its frontier.
+      if (!is_progress_unknown()) prompted_at_ = now;
       break;
     case pb::Envelope::kReplayDemand:
       break;
@@ -125,13 +124,11 @@ void Slice::advance() {
   if (!context_.is_ready || (run_->is_slice_retired(slice_index_) && !is_demanded())) return;
   const bool has_job = run_->fetch_job(job_source_name_, advance_call_);
   if (!run_->has_definition() || slice_index_ >= run_->get_problem().slice_count()) return;
-  if (is_dormant_ && is_progress_unknown()) return run_->poll_progress(kRetryPeriod);
+  if (is_progress_unknown()) return run_->confirm_progress(advance_call_);
   if (!computation_) {
     // This node's slice machine would misread a log or message of another version.
     if (!has_model(context_.membership.get_self(), get_model_id(run_->get_problem()))) return;
-    if ((is_saved() || is_progress_unknown()) &&
-        context_.membership.is_expected_to_return(run_->get_placed_name(slice_index_)))
-      return;
+    if (is_saved() && should_await_placed_node()) return;
     computation_.emplace(services_, run_, log_, advance_call_);
   }
   for (const std::string& name : std::exchange(backup_source_names_, {})) {
@@ -201,7 +198,15 @@ bool Slice::is_saved() const {
 }
 
 bool Slice::is_progress_unknown() const {
-  return run_->get_progress().saved_count() == 0 && context_.membership.has_just_restarted();
+  return context_.membership.has_just_restarted() && !run_->has_confirmed_progress() &&
+         !context_.catalog.has_ended(run_->get_id());
+}
+
+bool Slice::should_await_placed_node() const {
+  const std::string& name = run_->get_placed_name(slice_index_);
+  // A node that has just returned is alive, but is bypassed as late until the next tick.
+  return context_.membership.is_expected_to_return(name) ||
+         (context_.membership.has_just_restarted() && run_->should_bypass(name));
 }
 
 void Slice::detect_stall() {

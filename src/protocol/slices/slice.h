@@ -44,8 +44,11 @@ class Slice {
   // Whether a client or the run's progress waits for this slice.
   bool is_awaited() const;
   bool is_saved() const;
-  // After a restart of all nodes, nothing is known to be saved until most holders are back.
+  // After a restart, only a majority of the holders can tell whether this slice is saved: the
+  // progress in another node's message may be arbitrarily old.
   bool is_progress_unknown() const;
+  // Whether the node that has this slice's log will probably own the slice again soon.
+  bool should_await_placed_node() const;
   void detect_stall();
   void renew_former_owners();
   void serve_blob_requests();
@@ -63,9 +66,6 @@ class Slice {
   const int slice_index_;
   SliceLog log_;
   int stored_log_size_;
-  // Restored from the disk, and not needed since. It may have retired, and its messages would then
-  // recreate its retired neighbours on nodes that do not know the run's progress either.
-  bool is_dormant_;
   DeferredCall advance_call_;
   // Absent until the run's definition is here.
   std::optional<SliceComputation> computation_;

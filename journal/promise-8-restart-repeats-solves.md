@@ -1,0 +1,23 @@
+# A restart of most nodes solved saved slices again
+
+**Found by** an independent test with a history checker, run by a model. Up to 43 saved slices were solved again.
+
+**Causes.** The simulator showed three, of which the last two replay a run from its first slice.
+
+1. A restarted node trusted any nonzero progress, and any message resumed a slice without it.
+2. A holder with an outdated record prompted its old frontier. The prompt counted as a demand for 10 s, even after the
+   slice was known to be saved.
+3. A node that had just returned was alive but still bypassed as late, so a substitute without its log replayed its slice.
+
+**Fix.** For 30 s after its restart, a node runs no slice of a run until a majority of the holders has confirmed that run's
+progress. It ignores earlier prompts, and takes over no saved slice from a late node. This replaces the dormant state of
+restored slices.
+
+**Cost.** One confirmation per run and restarted node. Without a majority, such a node idles for up to 30 s.
+
+**Tests.** `StaggeredOutageTest.RestartedNodesAwaitConfirmedProgress` and `RestartTest.RestoredSliceRecreatesNoRetiredSlice`.
+
+**Open.** A survivor cannot learn during the outage what the majority has saved. It takes over such slices, and may recruit
+restarted nodes for them. The oldest that we saw in a real cluster was saved 5 s before the outage. Preventing that would
+stop all computation while a record is unavailable. `tests/known_issues/test_restart_cost.py` covers it. No fix was attempted for
+the cost of a solve that is lost within a segment.
