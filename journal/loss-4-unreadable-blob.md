@@ -20,3 +20,20 @@ maintainer's interval, plus one read.
 
 **Tests.** `UnreadableBlobTest`, `UnreadablePinnedBlobTest`, and `test_read_errors_on_all_nodes_delete_nothing` in
 `tests/test_damaged_blobs.py`.
+
+## A lost later part of a split input
+
+**Symptom.** `fetch` still waited without end if a recomputation needed such a part. With five or more holders, a status
+could also show `degraded_input_count` 0 for an input without any copy.
+
+**Cause.** Only a worker learns which parts a slice needs, and its node told nobody. A status awaits only a majority of the
+holders, and counted each of the others as a copy once its answer was 5 s old.
+
+**Fix.** A node tells the holders of a requested part that they have all refused. While they get such reports, a download that
+is not ready after 5 s gets an error that names the part, so the client stops at its retry timeout. The count uses each holder's
+latest answer, of any age. A lost part that no task requests fails nothing.
+
+**Cost.** The report is per run. While it lasts, a download of another lost state fails too if its solve outlasts the retry timeout.
+
+**Tests.** `test_fetch_fails_if_later_part_of_input_is_lost` in `tests/test_input_copies.py`, and
+`RepairTest.EveryInfrequentStatusCountsALostInput`.

@@ -1,10 +1,13 @@
 """The copies of a job's inputs, when disks are full or lose them."""
 
 import faults
+import numpy as np
 from harness import wait_until
+from known_issues.basin import upload_basin
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
+    TINY_JOB,
     complete_on_node,
     fill_disk_until_noticed,
     upload_job_input,
@@ -20,3 +23,33 @@ def test_added_nodes_admit_job_with_input_while_most_are_full(start_cluster):
     job, _ = upload_job_input(cluster, 3)
     wait_until(lambda: cluster.post_job(job, node_index=3).status == 200, RECOVERY_TIMEOUT_S)
     complete_on_node(cluster, 3, job)
+
+
+def delete_all_copies(cluster, digests):
+    cluster.stop_nodes()
+    for digest in digests:
+        for index in faults.find_copies(cluster, digest):
+            faults.get_blob_path(cluster, index, digest).unlink()
+    cluster.start_nodes()
+
+
+def test_fetch_fails_if_later_part_of_input_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    parts = {
+        "surface_temperature": np.full((1, 3, 3), 11),
+        "surface_temperature.part1": np.full((1, 3, 3), 12),
+    }
+    inputs = upload_basin(
+        cluster, **parts, surface_temperature_times=[0, 0.5], surface_temperature_range=[11, 12]
+    )
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1, "model": {"inputs": inputs}})
+    (event,) = cluster.get_accepted_events(run_id)
+    delete_all_copies(cluster, [event["sha256"], inputs["surface_temperature.part1"]["sha256"]])
+    process = cluster.run(
+        "fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw", exit_code=None
+    )
+    assert process.returncode != 0
+    assert "needs model.inputs.surface_temperature.part1" in process.stderr
+    assert cluster.get_status(run_id)["degraded_input_count"] == 1
+    metrics = str(cluster.send_request(0, "GET", "/metrics/cluster").body)
+    assert "parareal_cluster_degraded_inputs 1" in metrics

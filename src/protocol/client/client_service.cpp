@@ -250,8 +250,15 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
   copies_.make_copy(
       run.run_id(), *request, /*must_persist=*/false,
       [answer, loss_description](bool is_present) { answer(is_present ? "" : loss_description); });
+  const std::string delay_description =
+      run.awaited_input_name().empty()
+          ? std::string(kPendingBlobDescription)
+          : fmt::format(
+                "is not restored: the run's recomputation needs model.inputs.{}, which has "
+                "no readable copy on a live node",
+                run.awaited_input_name());
   // Answers before the request expires, so that the client's retry keeps the run's priority.
-  context_.messenger.start_timer(kQuorumTimeout, [answer] { answer(kPendingBlobDescription); });
+  context_.messenger.start_timer(kQuorumTimeout, std::bind_front(answer, delay_description));
 }
 
 pb::ClientResponse ClientService::describe_cluster() {
