@@ -20,18 +20,30 @@ def write_model(model_directory, init_body="pass"):
     (model_directory / "initial.txt").write_text("1 1")
 
 
+@pytest.mark.parametrize("is_read_by_constructor", [True, False])
 def test_perturbation_needs_the_data_files_of_the_nodes(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
+    start_cluster, model_directory, model_environment, make_job, tmp_path, is_read_by_constructor
 ):
     write_model(model_directory)
+    if not is_read_by_constructor:
+        members = """
+    def get_initial_state(self):
+        return {"heat": np.loadtxt(DIRECTORY / "initial.txt")}
+"""
+        write_slab_python_model(model_directory, members=members)
     cluster = start_cluster(2, environment=model_environment)
     client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
     client = Client(
         cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
     )
     job_path = make_job(**SLAB_JOB, ensemble={"perturbation": {"count": 2, "amplitude": 0.1}})
-    client.run("wait", *client.run("submit", job_path).stdout.split())
+    run_ids = client.run("submit", job_path, "--request-id", "night").stdout.split()
+    client.run("wait", *run_ids)
     (client_directory / "initial.txt").write_text("5 5")
+    assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
+    (client_directory / "initial.txt").write_text("1 1")
+    (model_directory / "initial.txt").write_text("5 5")
+    assert client.run("submit", job_path, "--request-id", "night").stdout.split() == run_ids
     assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
     assert len(cluster.read_json("list")["runs"]) == 2
 

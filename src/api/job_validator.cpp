@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <csignal>
 
 #include "api/limits.h"
@@ -110,8 +111,22 @@ bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFinge
   });
 }
 
-// A model may read the file of its initial state only if the job gives no such state.
-void check_files_and_complete(Backend& backend, const pb::Job& job,
+// Covers a file that the model reads after `create`. Two hosts' mathematical libraries may differ
+// in the last bits.
+bool has_other_state_samples(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
+  if (left.state_samples().empty() || right.state_samples().empty()) return false;
+  double max_magnitude = 0;
+  for (const double value : left.state_samples())
+    max_magnitude = std::max(max_magnitude, std::abs(value));
+  return !std::ranges::equal(
+      left.state_samples(), right.state_samples(), [&](double value, double other) {
+        return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * max_magnitude;
+      });
+}
+
+// Clears the expected_data_files of `job`, which outlives `callback`, if they match. A model may
+// read the file of its initial state only if the job gives no such state.
+void check_files_and_complete(Backend& backend, pb::Job& job,
                               const Callback<CompletedProblem>& callback) {
   if (!job.has_expected_data_files()) return complete_job_problem(backend, job, callback);
   pb::Problem problem = job.problem();
@@ -120,16 +135,14 @@ void check_files_and_complete(Backend& backend, const pb::Job& job,
     if (input.name() != kInitialStateInputName) *problem.mutable_model()->add_inputs() = input;
   }
   complete_and_check_problem(
-      backend, problem, [&backend, job, callback](const Result<CompletedProblem>& result) {
-        if (!result) return callback(result);
-        if (!has_edited_data_file(job.expected_data_files(),
-                                  result->state_description.fingerprint()))
-          return complete_job_problem(backend, job, callback);
-        callback(
-            make_error(ErrorCode::kInvalidArgument,
-                       "the client computed the initial state with other data files of model {} "
-                       "than this node has; expected the same files on the client and the nodes",
-                       job.problem().model().name()));
+      backend, problem, [&backend, &job, callback](const Result<CompletedProblem>& result) {
+        if (!result && result.error().code != ErrorCode::kInvalidArgument) return callback(result);
+        const pb::ModelFingerprint& expected = job.expected_data_files();
+        if (result && !has_edited_data_file(expected, result->state_description.fingerprint()) &&
+            !has_other_state_samples(expected, result->state_description.fingerprint())) {
+          job.clear_expected_data_files();
+        }
+        complete_job_problem(backend, job, callback);
       });
 }
 

@@ -15,6 +15,12 @@ Result<void> check_job_conditions(const pb::Job& job) {
                       "{}; expected the same model files on the client and the nodes",
                       job.expected_model_id(), model_id);
   }
+  if (job.has_expected_data_files()) {  // JobValidator clears them if they match.
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the client computed the initial state with other data files of model {} "
+                      "than this node has; expected the same files on the client and the nodes",
+                      job.problem().model().name());
+  }
   return check_state_continuity(job.initial_state_description(), job.state_description(),
                                 job.problem().first_step_index());
 }
@@ -53,7 +59,7 @@ Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
   if (checked) checked = inherit_output_rules(job);
   job.clear_expected_model_id();
-  job.clear_expected_data_files();  // JobValidator compares them.
+  job.clear_expected_data_files();
   job.clear_initial_state_description();
   return checked;
 }

@@ -94,19 +94,25 @@ Result<pb::ModelFingerprint> SolverProbe::probe_initial_state() {
   return fingerprint;
 }
 
-Result<pb::ModelFingerprint> SolverProbe::probe_state_samples() {
-  const Result<State> state = make_initial_state();
-  RETURN_IF_ERROR(state);
+Result<pb::ModelFingerprint> SolverProbe::sample_state(std::span<const double> state) {
   const Result<std::vector<int64_t>> extents = list_sample_extents();
   RETURN_IF_ERROR(extents);
   pb::ModelFingerprint fingerprint;
   for (int64_t offset = 0; const int64_t extent : *extents) {
-    fingerprint.add_state_samples((*state)[offset + extent / 2]);
+    fingerprint.add_state_samples(state[offset + extent / 2]);
     offset += extent;
   }
-  const Result<Digest> digest = solve_from_samples(fingerprint);
+  return fingerprint;
+}
+
+Result<pb::ModelFingerprint> SolverProbe::probe_state_samples() {
+  const Result<State> state = make_initial_state();
+  RETURN_IF_ERROR(state);
+  Result<pb::ModelFingerprint> fingerprint = sample_state(*state);
+  RETURN_IF_ERROR(fingerprint);
+  const Result<Digest> digest = solve_from_samples(*fingerprint);
   RETURN_IF_ERROR(digest);
-  fingerprint.set_sample_probe_digest(*digest);
+  fingerprint->set_sample_probe_digest(*digest);
   return fingerprint;
 }
 

@@ -16,6 +16,8 @@ class SolverProbe {
 
   // The probe_digest and initial_state_digest. Fails unless two solves agree.
   Result<pb::ModelFingerprint> probe_initial_state();
+  // Only the state_samples of `state`.
+  Result<pb::ModelFingerprint> sample_state(std::span<const double> state);
   // The state_samples and sample_probe_digest.
   Result<pb::ModelFingerprint> probe_state_samples();
   // Fails with kConflict if the solver gives other bits.

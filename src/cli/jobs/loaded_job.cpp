@@ -46,6 +46,7 @@ Result<void> complete_job(ModelInstance& model, pb::Job& job) {
   Result<pb::StateDescription> description = describe_state(model);
   RETURN_IF_ERROR(description);
   *job.mutable_state_description() = *std::move(description);
+  job.clear_expected_data_files();  // They are this host's.
   return consume_job_conditions(job);
 }
 

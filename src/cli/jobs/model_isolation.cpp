@@ -12,6 +12,7 @@
 #include "scheme/selection/model_id.h"
 #include "worker/model_loader.h"
 #include "worker/model_process.h"
+#include "worker/solver_probe.h"
 
 namespace parareal::cli {
 namespace {
@@ -115,6 +116,9 @@ Result<ModelDescription> describe_model_in_this_process(LoadedJob& job,
     state.resize(model.get_info().value_count);
     if (const Result<void> written = model.write_initial_state(state); !written)
       return job.attribute_error(written.error());
+    const auto samples = SolverProbe(model, job.get_problem()).sample_state(state);
+    if (!samples) return job.attribute_error(samples.error());
+    job.job.mutable_state_description()->mutable_fingerprint()->MergeFrom(*samples);
   }
   return ModelDescription{get_model_id(model.get_model()), model.get_info().step_duration_s,
                           model.get_value_range(), std::move(state), *std::move(fields)};

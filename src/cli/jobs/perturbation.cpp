@@ -153,9 +153,10 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
   if (!parsed_job) return job.attribute_error(parsed_job.error());
   job.job = *std::move(parsed_job);
   job.job.set_expected_model_id(get_model_id(unperturbed->problem));
-  if (const auto& files = unperturbed->fingerprint.data_files();
-      !files.empty() && find_initial_state(unperturbed->problem) == nullptr) {
-    *job.job.mutable_expected_data_files()->mutable_data_files() = files;
+  if (!has_proved_model(unperturbed->problem) &&
+      find_initial_state(unperturbed->problem) == nullptr) {
+    *job.job.mutable_expected_data_files() = unperturbed->fingerprint;
+    job.job.mutable_expected_data_files()->clear_programs();
   }
   return check_value_range(variable_ranges, perturbation, job);
 }

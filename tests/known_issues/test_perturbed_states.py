@@ -1,0 +1,34 @@
+"""Initial states that a client computes with other files than the nodes have."""
+
+import shutil
+
+import numpy as np
+from harness import Client
+from model_builders import SLAB_JOB, write_slab_python_model
+
+from .support import assert_promise, known_issue
+
+
+@known_issue("wrong-8")
+def test_one_outdated_initial_value_is_refused(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    members = """
+    def get_initial_state(self):
+        return {"heat": np.zeros(2), "salt": np.loadtxt(DIRECTORY / "initial.txt")}
+"""
+    write_slab_python_model(
+        model_directory, init_body='config.add_variable("salt", {"y": 1000})', members=members
+    )
+    np.savetxt(model_directory / "initial.txt", np.zeros(1000))
+    cluster = start_cluster(2, environment=model_environment)
+    client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
+    np.savetxt(client_directory / "initial.txt", np.arange(1000) == 0)
+    client = Client(
+        cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
+    )
+    job_path = make_job(
+        **SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": {"heat": 0.1}}}
+    )
+    process = client.run("submit", job_path, exit_code=None)
+    assert_promise(process.returncode != 0, "the member starts from the client's file")
