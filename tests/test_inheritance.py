@@ -139,7 +139,7 @@ def test_given_bound_of_a_moved_state_file_is_converted(client, make_job, tmp_pa
 
     def compute_total_bound(step_index):
         source = {"path": str(next(tmp_path.rglob("slice_00007.f64"))), "step": step_index}
-        keys = {"continue_from": source, "inherited_error_bound": bound}
+        keys = {"continue_from": source, "inherited_error_bound": 0.999 * bound}  # As printed.
         job_path = make_job(steps=10, slices=1, model=model, **keys)
         return client.read_json("run", job_path, "--in-process")["error_bound"]
 

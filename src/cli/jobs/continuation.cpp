@@ -102,6 +102,24 @@ Result<Continuation> download_submitted_job(Connection& connection, const std::s
   return start;
 }
 
+// A job that moves a file to another step gives a bound, which it may have copied from the file's
+// run without a conversion. A bound of 0 makes the state an exact initial condition.
+bool may_have_bound_in_other_norm(const Continuation& continuation, const json& document) {
+  const json given_bound = document.value("inherited_error_bound", json());
+  return continuation.file_record && !continuation.bound && given_bound.is_number() &&
+         given_bound.get<double>() > 0 &&
+         (document.contains("tolerances") ||
+          !continuation.file_record->problem().variable_tolerances().empty());
+}
+
+// Such a run has the given bound, which a repeated submission must have too.
+bool has_run_of_earlier_release(Connection& connection, const std::string& request_id) {
+  if (request_id.empty()) return false;
+  const Result<json> status =
+      find_submitted_continuation(connection, request_id, /*predecessor_id=*/"");
+  return status && !status->contains("state_description");
+}
+
 // Loosens neither the default of `tolerance` nor a value that `document` gives.
 void inherit_tolerances(const pb::Problem& earlier, json& document) {
   if (!document.contains("tolerances")) {
@@ -184,6 +202,11 @@ Result<std::optional<Continuation>> read_continuation(json& document,
     return download_submitted_job(connection, request_id, run->get_id(), start.error());
   }();
   RETURN_IF_ERROR(continuation);
+  if (may_have_bound_in_other_norm(*continuation, document) &&
+      !has_run_of_earlier_release(connection, request_id)) {
+    const pb::Job record = continuation->file_record.value_or(pb::Job());
+    continuation->bound = {record.inherited_error_bound(), record.problem()};
+  }
   if (continuation->earlier_job) inherit_open_edges(*continuation->earlier_job, document);
   return std::optional(*std::move(continuation));
 }
@@ -212,13 +235,6 @@ Result<void> apply_continuation(Continuation continuation, json& document, Loade
     inherit_tolerances(continuation.earlier_job->get_problem(), document);
     inherit_output(continuation.earlier_job->job, document);
     RETURN_IF_ERROR(inherit_model(*std::move(continuation.earlier_job), document, job));
-  }
-  // A job that moves a file to another step may give the file's bound, which is in the file's norm.
-  if (const json given_bound = document.value("inherited_error_bound", json());
-      continuation.file_record && given_bound.is_number() &&
-      given_bound.get<double>() >= continuation.file_record->inherited_error_bound()) {
-    continuation.bound = {continuation.file_record->inherited_error_bound(),
-                          continuation.file_record->problem()};
   }
   return continuation.bound ? inherit_error_bound(*continuation.bound, document) : Result<void>();
 }
