@@ -13,8 +13,9 @@ ARCHIVE_PATH = Path(__file__).with_name("stored_runs.tar.xz")
 
 def store_runs(cluster):
     model = {"grid": [6, 4, 1], "dx_m": 400000, "dt_s": 86400, "start_date": "2021-01-01"}
-    job = {"name": "long-periods", "steps": 120, "slices": 1, "model": model}
-    cluster.run("wait", cluster.submit_by_http(job | {"output": {"means": "5 months"}}))
+    for name, step_count in (("first-month", 31), ("long-periods", 120)):
+        job = {"name": name, "steps": step_count, "slices": 1, "model": model}
+        cluster.run("wait", cluster.submit_by_http(job | {"output": {"means": "5 months"}}))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,8 @@ import json
 import shutil
 
 import pytest
-from harness import Client, compute_digests
+import xarray
+from harness import REPOSITORY, Client, compute_digests
 from stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
@@ -84,3 +85,35 @@ def test_client_with_the_files_of_the_run_refuses_edited_nodes(stored_cluster, m
     stored_cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "original-models"
     job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"])
     assert "grid coordinates" in stored_cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_library_change_after_a_saved_slice_is_never_mixed_in(stored_cluster, make_job, tmp_path):
+    cost = {"mode": "sleep", "step_cost_us": 20000}
+    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"], cost=cost)
+    stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw")
+    run_id = stored_cluster.submit(job_path)
+    stored_cluster.wait_for_slices(run_id, 1)
+    install_rounding_module(stored_cluster, tmp_path / "site-packages")
+    if stored_cluster.wait_for_state(run_id, "complete", "failed")["state"] == "complete":
+        digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
+        assert digest == compute_digests(tmp_path / "raw")[-1]
+
+
+def test_continuation_has_one_problem_digest(stored_cluster, make_job):
+    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"])
+    expected_digest = stored_cluster.read_json("run", job_path, "--in-process")["problem_sha256"]
+    assert stored_cluster.read_json("submit", job_path)["problem_sha256"] == expected_digest
+
+
+def test_chain_without_an_ended_period_counts_from_its_first_january(make_job, tmp_path):
+    extract_archive(REPOSITORY / "tests/known_issues/stored_runs.tar.xz", tmp_path)
+    with start_stored_cluster(tmp_path) as cluster:
+        (run_id,) = (
+            run["run_id"]
+            for run in cluster.read_json("list")["runs"]
+            if run["name"] == "first-month"
+        )
+        run_id = cluster.complete_run(make_job(steps=334, slices=1, model={}, continue_from=run_id))
+        cluster.run("fetch", run_id, "--chain", "--output", tmp_path / "means.nc")
+    dataset = xarray.load_dataset(tmp_path / "means.nc", decode_times=False)
+    assert (dataset.time_bounds.values[0] / 86400).tolist() == [0, 151]

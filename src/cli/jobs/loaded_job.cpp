@@ -170,6 +170,8 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
     if (size_bytes == job.get_problem().state_size_bytes()) return instance;
     return refuse_model_files(job, "size of the state");
   }
+  job.job.mutable_problem()->set_inherits_thread_variables(job.thread_variables ==
+                                                           ThreadVariables::kInherited);
   const Result<void> completed = complete_job(**instance, job.job);
   if (!completed) return job.attribute_error(completed.error());
   return instance;
