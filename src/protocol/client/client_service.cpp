@@ -266,7 +266,7 @@ pb::ClientResponse ClientService::describe_cluster() {
   response.mutable_cluster()->set_answering_node_name(context_.runtime.get_name());
   response.mutable_cluster()->set_needs_draining_nodes(needs_draining_nodes(context_));
   response.mutable_cluster()->set_active_run_count(reservations_.count_active_runs());
-  response.mutable_cluster()->set_reserved_disk_bytes(reservations_.count_reserved_disk_bytes());
+  response.mutable_cluster()->set_reserved_disk_bytes(count_reserved_disk_bytes(context_));
   for (const auto& [name, member] : context_.membership.get_table().get_entries()) {
     const pb::LoadSample sample = loads_.get_sample(member);
     pb::MemberStatus& status = *response.mutable_cluster()->add_members();

@@ -87,11 +87,11 @@ int64_t RunReservations::count_active_runs() {
          });
 }
 
-int64_t RunReservations::count_reserved_disk_bytes() const {
+int64_t count_reserved_disk_bytes(const NodeContext& context) {
   int64_t size_bytes = 0;
-  for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
-    const pb::RunSummary& summary = *context_.catalog.find(run_id);
-    if (count_surviving_holders(context_.membership, summary) > 0)
+  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
+    const pb::RunSummary& summary = *context.catalog.find(run_id);
+    if (count_surviving_holders(context.membership, summary) > 0)
       size_bytes += summary.storage_bytes();
   }
   return size_bytes;

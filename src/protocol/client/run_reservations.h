@@ -9,6 +9,9 @@
 
 namespace parareal {
 
+// The storage that the active runs need.
+int64_t count_reserved_disk_bytes(const NodeContext& context);
+
 class RunReservations {
  public:
   explicit RunReservations(NodeContext& context);
@@ -19,8 +22,6 @@ class RunReservations {
   void reserve_run(const std::string& run_id, ResponseHandler handler);
   // Includes the reservations that this node has granted.
   int64_t count_active_runs();
-  // The storage that the active runs need.
-  int64_t count_reserved_disk_bytes() const;
 
  private:
   void send_request(const std::string& node_name, const std::string& run_id,

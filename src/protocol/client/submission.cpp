@@ -65,13 +65,7 @@ Result<void> check_input_space(const Membership& membership, const LoadTable& lo
 }
 
 Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
-  int64_t available_bytes = 0;
-  for (const std::string& run_id : context.catalog.get_active_run_ids()) {
-    const pb::RunSummary& summary = *context.catalog.find(run_id);
-    if (count_surviving_holders(context.membership, summary) > 0) {
-      available_bytes -= summary.storage_bytes();
-    }
-  }
+  int64_t available_bytes = -count_reserved_disk_bytes(context);
   int unreachable_count = 0;
   int64_t unreachable_bytes = 0;
   for (const pb::Member* member : context.membership.get_roster()) {
