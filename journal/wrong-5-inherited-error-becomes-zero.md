@@ -17,8 +17,9 @@ A run that 156272f or 0dc9f34 stored from a state file names no predecessor. It 
 `certificate` attribute of its files says; reporting no bound would make its stored certificates useless. It would also
 refuse continuations that 8fb0f03 accepts, and the upgrade test requires both to stay. The file's error was never stored, so it cannot be derived.
 
-A file that is used at another step still has its norm. A given bound that is at least the file's is now raised to the file's bound in the job's norm
-(`test_given_bound_of_a_moved_state_file_is_converted`). Such a job that 8fb0f03 stored with the smaller bound loses its request ID.
+A file that is used at another step still has its norm. If either job has `[tolerances]`, a positive bound is now raised to the file's bound in the job's norm
+(`test_given_bound_of_a_moved_state_file_is_converted`). A first fix required at least the file's bound; an independent test, run by a model, gave the
+printed one, which was rounded down. It also showed that a job of 8fb0f03 lost its request ID, so a job whose ID has such a run keeps its bound.
 Without the attribute no fix exists: a number in the wrong norm and a correct one give the same job.
 
 **Cost.** Jobs that relied on the two exemptions need `inherited_error_bound`. The status of a continuation of 156272f

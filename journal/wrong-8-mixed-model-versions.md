@@ -22,6 +22,9 @@ needs the nodes' files or build ID.
 **A client's data file.** An independent test of the clients, run by a model, perturbed a state that the client's model had read from an outdated
 data file, which the model ID omits. The member was certified. The job now has `expected_data_files`, and the node creates the model without the
 perturbed state and compares the files that both read, except caches. It costs one more validation for each member of such a model.
+A test of this fix, run by a model, read the file in `get_initial_state`, which no fingerprint covers, and lost a request ID after the nodes' file
+changed. The node now also compares 32 samples of the state to six digits, for every plug-in, and only for a new run. A difference between the samples
+is still missed. Comparing digests would refuse a client whose mathematical library differs in the last bit.
 Test: `test_perturbation_needs_the_data_files_of_the_nodes`.
 
 ## Outdated files of the fingerprint
