@@ -144,6 +144,10 @@ def test_two_wiped_seeds_neither_deny_nor_recreate_a_run(start_cluster, make_job
     client.run("submit", other_job, "--request-id", "a", "--retry-timeout", 1, exit_code=3)
 
 
+def is_api_listening(cluster, node_index):
+    return cluster.send_request(node_index, "GET", "/v1/health").status != 0
+
+
 @contextlib.contextmanager
 def restart_first_nodes(cluster, node_count):
     """Stops all nodes, starts only the first `node_count`, and yields a client of those."""
@@ -151,6 +155,8 @@ def restart_first_nodes(cluster, node_count):
     with contextlib.ExitStack() as stack:
         for node in cluster.nodes[:node_count]:
             stack.enter_context(start_daemon(Path(node["data_directory"]).parent / "node.toml"))
+        # The client exits after 1 s if no node accepts a connection.
+        wait_until(lambda: any(is_api_listening(cluster, index) for index in range(node_count)))
         yield cluster.make_client(*range(node_count))
 
 
@@ -159,6 +165,7 @@ def test_random_request_ids_avoid_lost_voters(start_cluster, make_job):
     with restart_first_nodes(cluster, 10) as client:
 
         def count_dead_nodes(index):
+            wait_until(lambda: is_api_listening(cluster, index))
             nodes = cluster.make_client(index).read_json("cluster", "status")["nodes"]
             return sum(not node["alive"] for node in nodes)
 
