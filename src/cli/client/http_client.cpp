@@ -51,8 +51,9 @@ CurlHandle create_handle() {
 CURL* get_thread_handle() {
   thread_local CurlHandle handle(nullptr, curl_easy_cleanup);
   [[maybe_unused]] static CURL* volatile parent_handle = nullptr;  // A root for LeakSanitizer.
-  static const int error_number =
-      pthread_atfork(nullptr, nullptr, [] { parent_handle = handle.release(); });
+  static const int error_number = pthread_atfork(nullptr, nullptr, [] {
+    if (handle) parent_handle = handle.release();
+  });
   CHECK(error_number == 0, "pthread_atfork: {}", std::strerror(error_number));
   if (!handle) handle = create_handle();
   return handle.get();
