@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -18,6 +19,11 @@ constexpr double kErrorDecay = 0.5;
 constexpr double kNegligibleResidual = 0.003;
 // Until a second layout decides, a larger ratio between two tiles is attributed to their costs.
 constexpr double kMaxSpeedRatio = 2.2;
+// Far beyond any real speed or cost factor, and far from an overflow in their products.
+constexpr double kMaxFactor = 1e30;
+
+// False for NaN.
+bool is_usable_factor(double factor) { return factor > 1 / kMaxFactor && factor < kMaxFactor; }
 
 double get_largest_magnitude(std::span<const double> values) {
   const auto [min, max] = std::ranges::minmax(values);
@@ -176,6 +182,12 @@ void CostEstimator::fit_hypothesis(Hypothesis& hypothesis) const {
       }
     }
     if (sweep_index < kSmoothedSweepCount) smooth_factors(hypothesis.cost_factors);
+  }
+  // Strongly contradictory observations make the iteration diverge.
+  if (!std::ranges::all_of(hypothesis.cost_factors, is_usable_factor) ||
+      !std::ranges::all_of(std::views::values(hypothesis.speeds), is_usable_factor)) {
+    std::ranges::fill(hypothesis.cost_factors, 1);
+    hypothesis.speeds = initial_speeds_;
   }
 }
 

@@ -91,6 +91,21 @@ TEST(TileBalancerTest, GivesAVerySlowMemberASmallTile) {
   EXPECT_LT(gang.run_solves(10), 1.05);
 }
 
+TEST(TileBalancerTest, ContradictoryTimesOfChangingMembersGiveValidLayouts) {
+  std::mt19937 generator(1);
+  TileBalancer balancer(make_square_tiling(200));
+  std::vector<GangMemberAddress> members = make_members(8);
+  for (int count = 0; count < 100; ++count) {
+    members[generator() % members.size()].member_id = members.size() + count;
+    std::swap(members[0], members[generator() % members.size()]);
+    std::vector<double> busy_times_s(3 + generator() % 6);
+    for (double& time_s : busy_times_s) time_s = generator() % 4 == 0 ? 150 : 1;
+    balancer.set_members(std::span(members).first(busy_times_s.size()));
+    ASSERT_EQ(balancer.get_layout()->tiles.size(), busy_times_s.size());
+    balancer.record_solve(busy_times_s, /*change_time_s=*/0.1);
+  }
+}
+
 TEST(TileBalancerTest, LearnsCostsAndSpeedsTogether) {
   BalancedGang gang(200, make_speeds(13, /*spread=*/2), get_smooth_cost);
   gang.run_solves(12);
