@@ -6,7 +6,7 @@ from known_issues.support import assert_promise, get_member, submit_to_node
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 # Far below the duration of the runs that would otherwise reserve the slots.
-ALLOCATION_TIMEOUT_S = 40
+ALLOCATION_TIMEOUT_S = 10
 SPLIT_JOB = {
     "steps": 5000,
     "slices": 500,
