@@ -96,16 +96,12 @@ def test_last_log_line_of_a_retired_data_directory_names_the_cause(start_cluster
     directory = get_node_directory(cluster, 2)
     cluster.kill_node(2)
     (directory / "data").rename(directory / "snapshot")
-    # The process of a later directory at another address may still run.
-    address = cluster.read_node_config(2)["listen_address"]
-    cluster.configure_node(2, listen_address=address.replace("127.0.0.1", "127.0.0.2"))
     cluster.start_nodes()
     # `cluster up` may return before the retirement is gossiped. The rumor of a run carries it.
     cluster.make_client(2).complete_run(make_job())
     cluster.kill_node(2)
     shutil.rmtree(directory / "data")
     (directory / "snapshot").rename(directory / "data")
-    cluster.configure_node(2, listen_address=address)
     process = run_daemon(directory / "node.toml")
     assert process.returncode == 3
     assert "another data directory" in process.stderr.splitlines()[-1]

@@ -61,8 +61,6 @@ std::string get_node_key(const DaemonConfig& config) {
 struct ExitStatus {
   DaemonExitCode code = DaemonExitCode::kTerminated;
   std::string reason;
-  // If set, the daemon starts again with this StoredState::replacement_disk_id.
-  std::optional<uint64_t> replacement_disk_id = std::nullopt;
 };
 
 // Has four threads: the event loop (Node, messages, API, workers' channels), the transfer loop
@@ -71,7 +69,7 @@ class Daemon {
  public:
   Daemon(const DaemonConfig& config, Logger& logger) : config_(config), logger_(logger) {}
 
-  Result<void> start(std::optional<uint64_t> replacement_disk_id) {
+  Result<void> start() {
     std::string token;
     RETURN_IF_ERROR(store_result(read_token(config_.token_file), token));
     RETURN_IF_ERROR(
@@ -79,7 +77,6 @@ class Daemon {
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
     RETURN_IF_ERROR(load_member_list(stored_state));
-    stored_state.replacement_disk_id = replacement_disk_id;
     const auto refusal = find_running_original(config_, stored_state, *tls_context_, *store_);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) {
@@ -263,7 +260,6 @@ class Daemon {
                                 make_gang_services(),
                                 config_.disk_share,
                                 std::bind_front(&Daemon::retire_node, this),
-                                std::bind_front(&Daemon::restart_node, this),
                                 std::bind_front(&Daemon::store_member_list, this)};
     host_.emplace(services, node_config, stored_state);
     if (!model_monitor_->list_incomplete_names().empty()) publish_models();
@@ -304,14 +300,6 @@ class Daemon {
     retirement_timer_.async_wait([this](boost::system::error_code) { event_loop_.stop(); });
   }
 
-  void restart_node(uint64_t replacement_disk_id) {
-    logger_.write_log(LogLevel::kWarning,
-                      "this node has run with another data directory since this one was last used; "
-                      "restarting it to catch up as an old disk");
-    exit_status_.replacement_disk_id = replacement_disk_id;
-    event_loop_.stop();
-  }
-
   const DaemonConfig& config_;
   Logger& logger_;
   ExitStatus exit_status_;
@@ -341,10 +329,9 @@ class Daemon {
   std::unique_ptr<api::Server> server_;
 };
 
-ExitStatus start_and_run(const DaemonConfig& config, Logger& logger,
-                         std::optional<uint64_t> replacement_disk_id) {
+ExitStatus start_and_run(const DaemonConfig& config, Logger& logger) {
   Daemon daemon(config, logger);
-  if (const auto outcome = daemon.start(replacement_disk_id); !outcome) {
+  if (const auto outcome = daemon.start(); !outcome) {
     return {outcome.error().code == ErrorCode::kInvalidArgument
                 ? DaemonExitCode::kInvalidConfiguration
                 : DaemonExitCode::kStartFailed,
@@ -357,9 +344,7 @@ ExitStatus start_and_run(const DaemonConfig& config, Logger& logger,
 
 DaemonExitCode run_daemon(const DaemonConfig& config) {
   Logger logger(stderr, config.node.name, config.log_level);
-  ExitStatus status = start_and_run(config, logger, std::nullopt);
-  while (status.replacement_disk_id)
-    status = start_and_run(config, logger, status.replacement_disk_id);
+  const ExitStatus status = start_and_run(config, logger);
   // The daemon's threads have ended by now, so the reason is the last line of the log.
   logger.write_log(status.code == DaemonExitCode::kTerminated ? LogLevel::kInfo : LogLevel::kError,
                    status.reason);

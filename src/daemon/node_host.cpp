@@ -240,12 +240,6 @@ void NodeHost::stop_node(const std::string& reason) {
   services_.handle_node_stopped(reason);
 }
 
-void NodeHost::restart_node(uint64_t replacement_disk_id) {
-  is_stopped_ = true;
-  refuse_pending_requests();
-  services_.restart_node(replacement_disk_id);
-}
-
 void NodeHost::refuse_pending_requests() {
   pb::ClientResponse response;
   response.set_error_code(static_cast<int>(ErrorCode::kUnavailable));

@@ -32,7 +32,6 @@ struct NodeServices {
   GangServices gangs;
   double disk_share;
   std::function<void(const std::string& reason)> handle_node_stopped;
-  std::function<void(uint64_t replacement_disk_id)> restart_node;
   std::function<void(MemberList member_list)> store_member_list;
 };
 
@@ -86,7 +85,6 @@ class NodeHost final : private Environment {
   GangEnvironment* get_gang_environment() override { return &gang_host_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
-  void restart_node(uint64_t replacement_disk_id) override;
 
   void schedule_tick(Duration delay);
   void add_disk_probes();

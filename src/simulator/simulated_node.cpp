@@ -39,7 +39,6 @@ void SimulatedNode::start() {
   stop_reason_.clear();
   StoredState stored_state = disk_.get_stored_state();
   stored_state.member_list = member_list_;
-  stored_state.replacement_disk_id = std::exchange(replacement_disk_id_, std::nullopt);
   node_ = std::make_unique<Node>(config_, stored_state, *this);
   post(random.draw_duration(Duration(0), node_->get_tick_interval()), [this] { schedule_tick(); });
 }
@@ -86,15 +85,6 @@ void SimulatedNode::stop_node(const std::string& reason) {
   loop_.log("{} stops: {}", get_name(), reason);
   stop_reason_ = reason;
   post(Duration(0), [this] { crash(CrashKind::kProcess); });
-}
-
-void SimulatedNode::restart_node(uint64_t replacement_disk_id) {
-  loop_.log("{} takes disk_id={}", get_name(), replacement_disk_id);
-  post(Duration(0), [this, replacement_disk_id] {
-    crash(CrashKind::kProcess);
-    replacement_disk_id_ = replacement_disk_id;
-    start();
-  });
 }
 
 void SimulatedNode::post(Duration delay, Action action) {

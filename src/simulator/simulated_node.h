@@ -146,7 +146,6 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   GangEnvironment* get_gang_environment() override { return &gangs_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;
   void stop_node(const std::string& reason) override;
-  void restart_node(uint64_t replacement_disk_id) override;
 
  private:
   friend class SimulatedAttempt;
@@ -189,7 +188,6 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   WorkerDefect worker_defect_ = WorkerDefect::kNone;
   SimulatedDisk disk_;
   MemberList member_list_;
-  std::optional<uint64_t> replacement_disk_id_;
   SimulatedProcessor processor_;
   SimulatedGangs gangs_{*this};
   std::map<std::string, Instant> model_ready_times_;  // By job name.

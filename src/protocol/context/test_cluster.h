@@ -30,7 +30,6 @@ class NullEnvironment : public Environment {
   void cancel_task(TaskId) override {}
   void send_response(RequestId, pb::ClientResponse) override {}
   void stop_node(const std::string& reason) override { stop_reason = reason; }
-  void restart_node(uint64_t) override {}
 
   Instant time{};
   uint64_t last_sync_id = 0;

@@ -105,9 +105,6 @@ class Environment {
   // The disk was retired or the node removed, or another node took its name. The Node does nothing
   // further, and the process should exit with `reason`.
   virtual void stop_node(const std::string& reason) = 0;
-  // The Node does nothing further, and is to be started again with this
-  // StoredState::replacement_disk_id.
-  virtual void restart_node(uint64_t replacement_disk_id) = 0;
 };
 
 }  // namespace parareal

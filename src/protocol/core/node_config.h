@@ -35,8 +35,6 @@ struct StoredState {
   std::vector<Digest> blob_digests;
   // As the node last knew it. It is not on the node's disk.
   MemberList member_list = {};
-  // If set, it replaces the stored disk ID, and the disk counts as an old copy of that disk.
-  std::optional<uint64_t> replacement_disk_id = std::nullopt;
 };
 
 }  // namespace parareal

@@ -82,9 +82,6 @@ class Runtime {
   void stop(const std::string& reason) {
     if (!std::exchange(is_stopped_, true)) environment_.stop_node(reason);
   }
-  void restart(uint64_t replacement_disk_id) {
-    if (!std::exchange(is_stopped_, true)) environment_.restart_node(replacement_disk_id);
-  }
 
   template <typename... Arguments>
   void write_log(LogLevel level, fmt::format_string<Arguments...> format,

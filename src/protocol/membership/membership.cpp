@@ -94,9 +94,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   self_reference_.set_name(config.name);
   self_reference_.set_disk_id(identities.empty() ? runtime.generate_id() : identities[0].disk_id());
   self_reference_.set_boot_id(runtime.generate_id());
-  const bool has_replaced_id = stored_state.replacement_disk_id.has_value();
-  if (has_replaced_id) self_reference_.set_disk_id(*stored_state.replacement_disk_id);
-  if (identities.empty() || has_replaced_id) metadata.put(kIdentityKey, self_reference_);
+  if (identities.empty()) metadata.put(kIdentityKey, self_reference_);
 
   own_process_.set_disk_id(self_reference_.disk_id());
   own_process_.set_boot_id(self_reference_.boot_id());
@@ -122,9 +120,7 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   if (!identities.empty()) {
     record_start(self);
     // The disk stays marked as old until clear_old_disk_mark.
-    if (has_old_disk(config.name) || has_replaced_id) {
-      own_process_.set_start_number(self.highest_start_number() - 1);
-    }
+    if (has_old_disk(config.name)) own_process_.set_start_number(self.highest_start_number() - 1);
   }
   publish_self(std::move(self), /*is_disk_full=*/false);
   handle_own_entry(get_self());
@@ -299,10 +295,6 @@ void Membership::merge(const pb::Member& member, bool is_rumor) {
   if (!known && (member.name().empty() || table_.get_entries().size() >= 4 * kMaxNodeCount)) return;
   pb::Member merged = known ? merge_members(*known, member) : member;
   if (member.name() == runtime_.get_name()) {
-    // A retired disk needs the process of its replacement, even if that has a lower incarnation.
-    if (contains_id(member.retired_disk_ids(), self_reference_.disk_id())) {
-      *merged.mutable_process() = member.process();
-    }
     handle_own_entry(std::move(merged));
   } else {
     store(merged, is_rumor);
@@ -383,15 +375,6 @@ void Membership::handle_own_entry(pb::Member self) {
     return;
   }
   if (contains_id(self.retired_disk_ids(), self_reference_.disk_id())) {
-    // This process has the address of the later disk's, which has therefore ended. Every row of
-    // this disk was once true, so it can take that disk's place as an old copy of it.
-    if (self.process().address() == own_process_.address() && self.known_disk_ids_size() > 1) {
-      // If this disk's process has superseded that one, its address is unknown, and only a new ID
-      // is certain to be unused.
-      const uint64_t id = self.process().disk_id();
-      return runtime_.restart(contains_id(self.retired_disk_ids(), id) ? runtime_.generate_id()
-                                                                       : id);
-    }
     runtime_.stop(fmt::format(
         "node {} has joined with another data directory since this one was last used; check that "
         "node names are unique, then start with an empty one. Keep this directory until all runs "
