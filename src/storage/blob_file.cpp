@@ -139,14 +139,21 @@ Result<BlobMapping> map_blob_file(const BlobFile& blob) {
                      {address, [size_bytes](void* start) { munmap(start, size_bytes); }}};
 }
 
-Result<std::unique_ptr<BlobWriter>> BlobWriter::create(BlobFile blob) {
+Result<std::unique_ptr<BlobWriter>> BlobWriter::create(BlobFile blob,
+                                                       std::function<void()> handle_write_failure) {
   auto file = open_with_size(blob.path, blob.size_bytes);
+  if (!file) handle_write_failure();
   RETURN_IF_ERROR(file);
-  return std::make_unique<BlobWriter>(std::move(blob), *std::move(file));
+  return std::make_unique<BlobWriter>(std::move(blob), *std::move(file),
+                                      std::move(handle_write_failure));
 }
 
-BlobWriter::BlobWriter(BlobFile blob, FileDescriptor file)
-    : blob_(std::move(blob)), file_(std::move(file)), verifier_(blob_) {}
+BlobWriter::BlobWriter(BlobFile blob, FileDescriptor file,
+                       std::function<void()> handle_write_failure)
+    : blob_(std::move(blob)),
+      file_(std::move(file)),
+      verifier_(blob_),
+      handle_write_failure_(std::move(handle_write_failure)) {}
 
 BlobWriter::~BlobWriter() {
   if (!is_finished_) unlink(blob_.path.c_str());
@@ -155,15 +162,19 @@ BlobWriter::~BlobWriter() {
 Result<void> BlobWriter::append(std::span<const std::byte> bytes) {
   verifier_.append(bytes);
   written_size_bytes_ += std::ssize(bytes);
-  if (!write_exactly(file_.get(), bytes)) return make_errno_error("write", blob_.path);
-  return {};
+  if (write_exactly(file_.get(), bytes)) return {};
+  const Error error = make_errno_error("write", blob_.path);
+  handle_write_failure_();
+  return error;
 }
 
 Result<BlobFile> BlobWriter::finish() {
   RETURN_IF_ERROR(check_size(blob_, written_size_bytes_));
   const auto checksum = verifier_.finish();
   RETURN_IF_ERROR(checksum);
-  RETURN_IF_ERROR(close_written_file(file_, blob_.path));
+  const Result<void> outcome = close_written_file(file_, blob_.path);
+  if (!outcome) handle_write_failure_();
+  RETURN_IF_ERROR(outcome);
   blob_.checksum = *checksum;
   is_finished_ = true;
   return blob_;

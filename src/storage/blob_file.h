@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -80,9 +81,10 @@ Result<BlobMapping> map_blob_file(const BlobFile& blob);
 // Creates or overwrites a file, and computes the digest of its content on the way.
 class BlobWriter {
  public:
-  // `blob` holds the expected digest and size.
-  static Result<std::unique_ptr<BlobWriter>> create(BlobFile blob);
-  BlobWriter(BlobFile blob, FileDescriptor file);
+  // `blob` holds the expected digest and size. `handle_write_failure` is called at each I/O error.
+  static Result<std::unique_ptr<BlobWriter>> create(
+      BlobFile blob, std::function<void()> handle_write_failure = [] {});
+  BlobWriter(BlobFile blob, FileDescriptor file, std::function<void()> handle_write_failure);
   // Removes the file unless `finish` succeeded.
   ~BlobWriter();
 
@@ -94,6 +96,7 @@ class BlobWriter {
   BlobFile blob_;
   FileDescriptor file_;
   BlobVerifier verifier_;
+  std::function<void()> handle_write_failure_;
   int64_t written_size_bytes_ = 0;
   bool is_finished_ = false;
 };

@@ -72,6 +72,7 @@ bool BlobMaintainer::sync_file(const SyncRequest& request) {
 }
 
 void BlobMaintainer::handle_sync_failure(const SyncRequest& request, const Error& cause) {
+  store_.record_write_failure(request.blob->size_bytes);
   if (request.was_saved) {
     deferred_requests_.push_back(request);
   } else {

@@ -5,8 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <cerrno>
 #include <cstdio>
 
 namespace parareal {
@@ -15,13 +13,6 @@ namespace {
 // Temporary files share the blobs' directory: Linux serializes all renames between directories of
 // one file system.
 constexpr std::string_view kTemporaryPrefix = "tmp-";
-
-// Other errors, such as a lack of descriptors or of O_TMPFILE, say nothing about the directory.
-bool can_create_file(const std::filesystem::path& directory) {
-  const FileDescriptor file(::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  constexpr std::array kErrorNumbers{ENOSPC, EDQUOT, EACCES, EPERM, EROFS, EIO};
-  return file.get() >= 0 || std::ranges::count(kErrorNumbers, errno) == 0;
-}
 
 }  // namespace
 
@@ -61,14 +52,18 @@ Result<void> BlobStore::scan_directory() try {
 }
 
 void BlobStore::measure_free_space() {
-  // A directory that was deleted, or in which no file can be created, has no space either.
+  // A directory that was deleted, or in which no blob can be written, has no space either.
   struct statvfs status{};
   const bool has_directory = statvfs(directory_.c_str(), &status) == 0;
   if (!has_directory) may_have_missing_files_ = true;
-  const bool is_writable =
-      has_directory && (status.f_flag & ST_RDONLY) == 0 && can_create_file(directory_);
-  free_bytes_ =
+  const bool is_writable = has_directory && (status.f_flag & ST_RDONLY) == 0;
+  const int64_t free_bytes =
       is_writable ? static_cast<int64_t>(status.f_bavail * status.f_frsize) - min_free_bytes_ : 0;
+  // The probe must not take the space that is kept for metadata.
+  free_bytes_ =
+      free_bytes > 0
+          ? std::min(free_bytes, write_probe_.measure_writable_bytes(make_temporary_path()))
+          : 0;
 }
 
 std::filesystem::path BlobStore::get_path(const Digest& digest) const {
@@ -142,7 +137,8 @@ std::filesystem::path BlobStore::make_temporary_path() {
 Result<std::unique_ptr<BlobWriter>> BlobStore::create_writer(const Digest& digest,
                                                              int64_t size_bytes) {
   RETURN_IF_ERROR(check_free_space(size_bytes));
-  return BlobWriter::create({spare_files_.take_path(size_bytes), digest, size_bytes});
+  return BlobWriter::create({spare_files_.take_path(size_bytes), digest, size_bytes},
+                            [this, size_bytes] { record_write_failure(size_bytes); });
 }
 
 BlobHandle BlobStore::insert_entry(const BlobFile& file, bool is_published) {

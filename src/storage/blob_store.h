@@ -13,6 +13,7 @@
 
 #include "storage/blob_file.h"
 #include "storage/spare_files.h"
+#include "storage/write_probe.h"
 
 namespace parareal {
 
@@ -57,6 +58,8 @@ class BlobStore {
 
   // Fails with kResourceExhausted if `size_bytes` exceeds get_free_bytes().
   Result<void> check_free_space(int64_t size_bytes) const;
+  // The next measurement of the free space checks whether a blob of `size_bytes` can be written.
+  void record_write_failure(int64_t size_bytes) { write_probe_.record_failure(size_bytes); }
   // Returns an unused path on the store's file system. `open` removes all paths that begin with it.
   std::filesystem::path make_temporary_path();
   SpareFiles& get_spare_files() { return spare_files_; }
@@ -122,6 +125,7 @@ class BlobStore {
   std::atomic<uint64_t> temporary_file_count_ = 0;
   std::atomic<bool> may_have_missing_files_ = false;
   std::atomic<int64_t> visited_file_count_ = 0;
+  WriteProbe write_probe_;
   SpareFiles spare_files_{[this] { return make_temporary_path(); }};
 
   // Makes a rename or unlink atomic with its index update. Locked before `index_mutex_`.

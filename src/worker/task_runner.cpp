@@ -241,6 +241,9 @@ void TaskRunner::complete_stage(const TaskPointer& task) {
 
 // A damaged input can also kill a worker, with SIGBUS, so every failure checks the inputs.
 void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
+  if (error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted) {
+    store_.record_write_failure(task->job->problem().state_size_bytes());
+  }
   if (task->worker) {
     task->worker->terminate();
     if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);

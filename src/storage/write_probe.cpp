@@ -1,0 +1,71 @@
+#include "storage/write_probe.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <vector>
+
+#include "storage/blob_file.h"
+
+namespace parareal {
+namespace {
+
+// RLIMIT_FSIZE is permanent but admits smaller blobs, so it counts only after a recent failure.
+constexpr std::chrono::seconds kSizeLimitLifetime{60};
+
+// Returns errno, or 0 on success.
+int write_zeros(const std::filesystem::path& path, int64_t size_bytes) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (file.get() < 0) return errno;
+  unlink(path.c_str());
+  const std::vector<std::byte> chunk(kBlobChunkSizeBytes);
+  for (; size_bytes > 0; size_bytes -= std::ssize(chunk)) {
+    const size_t byte_count = std::min<size_t>(size_bytes, chunk.size());
+    if (!write_exactly(file.get(), std::span(chunk).first(byte_count))) return errno;
+  }
+  return fsync(file.get()) == 0 ? 0 : errno;
+}
+
+// Returns errno, or 0 on success. Unlike write_zeros, it leaves an idle directory unchanged.
+int create_unnamed_file(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  return file.get() < 0 ? errno : 0;
+}
+
+// Other errors, such as a lack of descriptors or of O_TMPFILE, say nothing about the directory.
+bool is_storage_error(int error_number) {
+  constexpr int kErrorNumbers[] = {ENOSPC, EDQUOT, EACCES, EPERM, EROFS, EIO};
+  return std::ranges::count(kErrorNumbers, error_number) > 0;
+}
+
+int64_t get_max_file_size_bytes() {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  return static_cast<int64_t>(std::min<rlim_t>(limit.rlim_cur, INT64_MAX));
+}
+
+}  // namespace
+
+void WriteProbe::record_failure(int64_t size_bytes) {
+  int64_t previous_size_bytes = failed_size_bytes_;
+  while (previous_size_bytes < size_bytes &&
+         !failed_size_bytes_.compare_exchange_weak(previous_size_bytes, size_bytes)) {
+  }
+}
+
+int64_t WriteProbe::measure_writable_bytes(const std::filesystem::path& path) {
+  const int64_t size_bytes = failed_size_bytes_.exchange(0);
+  const int error_number =
+      size_bytes > 0 ? write_zeros(path, size_bytes) : create_unnamed_file(path.parent_path());
+  if (is_storage_error(error_number)) {
+    record_failure(size_bytes);
+    return 0;
+  }
+  if (error_number == EFBIG) size_limit_expiry_time_ = Clock::now() + kSizeLimitLifetime;
+  return Clock::now() < size_limit_expiry_time_ ? get_max_file_size_bytes() : INT64_MAX;
+}
+
+}  // namespace parareal
