@@ -129,10 +129,6 @@ class Daemon {
     const std::filesystem::path& directory = config_.data_directory;
     RETURN_IF_ERROR(check_mount_point(config_));
     RETURN_IF_ERROR(store_result(lock_data_directory(directory, kLockTimeout), directory_lock_));
-    if (const Result<void> outcome = record_mount_point(config_); !outcome) {
-      logger_.write_log(LogLevel::kWarning,
-                        "this node could start without its mount: " + outcome.error().message);
-    }
     // The database comes first, since it holds the format version.
     const std::filesystem::path database_path = directory / kMetadataFileName;
     auto database = MetadataDatabase::open(database_path);
@@ -149,6 +145,10 @@ class Daemon {
       database = MetadataDatabase::open(database_path);
     }
     RETURN_IF_ERROR(database);
+    if (const Result<void> outcome = record_mount_point(config_); !outcome) {
+      logger_.write_log(LogLevel::kWarning,
+                        "cannot record the mount of data_directory: " + outcome.error().message);
+    }
     if (const std::optional<Error>& damage = (*database)->get_initial_damage()) {
       logger_.write_log(LogLevel::kError, damage->message);
     }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <random>
+
 #include "common/atomic_file.h"
 #include "common/file.h"
 #include "storage/data_directory.h"
@@ -12,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxMountFileSizeBytes = size_t{16} << 10;
+constexpr const char* kStartIdFileName = "start_id";
 
 // A bind mount within one file system, as systemd's sandbox makes them, does not count.
 bool is_mount_point(const fs::path& path) {
@@ -28,18 +31,28 @@ std::string format_record_prefix(const DaemonConfig& config) {
                      config.data_directory.lexically_normal().string());
 }
 
+bool has_data_of_start(const fs::path& data_directory, std::string_view start_id) {
+  std::error_code ignored_error;
+  const auto stored_id = read_file(data_directory / kStartIdFileName, kMaxMountFileSizeBytes);
+  return stored_id && *stored_id == start_id &&
+         fs::exists(data_directory / kMetadataFileName, ignored_error);
+}
+
 }  // namespace
 
 Result<void> check_mount_point(const DaemonConfig& config) {
-  std::error_code ignored_error;
-  if (fs::exists(config.data_directory / kMetadataFileName, ignored_error)) return {};
   const Result<std::string> record = read_file(config.mount_file, kMaxMountFileSizeBytes);
   const std::string prefix = format_record_prefix(config);
   if (!record || !record->starts_with(prefix)) return {};
-  const std::string mount_point = record->substr(prefix.size(), record->size() - prefix.size() - 1);
-  if (is_mount_point(mount_point)) return {};
+  const size_t newline_index = record->find('\n', prefix.size());
+  const std::string mount_point = record->substr(prefix.size(), newline_index - prefix.size());
+  if (is_mount_point(mount_point) ||
+      has_data_of_start(config.data_directory, record->substr(newline_index + 1))) {
+    return {};
+  }
   return make_error(ErrorCode::kUnavailable,
-                    "data_directory={} has no metadata, and its file system is not mounted at {}; "
+                    "data_directory={} lacks the data of the node's last start, and its file "
+                    "system is not mounted at {}; "
                     "mount it or, if that disk is lost and is not replaced, delete {}",
                     config.data_directory.string(), mount_point, config.mount_file.string());
 }
@@ -48,11 +61,14 @@ Result<void> record_mount_point(const DaemonConfig& config) {
   std::error_code ignored_error;
   fs::path path = fs::canonical(config.data_directory, ignored_error);
   while (!is_mount_point(path)) path = path.parent_path();
-  const std::string record = format_record_prefix(config) + path.string() + "\n";
-  const Result<std::string> stored_record = read_file(config.mount_file, kMaxMountFileSizeBytes);
   // The root file system is always mounted.
-  if (stored_record ? *stored_record == record : !path.has_relative_path()) return {};
-  return replace_file(config.mount_file, record);
+  if (!path.has_relative_path() && !fs::exists(config.mount_file, ignored_error)) return {};
+  std::random_device random;
+  const std::string start_id = fmt::format("{:08x}{:08x}\n", random(), random());
+  // In this order, a crash or a full disk cannot make an earlier copy pass check_mount_point.
+  RETURN_IF_ERROR(replace_file(config.mount_file,
+                               format_record_prefix(config) + path.string() + "\n" + start_id));
+  return replace_file(config.data_directory / kStartIdFileName, start_id);
 }
 
 }  // namespace parareal

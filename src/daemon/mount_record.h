@@ -5,10 +5,11 @@
 
 namespace parareal {
 
-// Fails with kUnavailable if the data directory has no metadata, and the mount point that
-// record_mount_point stored for it is no longer one.
+// Fails with kUnavailable if the mount point that record_mount_point stored is no longer one,
+// unless the data directory was moved from there after the node's last start.
 Result<void> check_mount_point(const DaemonConfig& config);
-// Stores the mount point of the existing data directory in DaemonConfig::mount_file.
+// Stores the mount point of the existing data directory in DaemonConfig::mount_file, and a new
+// start ID in both.
 Result<void> record_mount_point(const DaemonConfig& config);
 
 }  // namespace parareal
