@@ -20,6 +20,7 @@ CopyProbe::CopyProbe(const NodeConfig& config, const StoredState& stored_state) 
     const std::string& address = member.process().address();
     if (member.name() == config.name) {
       former_address_ = address;
+      highest_start_number_ = member.highest_start_number();
     } else if (member.mode() != pb::NODE_MODE_REMOVED && address != config.address) {
       has_member_seed_ |= std::ranges::count(config.seed_addresses, address) > 0;
       if (addresses.size() < kMaxProbedMemberCount) addresses.insert(address);
@@ -33,14 +34,15 @@ CopyProbe::CopyProbe(const NodeConfig& config, const StoredState& stored_state) 
   unanswered_addresses_.erase(config.address);
 }
 
-// A TableRequest without a sender's entry or bucket hashes transfers no table.
+// A TableRequest without a sender's entry changes no table. The reply has the whole roster.
 std::string CopyProbe::make_request(const std::string& address) const {
   pb::Envelope request;
   request.set_protocol_version(kProtocolVersion);
   request.set_sender_address(config_.address);
   request.set_call_id(compute_hash(address));
   *request.mutable_cluster_identity() = identity_;
-  request.mutable_table_request();
+  request.mutable_table_request()->mutable_member_bucket_hashes()->Resize(
+      GossipTable<pb::Member>::kBucketCount, 0);
   return request.SerializeAsString();
 }
 
@@ -52,8 +54,14 @@ void CopyProbe::handle_message(std::string_view bytes) {
   });
   if (address == unanswered_addresses_.end()) return;
   if (reply.rumors().is_callers_former_cluster()) {
-    if (!has_original_answered_) member_address_ = *address;
-    has_original_answered_ |= reply.sender().name() == config_.name;
+    // Seeds alone prove nothing: during a rolling change of addresses, none of them runs yet.
+    const auto is_later_start = [&](const pb::Member& member) {
+      return member.name() == config_.name && member.highest_start_number() > highest_start_number_;
+    };
+    has_original_answered_ = reply.sender().name() == config_.name;
+    if (has_original_answered_ || std::ranges::any_of(reply.rumors().members(), is_later_start)) {
+      member_address_ = *address;
+    }
     has_member_seed_ |= std::ranges::count(config_.seed_addresses, *address) > 0;
   }
   unanswered_addresses_.erase(address);
@@ -70,10 +78,11 @@ Result<void> CopyProbe::check_answers() const {
   if (member_address_.empty() || has_member_seed_) return {};
   return make_error(
       ErrorCode::kConflict,
-      "the data directory may be a copy: it was last used at address={}, and its "
-      "cluster runs at address={}, but at none of seed_addresses. For a backup, stop "
-      "the original cluster first; for a node that has moved, add {} to seed_addresses",
-      former_address_, member_address_, member_address_);
+      "the data directory is a copy: node {} has started again since it was last used at "
+      "address={}. "
+      "Its cluster runs at address={}, but at none of seed_addresses. For a backup, stop "
+      "the original cluster first; to rejoin that cluster, add {} to seed_addresses",
+      config_.name, former_address_, member_address_, member_address_);
 }
 
 }  // namespace parareal

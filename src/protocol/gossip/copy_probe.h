@@ -27,8 +27,9 @@ class CopyProbe {
   const NodeConfig& config_;
   pb::ClusterIdentity identity_;
   std::string former_address_;
+  uint64_t highest_start_number_ = 0;
   std::set<std::string> unanswered_addresses_;
-  // Of a node of this directory's cluster that has answered.
+  // Of the original, or of a member that knows a start of this node that the directory lacks.
   std::string member_address_;
   bool has_original_answered_ = false;
   // Another seed is in the stored roster, or has answered as a node of this directory's cluster.

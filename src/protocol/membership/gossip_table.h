@@ -24,6 +24,8 @@ class GossipTable {
   using Entries = google::protobuf::RepeatedPtrField<Entry>;
   using BucketHashes = google::protobuf::RepeatedField<uint64_t>;
 
+  static constexpr int kBucketCount = 128;
+
   GossipTable(std::string key_prefix, MetadataWriter& metadata)
       : key_prefix_(std::move(key_prefix)), metadata_(metadata) {}
 
@@ -91,8 +93,6 @@ class GossipTable {
   }
 
  private:
-  static constexpr int kBucketCount = 128;
-
   static uint64_t hash_entry(const Entry& entry) { return compute_hash(entry.SerializeAsString()); }
   static int get_bucket_index(const std::string& key) { return compute_hash(key) % kBucketCount; }
 
