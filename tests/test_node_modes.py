@@ -5,7 +5,7 @@ import socket
 
 import faults
 import pytest
-from harness import poll_until, wait_until
+from harness import format_toml, is_process_running, poll_until, wait_until
 from known_issues.support import (
     HEARTBEAT_INTERVAL_S,
     HEARTBEAT_OPTIONS,
@@ -180,6 +180,35 @@ def test_silent_url_outside_the_roster_prevents_removal_without_a_quorum(start_c
     arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
     assert "roster may be outdated" in cluster.run(*arguments, exit_code=3).stderr
     assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_lost_nodes_outside_api_urls_account_for_no_silent_url(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2, 3, 4)
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    process = cluster.make_client(0, 3, 4).run(*arguments, exit_code=3)
+    assert "roster may be outdated" in process.stderr
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"], ids=["reused_url", "new_url"])
+def test_removed_node_accounts_for_a_silent_url_only_in_a_local_cluster(
+    start_cluster, tmp_path, host
+):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.run("cluster", "remove", "node-2")
+    wait_until(lambda: not is_process_running(cluster.nodes[2]["pid"]))
+    cluster.kill_node(1)
+    wait_until(lambda: not get_member(cluster, 1)["alive"])
+    api_urls = [node["api_url"] for node in cluster.nodes]
+    api_urls[2] = api_urls[2].replace("127.0.0.1", host)
+    config_path = tmp_path / "remote_client.toml"
+    token_path = str(cluster.directory / "token")
+    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": token_path}))
+    arguments = ["cluster", "remove", "node-1"]
+    process = cluster.run(*arguments, "--config", config_path, "--retry-timeout", 2, exit_code=3)
+    assert f"it lacks {api_urls[2]}" in process.stderr
+    cluster.run(*arguments)
 
 
 def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):

@@ -25,6 +25,7 @@ class Connection {
                            double default_retry_timeout_s = kDefaultRetryTimeoutS);
 
   bool is_configured() const;
+  std::string get_config_path() const;
   void set_config_path(std::string path) { config_path_ = std::move(path); }
 
   // Reads the configuration at the first call.
@@ -32,8 +33,6 @@ class Connection {
   Result<RemoteRun> get_run(const std::string& run_id);
 
  private:
-  std::string get_config_path() const;
-
   std::string config_path_;
   std::string cluster_directory_;
   std::optional<double> retry_timeout_s_;

@@ -56,12 +56,14 @@ std::set<int> list_assigned_ports(const ClusterRegistry& registry) {
 
 }  // namespace
 
+bool is_cluster_directory(const fs::path& path) { return fs::exists(path / kManifestFileName); }
+
 Result<ClusterDirectory> ClusterDirectory::open(const fs::path& path) {
   Result<FileDescriptor> lock = open_file(path, O_RDONLY | O_DIRECTORY);
   RETURN_IF_ERROR(lock);
   if (flock(lock->get(), LOCK_EX) != 0) return make_errno_error("lock", path);
   ClusterDirectory directory(fs::canonical(path), *std::move(lock));
-  if (!fs::exists(path / kManifestFileName)) return directory;
+  if (!is_cluster_directory(path)) return directory;
   Result<std::vector<LocalNode>> nodes = read_manifest(directory.path_);
   RETURN_IF_ERROR(nodes);
   directory.nodes_ = *std::move(nodes);

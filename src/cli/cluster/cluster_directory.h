@@ -20,6 +20,9 @@ namespace parareal::cli {
 // serves clients only once it knows more than half as many nodes (docs/guarantees.md).
 inline constexpr size_t kSeedCount = 5;
 
+// Whether `cluster up` has created a cluster in `path`.
+bool is_cluster_directory(const std::filesystem::path& path);
+
 struct LocalNode {
   std::string name;
   std::filesystem::path directory;

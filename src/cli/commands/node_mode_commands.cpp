@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cli/client/connection.h"
+#include "cli/cluster/cluster_directory.h"
 #include "cli/commands/commands.h"
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
@@ -104,21 +105,20 @@ class ClusterProbe {
     return {};
   }
 
-  // Returns one of `urls` that does not answer and cannot be that of a node in `view`, or an empty
+  // Returns one of `urls` that does not answer and that no member in `view` advertises, or an empty
   // string. It may belong to a node that joined while the view's node was cut off.
-  std::string find_unknown_url(const nlohmann::json& view,
-                               const std::vector<std::string>& urls) const {
+  std::string find_unknown_url(const nlohmann::json& view, const std::vector<std::string>& urls,
+                               bool is_local_cluster) const {
     std::set<std::string> unknown_urls(urls.begin(), urls.end());
     std::erase_if(unknown_urls, [&](const auto& url) { return names_by_url_.contains(url); });
-    // The client may know each of these under a URL that it does not advertise.
-    size_t unlisted_node_count = 0;
     for (const nlohmann::json& node : view.at("nodes")) {
-      const bool has_answered = std::ranges::any_of(
-          names_by_url_, [&](const auto& entry) { return node.at("name") == entry.second; });
-      unlisted_node_count +=
-          unknown_urls.erase(node.at("api_url").get<std::string>()) == 0 && !has_answered;
+      // A removed node's host may have joined under a new name. `cluster up` reuses no URL.
+      if (node.at("mode") == "removed" && !is_local_cluster) continue;
+      std::string url = node.at("api_url");
+      if (url.ends_with('/')) url.pop_back();
+      unknown_urls.erase(url);
     }
-    return unknown_urls.size() > unlisted_node_count ? *unknown_urls.begin() : "";
+    return unknown_urls.empty() ? "" : *unknown_urls.begin();
   }
 
  private:
@@ -235,13 +235,16 @@ struct RemoveCommand : NodeModeCommand {
     return ExitCode::kSuccess;
   }
 
-  static Result<void> remove_nodes(ClusterClient& client, const ClusterProbe& probe,
-                                   const std::vector<std::string>& names) {
+  Result<void> remove_nodes(ClusterClient& client, const ClusterProbe& probe,
+                            const std::vector<std::string>& names) const {
+    const bool is_local_cluster =
+        is_cluster_directory(std::filesystem::path(connection.get_config_path()).parent_path());
     RETURN_IF_ERROR(client.retry_on_nodes([&](const std::string& url) -> Result<void> {
       const Result<nlohmann::json> view = client.call_node(url, "GET", "/v1/cluster");
       RETURN_IF_ERROR(view);
       RETURN_IF_ERROR(probe.check_view(*view, names[0]));
-      const std::string unknown_url = probe.find_unknown_url(*view, client.get_node_urls());
+      const std::string unknown_url =
+          probe.find_unknown_url(*view, client.get_node_urls(), is_local_cluster);
       const Result<nlohmann::json> response = client.call_node(
           url, "PUT", format_mode_path(names[0]),
           {{"mode", "removed"},
@@ -252,7 +255,7 @@ struct RemoveCommand : NodeModeCommand {
         return make_error(
             ErrorCode::kUnavailable,
             "the node at {} has no quorum, and its roster may be outdated: it lacks {}. "
-            "Reconnect that node or, if it no longer exists, delete it from api_urls",
+            "Reconnect that node or, if it is lost or removed, delete it from api_urls",
             url, unknown_url);
       }
       RETURN_IF_ERROR(response);
