@@ -1,15 +1,48 @@
 """Data directories that are copied, moved, unmounted, unwritable or reused after a replacement."""
 
 import os
+import resource
+import shutil
+import socket
 import subprocess
 
 import faults
 import pytest
 from cluster_copies import copy_cluster
-from harness import wait_until
-from known_issues.support import HEARTBEAT_OPTIONS, complete_on_node, get_member
+from harness import parse_node_indexes, wait_until
+from known_issues.support import (
+    HEARTBEAT_OPTIONS,
+    TINY_JOB,
+    complete_on_node,
+    get_member,
+    kill_nodes,
+)
+from model_builders import compile_library
 
 EXIT_TIMEOUT_S = 30
+# While FLAG_PATH exists, FAILING_CALL fails with EDQUOT for the files in blobs/.
+QUOTA_SOURCE = """
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int should_fail(const char* call_name, int descriptor) {
+  char link_path[64], path[4096] = {0};
+  snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
+  if (strcmp(call_name, FAILING_CALL) != 0 || readlink(link_path, path, sizeof path - 1) < 0 ||
+      !strstr(path, "/blobs/") || access(FLAG_PATH, F_OK) != 0) return 0;
+  errno = EDQUOT;
+  return 1;
+}
+ssize_t write(int descriptor, const void* bytes, size_t size) {
+  return should_fail("write", descriptor) ? -1 : syscall(SYS_write, descriptor, bytes, size);
+}
+int fsync(int descriptor) {
+  return should_fail("fsync", descriptor) ? -1 : syscall(SYS_fsync, descriptor);
+}
+"""
 
 
 @pytest.mark.parametrize("is_same_node_running", [True, False])
@@ -41,9 +74,39 @@ def test_node_rejoins_at_another_address(start_cluster):
     cluster.wait_for_state(run_id, "complete", node_index=2)
 
 
-def test_node_does_not_start_without_its_mount(start_cluster):
+def test_rolling_change_of_all_addresses_stops_no_node(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    addresses = [
+        cluster.read_node_config(index)["listen_address"].replace("127.0.0.1", "127.0.0.2")
+        for index in range(3)
+    ]
+    for index, address in enumerate(addresses):
+        cluster.kill_node(index)
+        cluster.configure_node(index, listen_address=address, seed_addresses=addresses)
+        cluster.start_node(index)
+        cluster.wait_for_state(run_id, "complete", node_index=index)
+    cluster.wait_until_connected()
+
+
+def test_cluster_up_replaces_the_port_of_a_node_that_is_its_only_seed(start_cluster):
+    cluster = start_cluster(1, *HEARTBEAT_OPTIONS)
+    cluster.start_nodes("--nodes", 3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.stop_nodes()
+    host, port = cluster.read_node_config(0)["listen_address"].split(":")
+    with socket.create_server((host, int(port))):
+        cluster.start_nodes()
+        cluster.wait_for_state(run_id, "complete")
+
+
+@pytest.mark.parametrize("has_earlier_copy", [False, True])
+def test_node_does_not_start_without_its_mount(start_cluster, has_earlier_copy):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, 2)
+    cluster.kill_node(2)
+    snapshot_directory = shutil.copytree(cluster.get_data_directory(2), cluster.directory / "copy")
+    cluster.start_nodes()
     run_id = complete_on_node(cluster, 0)
     mount_point = cluster.get_data_directory(2).parent
     other_mount_point = mount_point.with_name("other_mount")
@@ -51,6 +114,8 @@ def test_node_does_not_start_without_its_mount(start_cluster):
     cluster.kill_node(2)
     subprocess.run(["mount", "--move", mount_point, other_mount_point], check=True)
     try:
+        if has_earlier_copy:
+            snapshot_directory.rename(cluster.get_data_directory(2))
         assert cluster.start_node(2).wait(EXIT_TIMEOUT_S) == 1
     finally:
         subprocess.run(["mount", "--move", other_mount_point, mount_point], check=True)
@@ -60,21 +125,47 @@ def test_node_does_not_start_without_its_mount(start_cluster):
     cluster.wait_for_state(run_id, "complete", node_index=2)
 
 
-def test_intact_disk_is_usable_after_start_with_an_empty_directory(start_cluster):
+def test_node_starts_with_data_that_was_moved_from_its_mount(start_cluster):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    run_ids = [complete_on_node(cluster, 0)]
-    deleted_id = complete_on_node(cluster, 0, request_id="deleted")
-    for request_id, directory in [("a", "empty"), ("b", "data"), ("c", "empty")]:
-        cluster.kill_node(2)
-        cluster.configure_node(2, data_directory=directory)
-        cluster.start_node(2)
-        cluster.wait_until_connected()
-        if request_id == "a":
-            cluster.run("delete", deleted_id)
-        run_ids.append(complete_on_node(cluster, 2, request_id=request_id))
-        for run_id in run_ids:
-            assert cluster.make_client(2).read_json("verify", run_id)["verified"]
-        assert deleted_id not in cluster.make_client(2).run("list").stdout
+    faults.mount_small_disks(cluster, 2)
+    run_id = complete_on_node(cluster, 0)
+    mount_point = cluster.get_data_directory(2).parent
+    other_mount_point = mount_point.with_name("other_mount")
+    other_mount_point.mkdir()
+    cluster.kill_node(2)
+    subprocess.run(["mount", "--move", mount_point, other_mount_point], check=True)
+    cluster.exit_stack.callback(
+        subprocess.run, ["mount", "--move", other_mount_point, mount_point], check=True
+    )
+    shutil.move(other_mount_point / "data", mount_point)
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+
+
+def test_retired_directories_keep_the_last_copies_of_a_record(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    holder_indexes, other_indexes = [2, 3, 4], [0, 1]
+    for index in other_indexes:
+        cluster.run("cluster", "drain", f"node-{index}")
+    run_id = complete_on_node(cluster, 2)
+    assert (
+        sorted(parse_node_indexes(cluster.get_status(run_id)["record_holders"])) == holder_indexes
+    )
+    kill_nodes(cluster, *holder_indexes)
+    for index in holder_indexes:
+        cluster.configure_node(index, data_directory="empty")
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "failed")
+    kill_nodes(cluster, *holder_indexes)
+    for index in holder_indexes:
+        cluster.configure_node(index, data_directory="data")
+    processes = [cluster.start_node(index) for index in holder_indexes]
+    assert [process.wait(EXIT_TIMEOUT_S) for process in processes] == [3, 3, 3]
+    cluster.stop_nodes()
+    for index in other_indexes:
+        faults.wipe_disk(cluster, index)
+    cluster.start_nodes()
+    assert cluster.read_json("verify", run_id)["verified"]
 
 
 def test_node_without_free_inodes_gets_no_work_until_it_has_some(start_cluster):
@@ -91,4 +182,30 @@ def test_node_without_free_inodes_gets_no_work_until_it_has_some(start_cluster):
     wait_until(lambda: "node-2 gets no work: its disk" in cluster.run("cluster", "status").stdout)
     complete_on_node(cluster, 0)
     set_free_inode_count(1000)
+    wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] > 0)
+
+
+def test_node_whose_file_size_limit_is_below_the_state_size_gets_no_work(start_cluster):
+    max_size_bytes = 6_000_000
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    resource.prlimit(cluster.nodes[2]["pid"], resource.RLIMIT_FSIZE, (max_size_bytes,) * 2)
+    complete_on_node(cluster, 0, TINY_JOB | {"steps": 4, "model": {"grid": [200, 200, 25]}})
+    wait_until(lambda: 0 < get_member(cluster, 2)["free_disk_bytes"] <= max_size_bytes)
+    cluster.kill_node(1)  # Saving now needs node 2, which can still write small states.
+    complete_on_node(cluster, 0, request_id="small")
+
+
+@pytest.mark.parametrize("call_name", ["write", "fsync"])
+def test_node_over_its_quota_gets_no_work_until_writes_succeed(start_cluster, tmp_path, call_name):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    flag_path, library_path = tmp_path / "is_over_quota", tmp_path / "quota.so"
+    definitions = [f'-DFLAG_PATH="{flag_path}"', f'-DFAILING_CALL="{call_name}"']
+    compile_library(library_path, QUOTA_SOURCE, *definitions)
+    cluster.kill_node(2)
+    cluster.start_node(2, {"LD_PRELOAD": library_path, "ASAN_OPTIONS": "verify_asan_link_order=0"})
+    cluster.wait_until_connected()
+    flag_path.touch()
+    complete_on_node(cluster, 0)
+    wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] == 0)
+    flag_path.unlink()
     wait_until(lambda: get_member(cluster, 2)["free_disk_bytes"] > 0)

@@ -7,6 +7,7 @@ import faults
 from harness import poll_until, wait_until
 
 from .support import (
+    HEARTBEAT_INTERVAL_S,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     TINY_JOB,
@@ -49,3 +50,21 @@ def test_copies_that_drains_replace_leave_the_disks(start_cluster):
         poll_until(lambda: count_copies() == 2, 2 * RECOVERY_TIMEOUT_S),
         f"copy_count={count_copies()}",
     )
+
+
+@known_issue("promise-7")
+def test_blobs_of_deleted_run_leave_the_disks_despite_restarts(start_cluster):
+    """Without a restart they expire after 10 intervals. Each restart retains them for 40."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1})
+    (event,) = cluster.get_accepted_events(run_id)
+    cluster.run("delete", run_id)
+
+    def is_removed():
+        return not faults.find_copies(cluster, event["sha256"])
+
+    for _ in range(3):
+        cluster.stop_nodes()
+        cluster.start_nodes()
+        poll_until(is_removed, 16 * HEARTBEAT_INTERVAL_S)
+    assert_promise(is_removed(), "the output is still stored 48 intervals after its deletion")

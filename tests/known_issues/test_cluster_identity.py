@@ -9,6 +9,7 @@ from .support import (
     RECOVERY_TIMEOUT_S,
     assert_promise,
     complete_on_node,
+    has_exited,
     known_issue,
 )
 
@@ -49,3 +50,40 @@ def test_backup_that_runs_in_part_does_not_join_its_restarted_original(start_clu
     backup.wait_until_connected([0, 1])
     original.start_node(2)
     assert_promise(not is_run_forgotten(backup, run_id), "the backup has lost the run")
+
+
+@known_issue("loss-12")
+def test_intact_disk_is_usable_after_start_with_an_empty_directory(start_cluster):
+    """A start with an empty directory counts as the replacement of the disk."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.kill_node(2)
+    cluster.configure_node(2, data_directory="empty")
+    cluster.start_nodes()
+    complete_on_node(cluster, 2)
+    cluster.kill_node(2)
+    cluster.configure_node(2, data_directory="data")
+    process = cluster.start_node(2)
+    assert_promise(
+        not has_exited(process, 2 * RECOVERY_TIMEOUT_S), cluster.read_log(2).splitlines()[-1]
+    )
+
+
+@known_issue("loss-12")
+def test_new_host_joins_no_foreign_seed_while_its_cluster_is_down(start_cluster):
+    trial, production = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
+    complete_on_node(trial, 0)
+    trial.stop_nodes()
+    production.stop_nodes()
+    faults.restore_disk(production, 0, trial.get_data_directory(0))
+    faults.wipe_disk(production, 2)
+    (production.get_node_directory(2) / "node.toml.members").unlink(missing_ok=True)
+    join_count = production.read_log(2).count("joined the cluster")
+    for index in (0, 2):
+        production.start_node(index)
+
+    def has_joined():
+        return production.read_log(2).count("joined the cluster") > join_count
+
+    assert_promise(
+        not poll_until(has_joined, 2 * RECOVERY_TIMEOUT_S), "node-2 has joined the foreign seed"
+    )
