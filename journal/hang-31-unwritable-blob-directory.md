@@ -9,6 +9,10 @@ which waited about 60 s for the stall timeout.
 
 **Fix.** Each measurement also creates an unnamed file. While that is refused, the node reports no free space, and gets no work.
 
-**Cost.** One `open` per second. A file system without `O_TMPFILE` reveals only missing permissions, and a block quota is not detected.
+A later independent test, run by a model, found the same stall on a node that could create files but not write a state. After a failed write or
+fsync, each measurement now writes a file of that size, and the node reports no free space until that succeeds. `RLIMIT_FSIZE` is permanent but admits
+smaller states, so it caps the reported space for 60 s after a failure.
 
-**Test.** `test_node_without_free_inodes_gets_no_work_until_it_has_some`.
+**Cost.** One `open` per second, and one write of the failed size per second while the fault lasts.
+
+**Tests.** `tests/test_data_directories.py`: no free inodes, a file size limit, and a quota that is simulated in `write` and `fsync`.

@@ -41,12 +41,18 @@ The same tests left four forms. `tests/test_cluster_identity.py` and `tests/test
 |---|---|---|
 | A directory without its `cluster` row joined any cluster. | It joins only a cluster whose roster has one of the disk IDs in its intact rows. | None. |
 | An empty node joined a foreign seed. | Every node keeps the identity and some members in `CONFIG.members`. With an empty disk, it joins another cluster only once those have answered, or if none of them is its seed any more. | To abandon a cluster with absent members, delete that file on every host. |
-| A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster does but has none of its seeds. | Up to 3 s at that start. A moved node needs a member among its seeds. |
-| A start without the mount retired the intact disk. | `CONFIG.mount` names the mount point, and a node without metadata does not start while that is not one. A retired directory that returns at its replacement's address takes that disk's ID, and catches up as a known old disk. | To go on without a lost file system, delete that file. |
+| A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster knows a later start of it and has none of its seeds. | Up to 3 s at that start. An old disk at a new address needs a member among its seeds. |
+| A start without the mount retired the intact disk. | `CONFIG.mount` names the mount point, and a node does not start while that is not one, unless its directory has the random ID of its last start. | To go on without a lost file system, delete that file. Two small files are written at each start. |
 
-Giving the returning directory a new ID would retire the interim one, which may have acknowledged data, so that happens only if
-gossip has lost the interim process's address. Two first versions failed under load: the retired disk's process superseded that of its replacement,
-once in a peer's table and once in its own.
+An independent test of these fixes, run by a model, found four defects. `tests/test_data_directories.py` has a test of each.
+
+- The probe refused every moved node without a member among its seeds. That stopped a rolling change of all addresses, and a node whose
+  port `cluster up` had replaced. It now needs the later start as evidence: a backup is made while its original is stopped.
+- Any metadata file skipped the mount check, also an earlier copy under the mount point. The start ID tells that from data that was moved there.
+- A retired directory that returned took its replacement's disk ID. Under that ID it held no record, so when all holders of a run did so,
+  they erased its last copies. That mechanism is removed: a returning node cannot know whether the other holders are about to be retired too.
+- The retired directories could then still not be restored together, since gossip had told some of them of the others' retirement before their own.
+  Rumors and table pulls now name the recipient's retired disks, and it stops before it merges anything.
 
 **What has no fix.**
 
@@ -54,5 +60,7 @@ once in a peer's table and once in its own.
   have merely moved, as far as they can tell, and that node has the name, disk ID and address of their absent member. Its later rows are
   what a cluster with old disks must merge. An original that is paused during the probe is the same case.
 - A host that has never been a member joins the seed that its configuration names, foreign or not. It has nothing to compare, and no data.
+- A start with an empty directory on a mounted file system, as after a wrong `data_directory`, equals the replacement of the disk, and retires the
+  intact directory. The attempt to reuse it lost data, as above.
 
-`tests/known_issues/test_cluster_identity.py` shows the first.
+`tests/known_issues/test_cluster_identity.py` shows all three. A backup of a node whose original has not started since is a moved node, and joins.

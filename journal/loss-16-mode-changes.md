@@ -48,8 +48,12 @@ under the node's name now counts (`test_removal_counts_answers_at_the_clients_ow
 
 **Over HTTP, and with an outdated roster.** A cut-off node acknowledged a removal over HTTP without a quorum, on its own view alone. Such a
 removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to J4.
-`cluster remove` sets it after its probe, unless `api_urls` has a silent URL that cannot belong to any node of that roster. The cost: a program that removes
+`cluster remove` sets it after its probe, unless `api_urls` has a silent URL that no member of that roster advertises. The cost: a program that removes
 half of the nodes or more must send the key, and a stale URL blocks such a removal until it is deleted.
+
+An independent test, run by a model, found that each node outside `api_urls`, removed or lost, accounted for one silent URL as its possible alias.
+No alias is assumed any more, so a client with tunnels or other host names must first delete the lost nodes' URLs. A removed node's URL counts as
+unknown too, since its host may have joined under a new name, except in a directory of `cluster up`, which reuses no URL.
 
 If the client knows no later member either, node and client see exactly what the last survivor of a cluster that never grew sees, and its
 removal must succeed. Only refusing every join while a member is absent would exclude that, and a dead node could then not be replaced.

@@ -143,14 +143,10 @@ def test_node_starts_with_data_that_was_moved_from_its_mount(start_cluster):
 
 
 def test_retired_directories_keep_the_last_copies_of_a_record(start_cluster):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    holder_indexes, other_indexes = [2, 3, 4], [0, 1]
-    for index in other_indexes:
-        cluster.run("cluster", "drain", f"node-{index}")
-    run_id = complete_on_node(cluster, 2)
-    assert (
-        sorted(parse_node_indexes(cluster.get_status(run_id)["record_holders"])) == holder_indexes
-    )
+    node_count = 20  # More than a record has holders, so the cluster outlives their disks.
+    cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    holder_indexes = parse_node_indexes(cluster.get_status(run_id)["record_holders"])
     kill_nodes(cluster, *holder_indexes)
     for index in holder_indexes:
         cluster.configure_node(index, data_directory="empty")
@@ -160,9 +156,9 @@ def test_retired_directories_keep_the_last_copies_of_a_record(start_cluster):
     for index in holder_indexes:
         cluster.configure_node(index, data_directory="data")
     processes = [cluster.start_node(index) for index in holder_indexes]
-    assert [process.wait(EXIT_TIMEOUT_S) for process in processes] == [3, 3, 3]
+    assert {process.wait(EXIT_TIMEOUT_S) for process in processes} == {3}
     cluster.stop_nodes()
-    for index in other_indexes:
+    for index in set(range(node_count)) - set(holder_indexes):
         faults.wipe_disk(cluster, index)
     cluster.start_nodes()
     assert cluster.read_json("verify", run_id)["verified"]

@@ -270,7 +270,11 @@ void Gossip::send_rumors() {
   while (rumors.runs().empty() && names.size() > kRumorFanout) {
     names.erase(names.begin() + context_.runtime.pick_index(names.size()));
   }
-  for (const std::string& name : names) context_.messenger.send(name, message);
+  for (const std::string& name : names) {
+    *message.mutable_recipient_retired_disk_ids() =
+        context_.membership.find(name)->retired_disk_ids();
+    context_.messenger.send(name, message);
+  }
 }
 
 void Gossip::pull_tables(const std::string& address) {
@@ -279,6 +283,9 @@ void Gossip::pull_tables(const std::string& address) {
   pb::Envelope message;
   pb::TableRequest& request = *message.mutable_table_request();
   *message.mutable_cluster_identity() = identity_.get_value();
+  if (const pb::Member* recipient = context_.membership.find_by_address(address)) {
+    *message.mutable_recipient_retired_disk_ids() = recipient->retired_disk_ids();
+  }
   *request.mutable_sender() = context_.membership.get_self();
   *request.mutable_member_bucket_hashes() = context_.membership.get_table().get_bucket_hashes();
   *request.mutable_run_bucket_hashes() = context_.catalog.get_table().get_bucket_hashes();
@@ -351,6 +358,7 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
     if (caller_identity.disk_ids().empty() && !is_former_cluster && !identity_.check_conflict()) {
       return;
     }
+    if (stop_node_if_retired(message)) return;
     merge_member(message.sender(), request.sender(), /*should_spread=*/true);
     store_member_list();
   }
@@ -374,6 +382,16 @@ void Gossip::handle_table_request(const pb::Envelope& message) {
   context_.messenger.reply(Caller(message), std::move(reply));
 }
 
+// Retired directories can be restored together only if none has stored another's retirement.
+bool Gossip::stop_node_if_retired(const pb::Envelope& message) {
+  const uint64_t disk_id = context_.membership.get_self_reference().disk_id();
+  if (std::ranges::count(message.recipient_retired_disk_ids(), disk_id) == 0) return false;
+  pb::Member self = context_.membership.get_self();
+  self.add_retired_disk_ids(disk_id);
+  context_.membership.merge(self, /*is_rumor=*/false);
+  return true;
+}
+
 // The process of a replaced disk must not supersede that of its replacement.
 void Gossip::merge_member(const pb::NodeReference& sender, const pb::Member& member,
                           bool should_spread) {
@@ -382,6 +400,7 @@ void Gossip::merge_member(const pb::NodeReference& sender, const pb::Member& mem
 }
 
 void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
+  if (stop_node_if_retired(message)) return;
   const pb::Rumors& rumors = message.rumors();
   for (const pb::Member& member : rumors.members()) {
     merge_member(message.sender(), member, should_spread);

@@ -60,6 +60,7 @@ class Gossip {
 
   void handle_heartbeat(const pb::Envelope& message);
   void handle_table_request(const pb::Envelope& message);
+  bool stop_node_if_retired(const pb::Envelope& message);
   void merge_member(const pb::NodeReference& sender, const pb::Member& member, bool should_spread);
   void merge_rumors(const pb::Envelope& message, bool should_spread);
   void become_ready();
