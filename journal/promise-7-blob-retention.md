@@ -27,5 +27,7 @@ file predates its process. The file stays for 10 more minutes, for a retry. Ever
 - Inputs stay if the submitting node crashes, if it fails in the second phase, or if a holder restarts before the abort or
   misses it. Repeating the request ID and deleting that run frees them.
 - Replaced copies of slices stay until their run is deleted. No fix was attempted.
+- Each restart resets the retention of a deleted run's blobs: 14, 43 and 134 intervals for 0, 1 and 4 restarts. After a start, a blob without
+  a pin may also be one whose pin was lost, so it is kept until the records have been checked. No fix was attempted.
 
-`tests/known_issues/test_blob_retention.py` shows both.
+`tests/known_issues/test_blob_retention.py` shows all three.
