@@ -50,3 +50,17 @@ an added, empty node.
 **Fix.** While an input has fewer than two copies, spare nodes precede full holders. Other records stay where they are, so this has no cost.
 
 **Test.** `RepairTest.FullHolderIsReplacedIfAnInputNeedsACopy`.
+
+## Holders with space for states but not for an input
+
+**Found by** an independent test of these fixes, run by a model. An input kept one copy beside an empty spare node, a drain awaited
+copies that could not be stored, and a slice waited 8 minutes for its input.
+
+**Cause.** Every rule looked only at `is_disk_full`, which covered only states. A draining holder's copy also counted as lasting.
+
+**Fix.** A holder updates the free space in its roster entry when that decides whether a missing input fits, and the rules for holders
+read it. A node is full while it cannot store an input that an active run needs there.
+
+**Cost.** Such a node takes no other work until that run ends or it has more space.
+
+**Tests.** `NearlyFullHolderTest`.

@@ -1,5 +1,6 @@
 #include "protocol/node.h"
 
+#include "common/limits.h"
 #include "protocol/client/client_service.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
@@ -12,8 +13,7 @@
 namespace parareal {
 namespace {
 
-// A node takes no new work below this many states of free space, and takes it again at twice that.
-constexpr int64_t kReservedStateCount = 4;
+// A node takes no new work below the space that its runs need, and takes it again at twice that.
 constexpr int64_t kMinReservedBytes = 64 << 10;
 
 }  // namespace
@@ -103,16 +103,22 @@ struct Node::Components {
   void update_disk_full() {
     const bool was_full = context.membership.get_self().process().is_disk_full();
     // A full node gets no work, so the runs that it has no space for leave its cache.
-    std::erase_if(state_sizes_by_run_id, [&](const auto& entry) {
+    std::erase_if(required_bytes_by_run_id, [&](const auto& entry) {
       return !was_full || !context.catalog.get_active_run_ids().contains(entry.first);
     });
-    state_sizes_by_run_id.merge(runs.get_state_sizes());
+    required_bytes_by_run_id.merge(runs.get_required_disk_bytes());
     int64_t reserved_bytes = kMinReservedBytes;
-    for (const auto& [run_id, size_bytes] : state_sizes_by_run_id) {
-      reserved_bytes = std::max(reserved_bytes, kReservedStateCount * size_bytes);
+    for (const auto& [run_id, size_bytes] : required_bytes_by_run_id) {
+      reserved_bytes = std::max(reserved_bytes, size_bytes);
     }
-    context.membership.set_disk_full(context.runtime.get_environment().get_free_disk_bytes() <
-                                     (was_full ? 2 : 1) * reserved_bytes);
+    const int64_t free_bytes = context.runtime.get_environment().get_free_disk_bytes();
+    context.membership.set_disk_full(free_bytes < (was_full ? 2 : 1) * reserved_bytes);
+    // Records avoid a node whose roster entry shows too little space for their inputs.
+    const int64_t published_bytes =
+        context.membership.get_self().process().initial_free_disk_bytes();
+    if (published_bytes < kMaxBlobSizeBytes && free_bytes > 2 * published_bytes) {
+      context.membership.update_own_process([](pb::Member::Process&) {});
+    }
   }
 
   NodeContext context;
@@ -140,7 +146,7 @@ struct Node::Components {
   ClientService clients;
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
-  std::map<std::string, int64_t> state_sizes_by_run_id;
+  std::map<std::string, int64_t> required_bytes_by_run_id;
 };
 
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)

@@ -72,5 +72,80 @@ TEST(LargeInputTest, NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput) {
   EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
 }
 
+// Of the nodes n0 to n2, the last has too little space for the input.
+class NearlyFullHolderTest : public testing::Test {
+ protected:
+  NearlyFullHolderTest() {
+    for (int index = 0; index < 3; ++index) cluster_.add_node();
+    cluster_.wait_until_formed();
+    cluster_.get_node("n2").get_disk().set_free_bytes(8 << 20);
+  }
+  void TearDown() override { EXPECT_EQ(cluster_.get_loop().get_violation().value_or(""), ""); }
+
+  void submit_run(const std::string& request_id = "large") {
+    EXPECT_EQ(
+        cluster_.execute_request(cluster_.get_node("n0"), make_submit_request(request_id, job_))
+            .error_message(),
+        "");
+  }
+  void store_ended_run() {
+    submit_run();
+    cluster_.execute_request(make_cancel_request(compute_run_id("large")));
+    run_for_minute();
+  }
+  void run_for_minute() { cluster_.get_loop().run_for(std::chrono::minutes(1)); }
+  void expect_drain_to_end() {
+    cluster_.execute_request(make_mode_request("n1", pb::NODE_MODE_DRAINING));
+    run_for_minute();
+    pb::ClientRequest request = make_get_request(compute_run_id("large"));
+    request.mutable_get_run()->set_referenced_node_name("n1");
+    EXPECT_EQ(cluster_.execute_request(request).run().node_reference_count(), 0);
+  }
+  void expect_spare_node_to_copy_input(bool is_lost_node_removed) {
+    store_ended_run();
+    SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n2"});
+    run_for_minute();
+    cluster_.get_node("n1").crash(CrashKind::kPowerLoss);
+    run_for_minute();
+    if (is_lost_node_removed) cluster_.execute_request(make_removal_request({"n1"}));
+    run_for_minute();
+    EXPECT_TRUE(
+        spare_node.get_disk().has_durable_blob(job_.problem().model().inputs(0).blob().digest()));
+  }
+
+  ReferenceSet references_;
+  const pb::Job job_ = make_job_with_parts(references_, 1);
+  SimulatedCluster cluster_{references_, {}};
+};
+
+TEST_F(NearlyFullHolderTest, SlicesLeaveTheNode) {
+  for (const char* request_id : {"first", "second", "third"}) {
+    submit_run(request_id);
+    EXPECT_EQ(cluster_.wait_for_outcome(compute_run_id(request_id), std::chrono::seconds(50))
+                  .run()
+                  .state(),
+              pb::RUN_STATE_COMPLETE);
+  }
+}
+
+TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputAfterARemoval) {
+  expect_spare_node_to_copy_input(/*is_lost_node_removed=*/true);
+}
+
+TEST_F(NearlyFullHolderTest, DrainMovesTheInputToASpareNode) {
+  store_ended_run();
+  cluster_.add_node({.failure_domain = "n2"});
+  run_for_minute();
+  expect_drain_to_end();
+}
+
+TEST_F(NearlyFullHolderTest, DrainAwaitsNoCopyThatCannotBeStored) {
+  store_ended_run();
+  cluster_.add_node();
+  for (int count = 0; count < 3; ++count) cluster_.add_node().get_disk().set_free_bytes(8 << 20);
+  run_for_minute();
+  expect_drain_to_end();
+}
+
 }  // namespace
 }  // namespace parareal::simulator

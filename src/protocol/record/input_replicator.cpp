@@ -5,6 +5,7 @@
 
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
+#include "protocol/record/reconfiguration.h"
 #include "protocol/slices/slice_replicator.h"
 
 namespace parareal {
@@ -14,6 +15,15 @@ constexpr Intervals kInputLossTimeout{30};
 
 bool is_own_disk_full(const Membership& membership) {
   return membership.get_self().process().is_disk_full();
+}
+
+// Makes this node's roster entry show whether `size_bytes` fit.
+void publish_free_space(NodeContext& context, int64_t size_bytes) {
+  const int64_t published_bytes = context.membership.get_self().process().initial_free_disk_bytes();
+  const int64_t free_bytes = context.runtime.get_environment().get_free_disk_bytes();
+  if ((published_bytes < size_bytes) != (free_bytes < size_bytes)) {
+    context.membership.update_own_process([](pb::Member::Process&) {});
+  }
 }
 
 }  // namespace
@@ -38,6 +48,7 @@ void InputReplicator::request_missing_inputs() {
   }
   for (const int input_index : sync_.list_missing_inputs()) {
     const Digest& digest = get_input(input_index).blob().digest();
+    publish_free_space(context_, get_input(input_index).blob().size_bytes());
     // A transfer that cannot be stored never ends, and would keep the record's admission.
     if (!sync_.can_store_input(input_index)) {
       refusals_.erase(digest);
@@ -64,10 +75,14 @@ int InputReplicator::count_degraded_inputs() const {
 bool InputReplicator::is_blocked_by_full_holder() const {
   const auto is_full = [&](const pb::NodeReference& holder) {
     const pb::Member* member = context_.membership.find(holder.name());
-    return member && member->process().is_disk_full();
+    return member && is_full_for_inputs(*member, state_.get_job());
   };
-  return std::ranges::any_of(state_.get_summary().holders(), is_full) &&
-         needs_new_copies(state_.get_summary());
+  if (std::ranges::none_of(state_.get_summary().holders(), is_full)) return false;
+  pb::RunSummary retained;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    if (!context_.membership.needs_replacement(holder)) add_holder(retained, holder);
+  }
+  return needs_new_copies(retained);
 }
 
 bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
@@ -188,7 +203,9 @@ bool InputReplicator::can_release_input(int input_index, const pb::NodeReference
     if (sync_.get_input_presence(holder, input_index) == InputPresence::kStored) {
       ++remaining_count;
     } else {
-      is_copy_pending |= membership.is_alive(holder) && membership.is_eligible(holder.name());
+      is_copy_pending |= membership.is_alive(holder) && membership.is_eligible(holder.name()) &&
+                         membership.find(holder.name())->process().initial_free_disk_bytes() >=
+                             get_input(input_index).blob().size_bytes();
     }
   }
   // A full or dead holder makes no copy, so waiting for it would only block the new holder's.

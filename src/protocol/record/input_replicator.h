@@ -34,7 +34,7 @@ class InputReplicator {
   std::optional<pb::Failure> find_loss() const;
   // Whether the inputs stay safe if `next`, which omits at most one holder, replaces the summary.
   bool allows_holder_change(const pb::RunSummary& next) const;
-  // Whether an input has fewer than two copies while a holder's disk is full.
+  // Whether an input has fewer than two copies on holders that may stay, while a holder is full.
   bool is_blocked_by_full_holder() const;
   // Whether the holders that `next` retains have fewer than two copies of an input.
   bool needs_new_copies(const pb::RunSummary& next) const;

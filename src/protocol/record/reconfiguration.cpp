@@ -59,12 +59,14 @@ Members list_surviving_holders(const pb::RunSummary& summary, const Membership& 
 }
 
 // A smaller group survives fewer losses, so holders leave without a replacement only if they must.
-Members choose_target_group(const pb::RunSummary& summary, const Membership& membership,
+Members choose_target_group(const pb::Register& value, const Membership& membership,
                             bool avoids_full_disks) {
+  const pb::RunSummary& summary = value.summary();
   Members candidates = list_candidates(summary, membership);
   if (avoids_full_disks) {
-    std::ranges::stable_partition(
-        candidates, [](const pb::Member* member) { return !member->process().is_disk_full(); });
+    std::ranges::stable_partition(candidates, [&](const pb::Member* member) {
+      return !is_full_for_inputs(*member, value.definition().job());
+    });
   }
   const auto append_holders = [&](const auto& predicate) {
     for (const pb::Member* member : list_surviving_holders(summary, membership)) {
@@ -112,6 +114,13 @@ bool may_remove_holder(const pb::RunSummary& summary, const Membership& membersh
 
 }  // namespace
 
+bool is_full_for_inputs(const pb::Member& member, const pb::Job& job) {
+  return std::ranges::any_of(job.problem().model().inputs(), [&](const pb::ModelInput& input) {
+    return member.process().is_disk_full() ||
+           member.process().initial_free_disk_bytes() < input.blob().size_bytes();
+  });
+}
+
 bool reconfigure_replicas(pb::Register& value, const Membership& membership,
                           bool avoids_full_disks) {
   pb::RunSummary& summary = *value.mutable_summary();
@@ -121,7 +130,7 @@ bool reconfigure_replicas(pb::Register& value, const Membership& membership,
                           [&](const auto& holder) { return !membership.find(holder.name()); })) {
     return false;
   }
-  const Members group = choose_target_group(summary, membership, avoids_full_disks);
+  const Members group = choose_target_group(value, membership, avoids_full_disks);
   Members added_members = group;
   std::vector<int> leaving_indexes;
   for (int index = 0; index < holders.size(); ++index) {
