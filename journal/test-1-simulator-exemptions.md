@@ -14,7 +14,8 @@ days, and the completeness of every successful list of up to 17 nodes.
 The new seeds found one bug, which [hang-30](hang-30-simulated-liveness.md) describes, and one fault of the generator: a paused node
 applied a drain after the operator had seen the later reactivation. The operator now awaits such requests.
 
-**Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or with a record that still
-has three holders or a retired one just after a growth or a loss. Without that, 40 of 1,679 seeds
+**Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or if that
+machine and retired disks block the catch-up of a record's latest holders. The second case replaces the 30 s, which had avoided it.
+Without that, 40 of 1,679 seeds
 failed. Those were not traced; a restart during such an outage is [hang-15](hang-15-dead-holders-dropped.md). Processes are not
 simulated, so they cannot be counted.

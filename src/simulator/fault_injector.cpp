@@ -4,10 +4,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/core/metadata_writer.h"
-#include "protocol/state.pb.h"
+#include "protocol/membership/catalog.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -20,19 +21,28 @@ constexpr size_t kMaxOldMessageCount = 256;
 constexpr int kMinRedundantDomainCount = 3;
 constexpr Duration kModeChangeTimeout = 300s;
 
-// Whether one more absent holder blocks the catch-up of a restarted one, as it can just after a
-// growth or a data loss.
-bool has_small_record(SimulatedNode& node) {
-  if (!node.is_running()) return false;
-  const StoredState state = node.get_disk().get_stored_state();
+// Whether the nodes `absent_names` and the retired disks block the catch-up of a record's restarted
+// holders, as they can just after a growth or a data loss.
+bool has_blocked_record(SimulatedCluster& cluster, const std::set<std::string>& absent_names) {
   std::set<uint64_t> retired_ids;
-  for (const pb::Member& member : load_messages<pb::Member>(state, "member/")) {
-    retired_ids.insert(member.retired_disk_ids().begin(), member.retired_disk_ids().end());
+  std::map<std::string, pb::RunSummary> latest_summaries;
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    const StoredState state = node.get_disk().get_stored_state();
+    for (const pb::Member& member : load_messages<pb::Member>(state, "member/")) {
+      retired_ids.insert(member.retired_disk_ids().begin(), member.retired_disk_ids().end());
+    }
+    for (const pb::RunSummary& summary : load_messages<pb::RunSummary>(state, "run/")) {
+      pb::RunSummary& latest = latest_summaries[summary.run_id()];
+      if (is_newer_summary(summary, latest)) latest = summary;
+    }
   }
-  return std::ranges::any_of(load_messages<pb::RunSummary>(state, "run/"), [&](const auto& run) {
-    const int64_t retired_count = std::ranges::count_if(
-        run.holders(), [&](const auto& holder) { return retired_ids.contains(holder.disk_id()); });
-    return !run.is_deleted() && retired_count + 1 >= run.holders_size() / 2;
+  const auto is_absent = [&](const auto& holder) { return absent_names.contains(holder.name()); };
+  return std::ranges::any_of(std::views::values(latest_summaries), [&](const pb::RunSummary& run) {
+    const int64_t missing_count = std::ranges::count_if(run.holders(), [&](const auto& holder) {
+      return is_absent(holder) || retired_ids.contains(holder.disk_id());
+    });
+    return !run.is_deleted() && std::ranges::any_of(run.holders(), is_absent) &&
+           missing_count >= run.holders_size() / 2;
   });
 }
 
@@ -124,12 +134,13 @@ void FaultInjector::stop() {
   const auto has_earlier_request = [stopped_at = loop_.get_time()](const SimulatedNode& node) {
     return node.get_oldest_request_time().value_or(Instant::max()) <= stopped_at;
   };
-  loop_.run_until(
+  const bool have_requests_ended = loop_.run_until(
       [&] {
         return intended_modes_.empty() ||
                std::ranges::none_of(cluster_.get_nodes(), has_earlier_request);
       },
       kModeChangeTimeout);
+  loop_.require(have_requests_ended, "liveness: a node never answers a request");
   wait_for_modes();
 }
 
@@ -151,9 +162,11 @@ void FaultInjector::wait_for_modes() {
 }
 
 bool FaultInjector::needs_operator() const {
+  std::set<std::string> absent_names = destroyed_names_;
+  if (disconnected_node_ != nullptr) absent_names.insert(disconnected_node_->get_name());
   return cluster_.get_checker().is_record_loss_allowed() ||
          min_domain_count_ <= kMinRedundantDomainCount ||
-         std::ranges::any_of(cluster_.get_nodes(), has_small_record);
+         has_blocked_record(cluster_, absent_names);
 }
 
 void FaultInjector::schedule(Duration delay, Action action) {
