@@ -39,3 +39,13 @@ counted them as two missing votes, although no group has both.
 **Fix.** Before the creation is decided, the catch-up counts nodes instead of disks. This has no cost.
 
 **Test.** `RecordQuorumTest.TwoDisksOfAnAbsentVoterCountAsOneInACatchUp`.
+
+## No voter was left
+
+**Found by** another seed, with the same symptom.
+
+**Cause.** A node kept a promise but lost its disk ID, and the other voters were removed. Its catch-up needed one surviving voter.
+
+**Fix.** For an undecided creation it needs none. This has no cost.
+
+**Test.** `RecordQuorumTest.InterruptedCreationWhoseVotersAreAllRetiredBlocksNoVote`.

@@ -35,6 +35,13 @@ The simulator checks every such list of up to 17 nodes for completeness. It used
 contributed. **Tests.** `RecordQuorumTest.BareMajorityOfALargeOddGroupListsTheRuns`, `HalfOfTheNodesListTheRunsThatTheyServe` and
 `ReferencesOfAnAnsweringNodeNeedNoCompleteList`.
 
+An independent test of this change, run by a model, found two faults in the proof:
+
+- A node with an outdated roster counted an answer from one that had handed over to new members, and omitted their run. Only
+  answers under the same roster count now, so a list can fail for a moment after a join (`AnswerUnderAnotherRosterProvesNoListComplete`).
+- An abandoned creation counted its retired holders as silent forever, so one more failure blocked all lists. Once the roster has
+  settled without them, they count as denials (`AbandonedCreationWithARetiredHolderBlocksNoList`).
+
 ## Open: lists that cannot
 
 Take domains of 5, 1 and 1 nodes, where a of the first and c of the third are silent. For a fifth of the request IDs they are a

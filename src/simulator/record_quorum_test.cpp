@@ -219,6 +219,24 @@ TEST_F(RecordQuorumTest, VoterDiskThatNoRosterKnowsIsRetired) {
   EXPECT_EQ(submit_run(0).error_message(), "");
 }
 
+TEST_F(RecordQuorumTest, InterruptedCreationWhoseVotersAreAllRetiredBlocksNoVote) {
+  form_cluster(2, 2);
+  cluster_.get_network().set_filter(
+      [](const NetworkMessage& message) { return !parse_envelope(message).has_vote_request(); });
+  ASSERT_TRUE(is_retryable(submit_run(1)));
+  run_for(20s);
+  cluster_.get_network().set_filter({});
+  restore_disks({0});
+  run_for(10s);
+  // n1 keeps its promise, but gets a new disk ID.
+  crash_nodes({1});
+  scenario_.get_node(1).get_disk().corrupt_metadata(
+      [](const std::string& key) { return key == "identity"; });
+  start_nodes({1});
+  run_for(20s);
+  EXPECT_EQ(submit_run(0).error_message(), "");
+}
+
 TEST_F(RecordQuorumTest, TwoDisksOfAnAbsentVoterCountAsOneInACatchUp) {
   form_cluster(4, 4);
   // The roster stays unsettled, so the interrupted creation names both disks of n3.
@@ -343,6 +361,42 @@ TEST_F(RecordQuorumTest, BareMajorityOfALargeOddGroupListsTheRuns) {
   EXPECT_EQ(list.runs_size(), 1);
   EXPECT_FALSE(list.has_cluster());
   EXPECT_TRUE(is_retryable(list_runs(4)));
+}
+
+TEST_F(RecordQuorumTest, AnswerUnderAnotherRosterProvesNoListComplete) {
+  form_cluster(4, 4);
+  isolate_node(cluster_, 0);
+  cluster_.add_node();
+  isolate_node(cluster_, 0);
+  run_for(1500ms);
+  isolate_node(cluster_, 1);
+  scenario_.get_node(0).pause();
+  ASSERT_TRUE(submit_run(2).has_run());
+  cluster_.get_network().unblock_all();
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    return message.source_index + message.destination_index == 1 &&
+           (envelope.has_run_list_query() || envelope.has_run_list());
+  });
+  scenario_.get_node(0).resume();
+  const pb::ClientResponse list = list_runs(0);
+  EXPECT_TRUE(is_retryable(list) || list.has_cluster());
+}
+
+TEST_F(RecordQuorumTest, AbandonedCreationWithARetiredHolderBlocksNoList) {
+  form_cluster(3, 3);
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value();
+  });
+  ASSERT_TRUE(is_retryable(submit_run(0)));
+  cluster_.get_network().set_filter({});
+  restore_disks({1});
+  run_for(30s);
+  crash_nodes({2});
+  run_for(10s);
+  const pb::ClientResponse list = list_runs(0);
+  EXPECT_EQ(list.error_message(), "");
+  EXPECT_FALSE(list.has_cluster());
 }
 
 TEST_F(RecordQuorumTest, HalfOfTheNodesListTheRunsThatTheyServe) {

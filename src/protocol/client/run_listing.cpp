@@ -64,6 +64,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
   struct Answer {
     pb::NodeReference sender;
     bool is_caught_up;
+    // Otherwise the sender may have handed over to voters that this node does not know.
+    bool has_same_roster;
   };
 
   void merge_neighbour(const pb::Envelope* reply) {
@@ -72,8 +74,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
   void add_answer(const pb::NodeReference& sender, const pb::RunList& list) {
-    answers_.push_back({sender, list.is_sender_caught_up()});
-    have_equal_rosters_ &= list.roster_hash() == context_.membership.get_table().get_hash();
+    answers_.push_back({sender, list.is_sender_caught_up(), list.roster_hash() == roster_hash_});
     for (const pb::RunSummary& summary : list.runs()) {
       context_.catalog.merge(summary, /*is_rumor=*/false);
     }
@@ -85,7 +86,9 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
   Quorum add_answers(Quorum quorum) const {
-    for (const Answer& answer : answers_) quorum.add_answer(answer.sender, answer.is_caught_up);
+    for (const Answer& answer : answers_) {
+      if (answer.has_same_roster) quorum.add_answer(answer.sender, answer.is_caught_up);
+    }
     return quorum;
   }
 
@@ -98,7 +101,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
     if (is_in_minority_ && (!is_full_mesh(context_) || response_.has_cluster())) {
       return handler_(make_minority_response(context_, answers_.size()));
     }
-    response_.set_is_list_exhaustive(!omits_ended_runs_ && have_equal_rosters_ &&
+    response_.set_is_list_exhaustive(!omits_ended_runs_ &&
+                                     std::ranges::all_of(answers_, &Answer::has_same_roster) &&
                                      answers_.size() == context_.membership.get_roster().size());
     if (omits_ended_runs_) {
       for (const std::string& run_id : context_.catalog.get_active_run_ids()) {
@@ -117,7 +121,14 @@ class Listing : public std::enable_shared_from_this<Listing> {
     // A run is acknowledged only once a majority of its holders knows of the decision.
     for (const pb::RunSummary& summary : undecided_runs_) {
       if (context_.catalog.find(summary.run_id()) || run_ids_.contains(summary.run_id())) continue;
-      const Quorum holders = add_answers({context_.membership, summary});
+      Quorum holders = add_answers({context_.membership, summary});
+      // The handover has collected every run that a retired disk helped to acknowledge.
+      if (!is_created(summary) && context_.settled_roster.covers_all_retirements()) {
+        for (const pb::NodeReference& holder : summary.holders()) {
+          if (context_.membership.is_retired(holder))
+            holders.add_answer(holder, /*is_caught_up=*/true);
+        }
+      }
       if (!holders.is_met()) add_missing_voters(holders);
     }
   }
@@ -175,7 +186,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   size_t asked_count_ = 0;
   std::vector<Answer> answers_;  // Includes this node's.
   bool covers_referenced_node_ = false;
-  bool have_equal_rosters_ = true;
+  const uint64_t roster_hash_ = context_.membership.get_roster_hash();
   size_t pending_count_ = 0;
   pb::ClientResponse response_;
 };
@@ -219,7 +230,7 @@ void RunLister::list_runs(const pb::ClientRequest::ListRuns& request, ResponseHa
 pb::RunList RunLister::describe_unpublished_runs() const {
   pb::RunList list;
   list.set_is_sender_caught_up(context_.is_caught_up);
-  list.set_roster_hash(context_.membership.get_table().get_hash());
+  list.set_roster_hash(context_.membership.get_roster_hash());
   list.set_has_unpublished_blobs(records_.has_unpublished_blobs());
   for (const pb::RunSummary& summary : records_.get_unpublished_runs()) {
     if (is_created(summary)) {

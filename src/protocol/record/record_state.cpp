@@ -34,8 +34,10 @@ bool is_lower_ballot(const pb::Ballot& first, const pb::Ballot& second) {
 int get_quorum_size(const NodeContext& context, const pb::RunSummary& summary) {
   const int majority_size = summary.holders_size() / 2 + 1;
   const int surviving_count = count_surviving_holders(context.membership, summary);
+  // Without any voter of an undecided creation left, a catch-up has nothing to wait for.
+  const int min_size = is_created(summary) ? 1 : 0;
   return surviving_count < majority_size && context.settled_roster.covers_all_retirements()
-             ? std::max(surviving_count, 1)
+             ? std::max(surviving_count, min_size)
              : majority_size;
 }
 
