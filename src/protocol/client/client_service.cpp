@@ -141,9 +141,14 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
   pb::Register value;
   *value.mutable_summary() = *summary;
   *value.mutable_definition()->mutable_job()->mutable_problem() = request.dequeue_run().problem();
-  const auto handle_inputs = [this, request, holders = *summary, handler](bool is_on_majority) {
-    if (!is_on_majority) return handler(make_unavailable_response(context_.membership, holders));
-    route_request(context_, holders.run_id(), request, handler);
+  const auto handle_inputs = [this, request, value, run_id, handler](bool is_on_majority) {
+    if (is_on_majority) return route_request(context_, run_id, request, handler);
+    const Result<void> space = check_input_space(context_.membership, loads_, value);
+    if (space) return handler(make_unavailable_response(context_.membership, value.summary()));
+    pb::ClientRequest::DequeueRun fault;
+    fault.set_run_id(run_id);
+    fault.set_node_fault(space.error().message);
+    decline_start(fault, handler);
   };
   const pb::ClientRequest::DequeueRun& start = request.dequeue_run();
   compare_model_files(context_, start.problem(), start.state_description().fingerprint(),

@@ -47,23 +47,6 @@ bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Mem
                             loads.get_sample(*member).free_disk_bytes() < size_bytes);
 }
 
-Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
-                               const pb::Register& value) {
-  std::vector<std::string> full_names;
-  for (const pb::NodeReference& holder : value.summary().holders()) {
-    if (membership.is_alive(holder) &&
-        lacks_input_space(loads, value.definition().job(), membership.find(holder.name()))) {
-      full_names.push_back(holder.name());
-    }
-  }
-  if (2 * std::ssize(full_names) < value.summary().holders_size()) return {};
-  std::ranges::sort(full_names);
-  return make_error(ErrorCode::kResourceExhausted,
-                    "the job's inputs need space on a majority of its {} record holders, but the "
-                    "nodes {} are full; delete runs or add nodes",
-                    value.summary().holders_size(), fmt::join(full_names, ", "));
-}
-
 Result<void> check_disk_space(NodeContext& context, const LoadTable& loads, int64_t storage_bytes) {
   int64_t available_bytes = -count_reserved_disk_bytes(context);
   int unreachable_count = 0;
@@ -212,6 +195,23 @@ class Creation : public std::enable_shared_from_this<Creation> {
 };
 
 }  // namespace
+
+Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
+                               const pb::Register& value) {
+  std::vector<std::string> full_names;
+  for (const pb::NodeReference& holder : value.summary().holders()) {
+    if (membership.is_alive(holder) &&
+        lacks_input_space(loads, value.definition().job(), membership.find(holder.name()))) {
+      full_names.push_back(holder.name());
+    }
+  }
+  if (2 * std::ssize(full_names) < value.summary().holders_size()) return {};
+  std::ranges::sort(full_names);
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the job's inputs need space on a majority of its {} record holders, but the "
+                    "nodes {} are full; delete runs or add nodes",
+                    value.summary().holders_size(), fmt::join(full_names, ", "));
+}
 
 void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                 RunReservations& reservations, const pb::ClientRequest& request,

@@ -8,6 +8,10 @@
 
 namespace parareal {
 
+// Fails if too few of the holders of `value` have disk space for the inputs of its job.
+Result<void> check_input_space(const Membership& membership, const LoadTable& loads,
+                               const pb::Register& value);
+
 // `handler` runs once, perhaps before the function returns. Repeating a request is safe.
 void submit_job(NodeContext& context, BlobTable& blobs, const LoadTable& loads,
                 RunReservations& reservations, const pb::ClientRequest& request,
