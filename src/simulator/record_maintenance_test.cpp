@@ -219,6 +219,53 @@ TEST(RecordMaintenanceTest, EarlierReplyOfAFastClockExpiresNoRun) {
   expect_complete_records(scenario, run_ids);
 }
 
+TEST(RecordMaintenanceTest, ClockThatIsSetBackPostponesNoExpiry) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  submit_runs(scenario, 9, /*retention_days=*/2.0 / (24 * 60));
+  scenario.get_loop().run_for(1min);
+  ASSERT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 27);
+  scenario.get_node(0).get_faults().wall_clock_offset_ms = -kEightDaysMs;
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
+}
+
+TEST(RecordMaintenanceTest, RunsExpireAfterAMajorityOfSlowClocksIsCorrected) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  submit_runs(scenario, 9, /*retention_days=*/2.0 / (24 * 60));
+  scenario.get_loop().run_for(1min);
+  for (const int index : {0, 1})
+    scenario.get_node(index).get_faults().wall_clock_offset_ms = -kEightDaysMs;
+  scenario.get_loop().run_for(2min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 27);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+  for (const int index : {0, 1}) scenario.get_node(index).get_faults() = {};
+  scenario.get_loop().run_for(10min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
+}
+
+TEST(RecordMaintenanceTest, AbandonedCreationGetsNoTicksAndCanBeRepeated) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value();
+  });
+  const pb::ClientRequest request = make_submit_request("scenario", scenario.get_job());
+  ASSERT_TRUE(
+      has_error(cluster.execute_request(scenario.get_node(0), request), ErrorCode::kUnavailable));
+  cluster.get_network().set_filter([](const NetworkMessage&) { return true; });
+  scenario.get_loop().run_for(1min);
+  ASSERT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 3);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+
+  scenario.get_node(1).crash(CrashKind::kProcess);
+  scenario.get_node(1).start();
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::active_record_count), 0);
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RecordMaintenanceTest, LateMessageDoesNotRecreateADeletedRecord) {
   Scenario scenario;
   SimulatedNetwork& network = scenario.get_cluster().get_network();

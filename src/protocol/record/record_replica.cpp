@@ -20,6 +20,8 @@ constexpr Intervals kPredecessorPollPeriod{30};
 constexpr Intervals kBatchPeriod{0.5};
 // After a partition or a start, nodes with the run's version seem dead until gossip has caught up.
 constexpr int kMinVersionFailureCount = static_cast<int>(kRepairDelay.count / kPromptPeriod.count);
+// The clocks that have prevented an expiry may be corrected without any message.
+constexpr Intervals kExpiryRetryPeriod{600};
 constexpr double kMillisecondsPerDay = 86'400'000;
 
 // In a minority, the nodes that seem dead may be computing the run.
@@ -201,16 +203,23 @@ void RecordReplica::advance() {
   }
   if (exists && may_maintain && sync_.is_caught_up() && decisions_.empty() &&
       needs_decision(is_acting)) {
-    decide(std::bind_front(&RecordReplica::apply_due_change, this), [this](std::optional<int>) {
-      // Whatever is still due cannot be done now, such as a deletion on one wrong clock.
-      if (!needs_decision(is_acting_holder())) return;
-      failed_decision_time_ = context_.runtime.get_time();
-      // A confirmation ends at a majority, but a change of holders may need the other replies,
-      // which would be too old by the record's next admission.
-      const uint64_t version = state_.get_summary().version();
-      awaits_late_replies_ =
-          sync_.is_calling() && std::exchange(repeated_decision_version_, version) != version;
-    });
+    decide(std::bind_front(&RecordReplica::apply_due_change, this),
+           [this](std::optional<int> saved_count) {
+             const Runtime& runtime = context_.runtime;
+             if (const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
+                 saved_count && expiry_time_ms &&
+                 runtime.get_environment().get_wall_time_ms() >= *expiry_time_ms) {
+               expiry_retry_time_ = runtime.get_time() + runtime.get_duration(kExpiryRetryPeriod);
+             }
+             // Whatever is still due cannot be done now.
+             if (!needs_decision(is_acting_holder())) return;
+             failed_decision_time_ = context_.runtime.get_time();
+             // A confirmation ends at a majority, but a change of holders may need the other
+             // replies, which would be too old by the record's next admission.
+             const uint64_t version = state_.get_summary().version();
+             awaits_late_replies_ = sync_.is_calling() &&
+                                    std::exchange(repeated_decision_version_, version) != version;
+           });
   }
   advance_decision();
   if (is_acting && !summary.is_deleted()) {
@@ -233,26 +242,29 @@ void RecordReplica::update_schedule(bool is_acting) {
   const std::string& run_id = state_.get_run_id();
   if (!context_.catalog.has_ended(run_id)) {
     maintenance_.release(run_id, /*should_retry=*/false);
-    return ticks_.resume(run_id);
+    // A creation may stay undecided forever, and only a message advances it.
+    const bool is_idle = !is_created(state_.get_summary()) && !context_.catalog.find(run_id) &&
+                         context_.is_caught_up && sync_.is_idle() && !has_pending_requests();
+    return is_idle ? ticks_.suspend(run_id) : ticks_.resume(run_id);
   }
   if (std::exchange(observed_change_count_, state_.get_change_count()) !=
       state_.get_change_count()) {
     maintenance_.record_progress(run_id);
   }
   maintenance_.set_calling(run_id, sync_.is_calling());
-  std::optional<int64_t> deadline_ms;
+  std::optional<int64_t> delay_ms;
   if (!maintenance_.is_admitted(run_id)) {
     maintenance_.request_admission(run_id);
   } else if (!sync_.is_calling() && decisions_.empty() &&
              (was_copying_at_admission_ || !is_copying(is_acting))) {
     const bool should_retry = !is_maintained(is_acting);
     maintenance_.release(run_id, should_retry);
-    if (is_acting && !should_retry) deadline_ms = get_expiry_time_ms();
+    if (is_acting && !should_retry) delay_ms = compute_expiry_delay_ms();
   }
   if (maintenance_.is_admitted(run_id) || has_pending_requests() || is_repairing(is_acting)) {
     ticks_.resume(run_id);
   } else {
-    ticks_.suspend(run_id, deadline_ms);
+    ticks_.suspend(run_id, delay_ms);
   }
 }
 
@@ -299,9 +311,7 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (!is_acting) return false;
   if (may_have_lost_outcome(context_.membership, summary)) return true;
   if (is_running && state_.get_saved_count() == std::ssize(state_.get_slices())) return true;
-  const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
-  if (expiry_time_ms && runtime.get_environment().get_wall_time_ms() >= *expiry_time_ms)
-    return true;
+  if (is_expiry_due()) return true;
 
   const auto checked = std::pair(context_.membership.get_view_version(), summary.version());
   const bool avoids_full_disks = inputs_.is_blocked_by_full_holder();
@@ -337,7 +347,7 @@ void RecordReplica::advance_decision() {
   };
   // The holders may change only once everything is on a majority of the present ones.
   is_deciding_ = true;
-  confirm([this, handle_outcome](std::optional<int> saved_count) {
+  const auto handle_confirmation = [this, handle_outcome](std::optional<int> saved_count) {
     pb::Register value = state_.get_register();
     if (!saved_count || !is_created(value.summary()) || !apply_next_change(value)) {
       is_deciding_ = false;
@@ -353,7 +363,9 @@ void RecordReplica::advance_decision() {
     highest_round_ = std::max(highest_round_, state_.get_acceptor().promised().round());
     propose_register(context_, state_.get_register(), std::move(value), highest_round_ + 1,
                      guard_.wrap(handle_outcome));
-  });
+  };
+  // The first majority to reply may always include a slow clock.
+  sync_.confirm(handle_confirmation, /*awaits_live_holders=*/is_expiry_due());
 }
 
 bool RecordReplica::apply_next_change(pb::Register& value) const {
@@ -437,6 +449,18 @@ std::optional<int64_t> RecordReplica::get_expiry_time_ms() const {
   if (state_.get_summary().state() == pb::RUN_STATE_RUNNING || !(retention_days > 0)) return {};
   return state_.get_register().finished_at_ms() +
          static_cast<int64_t>(std::min(retention_days, 1e6) * kMillisecondsPerDay);
+}
+
+std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {
+  const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
+  if (!expiry_time_ms) return {};
+  const Runtime& runtime = context_.runtime;
+  int64_t own_delay_ms = *expiry_time_ms - runtime.get_environment().get_wall_time_ms();
+  if (expiry_retry_time_) {
+    own_delay_ms = std::max<int64_t>(
+        own_delay_ms, (*expiry_retry_time_ - runtime.get_time()) / std::chrono::milliseconds(1));
+  }
+  return std::min(own_delay_ms, *expiry_time_ms - sync_.estimate_majority_time_ms());
 }
 
 void RecordReplica::check_model_version(bool is_acting) {

@@ -80,6 +80,9 @@ class RecordReplica {
   bool can_serve_record(const pb::RunSummary& next) const;
   std::optional<pb::Failure> find_failure() const;
   std::optional<int64_t> get_expiry_time_ms() const;
+  // The time until the holders' clocks should be compared with the expiry time; at most 0 if due.
+  std::optional<int64_t> compute_expiry_delay_ms() const;
+  bool is_expiry_due() const { return compute_expiry_delay_ms().value_or(1) <= 0; }
   void prompt_frontier();
   void request_start();
   void check_model_version(bool is_acting);
@@ -106,6 +109,8 @@ class RecordReplica {
   bool is_deciding_ = false;
   Instant decision_retry_time_ = kDistantPast;
   Instant failed_decision_time_ = kDistantPast;
+  // Until then, this node's clock alone causes no further attempt to expire the run.
+  std::optional<Instant> expiry_retry_time_;
   // The register version at which a failed decision was repeated during this admission.
   uint64_t repeated_decision_version_ = 0;
   bool awaits_late_replies_ = false;

@@ -27,6 +27,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   for (auto& stored : load_messages<pb::StoredRecord>(stored_state, kRecordKeyPrefix)) {
     const std::string run_id = stored.decided().summary().run_id();
     if (!is_valid_register(stored.decided(), run_id)) continue;
+    if (!context.catalog.find(run_id)) unpublished_run_ids_.insert(run_id);
     replicas_[run_id] = std::make_unique<RecordReplica>(
         context, blobs, copies, ticks_, maintenance_,
         RecordState(context.metadata, std::move(stored), stored_state),
@@ -48,6 +49,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   set_handler(pb::Envelope::kForwardedRequest, &RecordService::handle_forwarded_request);
   context.catalog.add_summary_listener([this](const pb::RunSummary& summary) {
     const std::string& run_id = summary.run_id();
+    if (unpublished_run_ids_.erase(run_id) > 0) ticks_.resume(run_id);
     if (lacks_register(run_id)) return request_register(run_id);
     if (replicas_.contains(run_id)) maintenance_.enqueue(run_id);
   });
@@ -66,9 +68,7 @@ size_t RecordService::get_active_record_count() const {
 
 std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
   std::vector<pb::RunSummary> runs;
-  // Only a published replica suspends its ticks.
-  for (const std::string& run_id : ticks_.get_run_ids()) {
-    if (context_.catalog.find(run_id)) continue;
+  for (const std::string& run_id : unpublished_run_ids_) {
     const RecordState& state = replicas_.at(run_id)->get_state();
     if (is_created(state.get_summary())) {
       runs.push_back(state.get_summary());
@@ -93,6 +93,7 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 void RecordService::handle_tick() {
   maintenance_.handle_tick();
   if (ticks_.take_invalidation()) {
+    for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);
     for (const auto& [run_id, replica] : replicas_) {
       if (context_.catalog.has_ended(run_id)) maintenance_.enqueue(run_id);
     }
@@ -202,6 +203,7 @@ RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::
   auto replica =
       std::make_unique<RecordReplica>(context_, blobs_, copies_, ticks_, maintenance_,
                                       RecordState(context_.metadata, decided), is_caught_up);
+  if (!published) unpublished_run_ids_.insert(run_id);
   return (replicas_[run_id] = std::move(replica)).get();
 }
 

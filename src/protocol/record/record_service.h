@@ -57,6 +57,7 @@ class RecordService {
   TickSchedule ticks_{context_};
   MaintenanceQueue maintenance_{context_, std::bind_front(&RecordService::maintain_record, this)};
   std::set<std::string> fetching_run_ids_;
+  std::set<std::string> unpublished_run_ids_;  // Of the replicas that are not in the catalog.
   // The runs whose registers this node lacked during its catch-up. An old disk may have lost them.
   std::set<std::string> recovered_run_ids_;
   Instant active_runs_checked_at_ = kDistantPast;

@@ -37,6 +37,24 @@ int64_t RecordSync::get_latest_wall_time_ms() const {
   return time_ms;
 }
 
+int64_t RecordSync::estimate_majority_time_ms() const {
+  const int64_t own_time_ms = context_.runtime.get_environment().get_wall_time_ms();
+  std::vector<int64_t> times_ms;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    int64_t& time_ms = times_ms.emplace_back(0);
+    if (is_same_disk(holder, context_.membership.get_self_reference())) time_ms = own_time_ms;
+    const auto entry = peers_by_disk_id_.find(holder.disk_id());
+    if (entry == peers_by_disk_id_.end() || entry->second.call_number == 0) continue;
+    const Peer& peer = entry->second;
+    const int64_t elapsed_ms =
+        (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
+    // A forward step of this node's clock may be one of all clocks.
+    time_ms = peer.wall_time_ms + std::max(elapsed_ms, own_time_ms - peer.own_wall_time_ms);
+  }
+  std::ranges::sort(times_ms, std::greater());
+  return times_ms.empty() ? 0 : times_ms[times_ms.size() / 2];
+}
+
 int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
   return count_holders(summary, true, [&](const Peer& peer) {
     return !context_.runtime.has_elapsed(peer.called_at, kQuorumTimeout);
@@ -139,11 +157,12 @@ void RecordSync::restart_catch_up() {
   first_catch_up_call_number_ = call_count_ + 1;
 }
 
-void RecordSync::confirm(ConfirmationHandler handler) {
+void RecordSync::confirm(ConfirmationHandler handler, bool awaits_live_holders) {
   verify_inputs();
   confirmations_.push_back({.handler = std::move(handler),
                             .requested_at = context_.runtime.get_time(),
                             .first_call_number = call_count_ + 1,
+                            .awaits_live_holders = awaits_live_holders,
                             .saved_count = {}});
   advance_call_.request();
 }
@@ -280,6 +299,7 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
       !is_created(state_.get_summary()) ||
       sync.starts_hash() == context_.membership.hash_starts(state_.get_summary().holders());
   peer.wall_time_ms = sync.wall_time_ms();
+  peer.own_wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   peer.unverified_input_indexes.assign(sync.unverified_input_indexes().begin(),
                                        sync.unverified_input_indexes().end());
   peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),
@@ -342,6 +362,16 @@ bool RecordSync::advance_confirmation(Confirmation& confirmation) {
   const auto has_answered = [&](const Peer& peer) {
     return peer.call_number >= confirmation.first_call_number;
   };
+  const auto is_awaited = [&](const pb::NodeReference& holder) {
+    return !is_same_disk(holder, context_.membership.get_self_reference()) &&
+           context_.membership.is_alive(holder) &&
+           !has_answered(peers_by_disk_id_[holder.disk_id()]);
+  };
+  if (confirmation.awaits_live_holders && !context_.catalog.is_deleted(state_.get_run_id()) &&
+      !context_.runtime.has_elapsed(confirmation.requested_at, kCallTimeout) &&
+      std::ranges::any_of(state_.get_summary().holders(), is_awaited)) {
+    return false;
+  }
   if (!confirmation.saved_count && has_quorum(true, has_answered)) {
     confirmation.saved_count = state_.get_saved_count();
     confirmation.write_position = state_.get_write_position();

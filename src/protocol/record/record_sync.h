@@ -40,6 +40,10 @@ class RecordSync {
   // The latest of the holders' clocks.
   int64_t get_latest_wall_time_ms() const;
 
+  // The time that a majority's clocks have passed, extrapolated from their latest replies. It is 0
+  // if too few have ever answered.
+  int64_t estimate_majority_time_ms() const;
+
   // Counts the holders of `summary` that have caught up at this version, and have answered within
   // kQuorumTimeout.
   int count_responsive_holders(const pb::RunSummary& summary) const;
@@ -56,7 +60,8 @@ class RecordSync {
   void adopt_register(const pb::Register& decided);
   void restart_catch_up();
   // A linearizable read: merges a majority, and then writes the result back to a majority.
-  void confirm(ConfirmationHandler handler);
+  // With `awaits_live_holders`, it first waits up to kCallTimeout for the replies of all of them.
+  void confirm(ConfirmationHandler handler, bool awaits_live_holders = false);
   void handle_request(const pb::Envelope& message);
   // Sends `reply` once the replica's changes so far are fsynced.
   void reply_when_durable(Caller caller, pb::Envelope reply);
@@ -87,6 +92,7 @@ class RecordSync {
     bool is_caught_up = false;
     bool knows_same_starts = false;
     int64_t wall_time_ms = 0;
+    int64_t own_wall_time_ms = 0;  // When the reply arrived.
     std::vector<int> missing_input_indexes;
     std::vector<int> unverified_input_indexes;
     Instant called_at = kDistantPast;
@@ -97,6 +103,7 @@ class RecordSync {
     ConfirmationHandler handler;
     Instant requested_at;
     uint64_t first_call_number;
+    bool awaits_live_holders;
     uint64_t version = 0;
     // Set once a majority is merged.
     std::optional<int> saved_count;

@@ -4,18 +4,26 @@
 
 namespace parareal {
 
-void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> deadline_ms) {
+void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> delay_ms) {
   run_ids_.erase(run_id);
-  earliest_deadline_ms_ = std::min(earliest_deadline_ms_, deadline_ms.value_or(kNoDeadlineMs));
+  if (!delay_ms) return;
+  wall_deadline_ms_ = std::min(wall_deadline_ms_,
+                               context_.runtime.get_environment().get_wall_time_ms() + *delay_ms);
+  steady_deadline_ms_ = std::min(steady_deadline_ms_, get_steady_time_ms() + *delay_ms);
+}
+
+int64_t TickSchedule::get_steady_time_ms() const {
+  return context_.runtime.get_time() / std::chrono::milliseconds(1);
 }
 
 bool TickSchedule::take_invalidation() {
   const uint64_t view_version = context_.membership.get_view_version();
   if (std::exchange(view_version_, view_version) == view_version &&
-      context_.runtime.get_environment().get_wall_time_ms() < earliest_deadline_ms_) {
+      context_.runtime.get_environment().get_wall_time_ms() < wall_deadline_ms_ &&
+      get_steady_time_ms() < steady_deadline_ms_) {
     return false;
   }
-  earliest_deadline_ms_ = kNoDeadlineMs;
+  wall_deadline_ms_ = steady_deadline_ms_ = kNoDeadlineMs;
   return true;
 }
 

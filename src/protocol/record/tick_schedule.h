@@ -17,8 +17,8 @@ class TickSchedule {
   explicit TickSchedule(NodeContext& context) : context_(context) {}
 
   void resume(const std::string& run_id) { run_ids_.insert(run_id); }
-  // `deadline_ms` is the wall time at which the replica next has work, if it ever has.
-  void suspend(const std::string& run_id, std::optional<int64_t> deadline_ms = {});
+  // `delay_ms` is the time until the replica next has work, if it ever has.
+  void suspend(const std::string& run_id, std::optional<int64_t> delay_ms = {});
   std::vector<std::string> get_run_ids() const { return {run_ids_.begin(), run_ids_.end()}; }
 
   // Whether the membership has changed or a deadline has passed since the last call.
@@ -28,10 +28,14 @@ class TickSchedule {
  private:
   static constexpr int64_t kNoDeadlineMs = std::numeric_limits<int64_t>::max();
 
+  int64_t get_steady_time_ms() const;
+
   NodeContext& context_;
   std::set<std::string> run_ids_;
   uint64_t view_version_ = 0;
-  int64_t earliest_deadline_ms_ = kNoDeadlineMs;
+  // The earliest deadline on both clocks, since the wall clock may be stepped in either direction.
+  int64_t wall_deadline_ms_ = kNoDeadlineMs;
+  int64_t steady_deadline_ms_ = kNoDeadlineMs;
 };
 
 }  // namespace parareal

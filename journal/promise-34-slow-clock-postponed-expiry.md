@@ -1,0 +1,15 @@
+# promise-34: one slow clock postponed the expiry of runs
+
+**Found by** an independent test of recorded histories, run by a model.
+
+**Symptom.** While one of three nodes had a slow clock, some runs outlived their `retention_days`.
+
+**Cause.** Only the first live holder proposed an expiry, by its own clock. The expiry also needs a majority of clocks in one
+confirmation, which ended at the first majority of replies, so one slow clock among them prevented it.
+
+**Fix.** The first holder also proposes when a majority's clocks, extrapolated from their latest replies, have passed the expiry time.
+That deadline is kept on the steady clock too. The confirmation waits for all live holders. The condition for the deletion is unchanged.
+
+**Cost.** A silent holder that still counts as alive delays each expiry by 3 s.
+
+**Tests.** `test_slow_clock_of_first_holder_postpones_no_expiry` and `ClockThatIsSetBackPostponesNoExpiry`.
