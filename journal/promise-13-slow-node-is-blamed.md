@@ -15,3 +15,18 @@
 **Open.** A node on which every solve is that slow still gets the fault; `tests/known_issues/test_slow_node.py` shows it. A model
 reports no progress within a solve. Until one ends, that node thus gives the same events as a hung one, which must be avoided and
 shown (`BlameTest.OnlyTheHungNodeIsBlamed`). Any timeout only moves the boundary, and another name for the fault would change nothing.
+
+## The limit on active runs was exceeded
+
+**Symptom.** While the first node was paused, concurrent submissions made 259 runs active.
+
+**Cause.** If the node that grants reservations did not answer, each submitting node counted for itself.
+
+**Fix.** They ask the next live node of the roster, and so agree on one. Only after three silent nodes do they decide alone.
+
+**Cost.** A submission waits 3 s for each of those nodes that is not suspected yet.
+
+**Test.** `test_active_run_limit_holds_while_first_nodes_are_paused`.
+
+**Open.** A partition, or three such nodes, can still let the limit be exceeded
+(`test_active_run_limit_holds_while_first_three_nodes_are_paused`). An exact limit needs a quorum for each reservation, which was not tried.

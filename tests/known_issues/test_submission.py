@@ -1,36 +1,19 @@
 """Submissions that are refused without cause, made in part, or admitted past a limit."""
 
-import signal
 from concurrent.futures import ThreadPoolExecutor
+
+from test_active_run_limit import MAX_ACTIVE_RUN_COUNT, submit_past_limit
 
 from .support import (
     SLEEPING_JOB,
     assert_promise,
     known_issue,
-    submit_to_node,
 )
-
-MAX_ACTIVE_RUN_COUNT = 256
 
 
 @known_issue("promise-13", is_race=True)
-def test_active_run_limit_holds_while_first_node_is_paused(start_cluster):
-    cluster = start_cluster(5)
-    job = SLEEPING_JOB | {"slices": 1, "model": {"name": "cooling"}}
-    early_count = MAX_ACTIVE_RUN_COUNT - 8
-    with ThreadPoolExecutor(8) as executor:
-        list(
-            executor.map(
-                lambda index: submit_to_node(cluster, index % 5, job, f"early-{index}"),
-                range(early_count),
-            )
-        )
-    cluster.signal_node(0, signal.SIGSTOP)
-    with ThreadPoolExecutor(32) as executor:
-        responses = executor.map(
-            lambda index: cluster.post_job(job, node_index=1 + index % 4), range(32)
-        )
-    active_count = early_count + sum(response.status == 200 for response in responses)
+def test_active_run_limit_holds_while_first_three_nodes_are_paused(start_cluster):
+    active_count = submit_past_limit(start_cluster(7), paused_count=3)
     assert_promise(active_count <= MAX_ACTIVE_RUN_COUNT, f"active_count={active_count}")
 
 

@@ -15,10 +15,13 @@ constexpr Intervals kReservationLifetime{60};
 // every node would leave the cluster within kMaxUnreservedRunCount active runs.
 constexpr Intervals kPublicationDelay{1};
 constexpr int64_t kMaxUnreservedRunCount = kMaxActiveRunCount / 2;
+constexpr size_t kMaxAttemptCount = 3;
 
-std::string find_first_live_node(const NodeContext& context) {
+std::string find_first_live_node(const NodeContext& context,
+                                 const std::set<std::string>& excluded_names) {
   for (const pb::Member* member : context.membership.get_roster()) {
     const std::string& name = member->name();
+    if (excluded_names.contains(name)) continue;
     if (context.membership.is_alive(name) && !member->process().is_suspected()) return name;
   }
   return context.runtime.get_name();
@@ -36,15 +39,23 @@ void RunReservations::reserve_run(const std::string& run_id, ResponseHandler han
   last_submission_time_ = context_.runtime.get_time();
   const int64_t node_count = std::ssize(context_.membership.get_roster());
   if (is_isolated && count_active_runs() + node_count <= kMaxUnreservedRunCount) return handler({});
-  send_request(find_first_live_node(context_), run_id, std::move(handler));
+  send_request(run_id, /*unresponsive_names=*/{}, std::move(handler));
 }
 
-void RunReservations::send_request(const std::string& node_name, const std::string& run_id,
+void RunReservations::send_request(const std::string& run_id,
+                                   std::set<std::string> unresponsive_names,
                                    ResponseHandler handler) {
+  const std::string node_name = find_first_live_node(context_, unresponsive_names);
+  if (unresponsive_names.size() == kMaxAttemptCount ||
+      !unresponsive_names.insert(node_name).second) {
+    return handler(add_reservation(run_id));
+  }
   pb::Envelope message = make_envelope(run_id);
   message.mutable_run_reservation_request();
-  auto handle_reply = [this, run_id, handler = std::move(handler)](const pb::Envelope* reply) {
-    handler(reply ? reply->client_response() : add_reservation(run_id));
+  auto handle_reply = [this, run_id, unresponsive_names,
+                       handler = std::move(handler)](const pb::Envelope* reply) {
+    if (reply) return handler(reply->client_response());
+    send_request(run_id, unresponsive_names, handler);
   };
   context_.messenger.call(node_name, std::move(message), std::move(handle_reply));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "protocol/client/request_router.h"
@@ -17,14 +18,14 @@ class RunReservations {
   explicit RunReservations(NodeContext& context);
 
   // Calls `handler` with an empty response or with kResourceExhausted, perhaps before it returns.
-  // If the first node does not answer, this node decides: a fault may let the limit be exceeded,
-  // but blocks no submission.
+  // If a node does not answer, the next one is asked. After three, this node decides: a partition
+  // may let the limit be exceeded, but blocks no submission.
   void reserve_run(const std::string& run_id, ResponseHandler handler);
   // Includes the reservations that this node has granted.
   int64_t count_active_runs();
 
  private:
-  void send_request(const std::string& node_name, const std::string& run_id,
+  void send_request(const std::string& run_id, std::set<std::string> unresponsive_names,
                     ResponseHandler handler);
   void handle_request(const pb::Envelope& message);
   pb::ClientResponse add_reservation(const std::string& run_id);
