@@ -139,10 +139,15 @@ class WorkerServer {
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     switch (request.request_case()) {
       case pb::WorkerRequest::kCreateModel:
-        model_ = create_model(request.create_model());
+        creation_request_ = request.create_model();
+        model_ = create_model(creation_request_);
         RETURN_IF_ERROR(model_);
         return {};
       case pb::WorkerRequest::kRunTask:
+        if (model_ && (*model_)->has_failed_call() && keeps_solve_errors(problem_)) {
+          model_->reset();  // Two instances may not fit in memory.
+          model_ = create_model(creation_request_);
+        }
         verify_fingerprint();
         return run_task(request.run_task(), response);
       case pb::WorkerRequest::kProbeSolver:
@@ -183,7 +188,6 @@ class WorkerServer {
     problem_ = request.problem();
     expected_fingerprint_ = request.expected_fingerprint();
     must_verify_fingerprint_ = request.has_expected_fingerprint();
-    model_inputs_ = request.inputs();
     // A gang's coordinator has no model.
     if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
         !temporary_directory_.empty()) {
@@ -208,8 +212,8 @@ class WorkerServer {
     RETURN_IF_ERROR(model_);
     std::vector<MappedInputs> inputs;
     const auto load_input = [&](int index) -> Result<std::span<const double>> {
-      Result<MappedInputs> input =
-          map_inputs({model_inputs_.begin() + index, model_inputs_.begin() + index + 1});
+      const auto position = creation_request_.inputs().begin() + index;
+      Result<MappedInputs> input = map_inputs({position, position + 1});
       RETURN_IF_ERROR(input);
       return inputs.emplace_back(*std::move(input)).arrays.front();
     };
@@ -333,7 +337,7 @@ class WorkerServer {
   pb::Problem problem_;
   pb::ModelFingerprint expected_fingerprint_;
   bool must_verify_fingerprint_ = false;
-  WorkerInputs model_inputs_;
+  pb::WorkerRequest::CreateModel creation_request_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
   std::optional<SolverProbe> probe_;  // Use it only while `model_` is valid.

@@ -432,6 +432,7 @@ Result<void> ModelInstance::set_initial_state(const PararealArray& state) {
 
 Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name) const {
   if (status == 0) return {};
+  has_failed_call_ = true;
   return make_error(ErrorCode::kModelFailure, "{} of model {} returned status={}", function_name,
                     model_.name, status);
 }

@@ -96,6 +96,8 @@ class ModelInstance {
   void set_solver_check(std::function<void()> check) { solver_check_ = std::move(check); }
   void check_solver() const { solver_check_(); }
 
+  // Whether a function of the model has ever returned a failure status.
+  bool has_failed_call() const { return has_failed_call_; }
   const PararealModel& get_model() const { return model_; }
   // The values in effect, defaults included, sorted by key.
   ParameterList get_parameters() const { return reader_.get_values_in_effect(); }
@@ -120,6 +122,7 @@ class ModelInstance {
   std::function<void()> solver_check_ = [] {};
   void* instance_ = nullptr;
   bool is_created_ = false;
+  mutable bool has_failed_call_ = false;
 };
 
 }  // namespace parareal

@@ -12,6 +12,7 @@
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/segments.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -80,7 +81,12 @@ class Executor final : private TaskSource {
       values.reserve(queued.inputs.size());
       for (const Array& input : queued.inputs) values.emplace_back(*input);
       TaskOutput output = execute_task(**instance, problem_, queued.task, values);
+      if ((*instance)->has_failed_call() && keeps_solve_errors(problem_)) {
+        instance->reset();  // Two instances may not fit in memory.
+        instance = ModelInstance::create(model, problem_, inputs);
+      }
       lock.lock();
+      if (!instance) error_ = instance.error();
       --busy_count_;
       if (!has_ended()) finish_task(queued.task, std::move(output));
       condition_.notify_all();

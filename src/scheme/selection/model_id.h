@@ -4,8 +4,10 @@
 
 #include <parareal/model.h>
 
+#include <algorithm>
 #include <string>
 
+#include "common/input_parts.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
@@ -24,6 +26,13 @@ std::string get_model_id(const pb::Problem& problem);
 // built-in model are in docs/internals/ocean-heat.md. Those of other models are probed at run time.
 inline bool has_proved_model(const pb::Problem& problem) {
   return problem.model().name() == "ocean-heat";
+}
+
+// Whether an instance must be replaced after a failed call. ocean-heat caches the values that
+// substitute for an invalid record of a split input, and so fails all later solves too.
+inline bool keeps_solve_errors(const pb::Problem& problem) {
+  return has_proved_model(problem) &&
+         std::ranges::any_of(problem.model().inputs(), is_later_part, &pb::ModelInput::name);
 }
 
 bool has_model_name(const std::string& model_id, const std::string& name);

@@ -1,12 +1,12 @@
-"""Errors that lack their cause, or name the wrong slice."""
+"""An invalid record of a split input fails only the solves that load it."""
 
 import re
 
-from .support import assert_promise, known_issue
+import pytest
 
 
-@known_issue("promise-12", is_race=True)
-def test_invalid_forcing_record_fails_no_earlier_slice(start_cluster):
+@pytest.mark.parametrize("is_splitting", [False, True])
+def test_invalid_forcing_record_fails_no_earlier_slice(start_cluster, is_splitting):
     cluster = start_cluster(3)
 
     def upload_array(values, *shape):
@@ -24,7 +24,6 @@ def test_invalid_forcing_record_fails_no_earlier_slice(start_cluster):
         name = f"surface_temperature.part{month}".removesuffix(".part0")
         inputs[name] = upload_array([35 if month == 6 else 10 + month] * 192, 1, 12, 16)
     job = {"steps": 48000, "slices": 40, "model": {"dt_s": 600, "inputs": inputs}}
-    response = cluster.post_job(job | {"cost": {"mode": "sleep", "step_cost_us": 300}})
-    if response.status == 200:
-        message = cluster.wait_for_state(response.body["run_id"], "failed")["error"]["message"]
-        assert_promise(int(re.search(r"slice_index=(\d+)", message)[1]) >= 18, message)
+    job |= {"splitting": is_splitting, "cost": {"mode": "sleep", "step_cost_us": 300}}
+    message = cluster.wait_for_state(cluster.submit_by_http(job), "failed")["error"]["message"]
+    assert int(re.search(r"slice_index=(\d+)", message)[1]) >= 18, message
