@@ -86,5 +86,36 @@ TEST(RunCountTest, EndedRunGetsNoTicksButIsStillRepairedAndExpires) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// The bytes that all nodes send during 100 concurrent deletions among `run_count` ended runs.
+size_t measure_deletion_bytes(int run_count) {
+  constexpr int kDeletionCount = 100;
+  Scenario scenario({.node_count = 3, .problem = {.step_count = 10, .slice_count = 1}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  std::vector<std::string> run_ids;
+  for (int index = 0; index < run_count; ++index) {
+    const auto request = make_submit_request(fmt::format("run-{}", index), scenario.get_job());
+    run_ids.push_back(cluster.execute_request(request).run().run_id());
+    cluster.execute_request(make_cancel_request(run_ids.back()));
+  }
+  scenario.get_loop().run_for(2min);
+  size_t size_bytes = 0;
+  cluster.get_network().set_observer(
+      [&](const NetworkMessage& message) { size_bytes += parse_envelope(message).ByteSizeLong(); });
+  for (int index = 0; index < kDeletionCount; ++index) {
+    cluster.send_request(scenario.get_node(index % 3), make_delete_request(run_ids[index]),
+                         [](const pb::ClientResponse&) {});
+    scenario.get_loop().run_for(10ms);
+  }
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count),
+            3 * (run_count - kDeletionCount));
+  EXPECT_EQ(scenario.get_violation(), "");
+  return size_bytes;
+}
+
+TEST(RunCountTest, TrafficOfDeletionsIsNotProportionalToTheHistory) {
+  EXPECT_LT(measure_deletion_bytes(2000), 1.5 * measure_deletion_bytes(100));
+}
+
 }  // namespace
 }  // namespace parareal::simulator
