@@ -6,6 +6,7 @@
 |---|---|---|
 | Of several commands with one new `--raw` directory, all but the first failed. | Each renamed its staging directory to that path. | After `ENOTEMPTY` the files are checked and moved as for an existing directory. |
 | SIGHUP left a `.tmp` file. | Only SIGINT and SIGTERM unwound the command. | SIGHUP does too, unless it is ignored. |
+| The death of a model in `serial` or `run --in-process` left `.tmp` files. | The model's process writes the output. | It reports the temporary paths, and the client removes them after a failure. |
 | A step index had `axis = "T"`, for which CF requires a unit of time. | The attribute was unconditional. | It needs a step duration. |
 
 An independent test of these fixes, run by a model, found that a long solve now outlived SIGHUP, so an alarm ends it after 2 s. It also mixed two
@@ -13,7 +14,7 @@ series in an existing directory, which was checked only at the start. Each commi
 
 **Cost.** None.
 
-**Open.** SIGKILL, and the death of the model process that writes the file, leave it. An unnamed file has not been tried: HDF5 opens
+**Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file has not been tried: HDF5 opens
 its file by path.
 
 **Tests.** `tests/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.

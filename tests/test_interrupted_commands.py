@@ -95,3 +95,22 @@ def test_model_waits_for_its_child_although_sigchld_was_ignored(
         preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
     )
     assert len(list((tmp_path / "raw").iterdir())) == SLAB_JOB["slices"]
+
+
+@pytest.mark.parametrize("command", [["serial"], ["run", "--in-process"]], ids=["serial", "run"])
+@pytest.mark.parametrize("statement", ["abort()", "exit(0)"])
+def test_model_that_dies_leaves_no_temporary_output(
+    model_directory, model_environment, make_job, tmp_path, command, statement
+):
+    compile_slab_plugin(model_directory, f"if (first_step_index == 6) {statement};")
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    options = ["--output", output_directory / "result.nc", "--raw", output_directory / "raw"]
+    process = Client(environment=model_environment).run(
+        *command, make_job(**SLAB_JOB), *options, exit_code=None
+    )
+    assert "the model died" in process.stderr or "the model exited" in process.stderr
+    # `run` takes both paths as directories, and creates them.
+    assert [
+        path for path in output_directory.rglob("*") if path.is_file() or path not in options
+    ] == []

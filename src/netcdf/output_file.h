@@ -33,6 +33,7 @@ class OutputFile {
   ~OutputFile();
 
   const Result<void>& get_status() const { return status_; }
+  const std::filesystem::path& get_temporary_path() const { return temporary_path_; }
 
   // Returns the dimension `name`, and defines it on first use.
   int define_dimension(const std::string& name, size_t length);

@@ -390,6 +390,10 @@ Result<void> ResultWriter::finish(std::span<const CertifiedSlice> slices) {
 
 Result<void> ResultWriter::commit_file() { return state_->file.commit(); }
 
+const std::filesystem::path& ResultWriter::get_temporary_path() const {
+  return state_->file.get_temporary_path();
+}
+
 int64_t ResultWriter::get_record_count() const { return std::ssize(state_->summaries); }
 double ResultWriter::get_max_error_bound() const { return state_->max_error_bound; }
 

@@ -85,6 +85,7 @@ class ResultWriter {
   // Renames the file to `path`. Requires a successful `finish`.
   Result<void> commit_file();
 
+  const std::filesystem::path& get_temporary_path() const;
   int64_t get_record_count() const;
   // Of all records, with their rounding. Valid after `finish`.
   double get_max_error_bound() const;

@@ -138,6 +138,14 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   return output;
 }
 
+std::vector<std::filesystem::path> ResultOutput::list_temporary_paths() const {
+  std::vector<std::filesystem::path> paths;
+  if (raw_directory_) paths.push_back(raw_directory_->get_staged_path(""));
+  for (const auto& [series, file] : netcdf_files_)
+    paths.push_back(file.writer->get_temporary_path());
+  return paths;
+}
+
 Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
   if (raw_directory_) {
     RETURN_IF_ERROR(raw_directory_->write_file(get_file_name(record.slice_index, record.step_index),
