@@ -10,3 +10,6 @@ placeholder were rejected, because they may lie outside the model's range.
 **Cost.** A second validation. A job that the model refuses only for its `first_step` now fails when it starts, with `invalid_continuation`.
 
 **Test.** `test_model_that_requires_initial_state_may_be_queued`.
+
+`fetch --partial --output` of a queued plug-in whose `create` requires `initial_state` failed too. The client now describes such a job
+from step 0, as the cluster does. `test_model_that_requires_initial_state_may_be_queued` covers it.

@@ -200,6 +200,11 @@ def test_model_that_requires_initial_state_may_be_queued(
     assert "model.label" in process.stderr
     arguments = [make_job(**job | {"model": {"label": 1}}), "--request-id", "next"]
     run_id = submit_queued_job(cluster, *arguments)
+    for options in ([], ["--every", 1]):
+        summary = cluster.read_json(
+            "fetch", run_id, "--partial", "--output", tmp_path / "queued.nc", *options
+        )
+        assert summary["slice_count"] == 0
     (tmp_path / "resumed").touch()
     cluster.run("wait", run_id)
     cluster.run("fetch", run_id, "--raw", tmp_path)

@@ -85,11 +85,9 @@ void complete_job_problem(Backend& backend, const pb::Job& job,
                               callback](Result<CompletedProblem> result) {
     if (result || result.error().code != ErrorCode::kInvalidArgument)
       return callback(std::move(result));
-    pb::Problem whole_problem = problem;
-    whole_problem.set_step_count(problem.first_step_index() + problem.step_count());
-    whole_problem.clear_first_step_index();
     complete_and_check_problem(
-        backend, whole_problem, [problem, result, callback](Result<CompletedProblem> whole_result) {
+        backend, extend_to_step_zero(problem),
+        [problem, result, callback](Result<CompletedProblem> whole_result) {
           if (!whole_result)
             return callback(whole_result.error().code == ErrorCode::kUnavailable ? whole_result
                                                                                  : result);

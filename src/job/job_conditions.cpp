@@ -55,6 +55,12 @@ bool lacks_placeholder(const pb::Job& job) {
          find_initial_state(job.problem()) == nullptr;
 }
 
+pb::Problem extend_to_step_zero(pb::Problem problem) {
+  problem.set_step_count(problem.first_step_index() + problem.step_count());
+  problem.clear_first_step_index();
+  return problem;
+}
+
 Result<void> consume_job_conditions(pb::Job& job) {
   Result<void> checked = check_job_conditions(job);
   if (checked) checked = inherit_output_rules(job);

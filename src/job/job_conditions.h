@@ -16,6 +16,9 @@ bool inherits_thread_variables(const pb::Job& stored_job);
 // Whether a plug-in's job is queued without the input initial_state, which `create` may require.
 bool lacks_placeholder(const pb::Job& job);
 
+// Returns `problem` with first_step_index=0 and the same end, for which `create` needs no state.
+pb::Problem extend_to_step_zero(pb::Problem problem);
+
 // Checks the conditions of the complete `job`, and removes them whether or not they hold. Also
 // gives the job the output periods of the run that it continues.
 Result<void> consume_job_conditions(pb::Job& job);

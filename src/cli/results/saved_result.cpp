@@ -108,7 +108,12 @@ Result<void> SavedResult::check_solvers(int slice_index, int64_t step_index,
 
 Result<ModelDescription> SavedResult::load_model_description() {
   RETURN_IF_ERROR(download_inputs());
-  return describe_model(job_);
+  Result<ModelDescription> model = describe_model(job_);
+  if (model || !lacks_placeholder(job_.job)) return model;
+  // The cluster has validated and described the queued job in the same way.
+  LoadedJob whole_job = job_;
+  *whole_job.job.mutable_problem() = extend_to_step_zero(job_.get_problem());
+  return describe_model(whole_job);
 }
 
 Result<void> SavedResult::load_model() {
