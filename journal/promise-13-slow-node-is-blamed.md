@@ -28,5 +28,5 @@ shown (`BlameTest.OnlyTheHungNodeIsBlamed`). Any timeout only moves the boundary
 
 **Test.** `test_active_run_limit_holds_while_first_nodes_are_paused`.
 
-**Open.** A partition, or three such nodes, can still let the limit be exceeded
-(`test_active_run_limit_holds_while_first_three_nodes_are_paused`). An exact limit needs a quorum for each reservation, which was not tried.
+**Open.** A partition, or the outdated catalog of a first node that has just resumed, can still let the limit be exceeded
+(`test_active_run_limit_holds_when_first_node_resumes`). An exact limit needs a quorum for each reservation, which was not tried.

@@ -1,19 +1,35 @@
 """Submissions that are refused without cause, made in part, or admitted past a limit."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from test_active_run_limit import MAX_ACTIVE_RUN_COUNT, submit_past_limit
+from test_active_run_limit import MAX_ACTIVE_RUN_COUNT
 
 from .support import (
     SLEEPING_JOB,
     assert_promise,
     known_issue,
+    submit_to_node,
 )
 
 
 @known_issue("promise-13", is_race=True)
-def test_active_run_limit_holds_while_first_three_nodes_are_paused(start_cluster):
-    active_count = submit_past_limit(start_cluster(7), paused_count=3)
+def test_active_run_limit_holds_when_first_node_resumes(start_cluster):
+    cluster = start_cluster(5)
+    job = SLEEPING_JOB | {"slices": 1, "model": {"name": "cooling"}}
+    cluster.signal_node(0, signal.SIGSTOP)
+    with ThreadPoolExecutor(16) as executor:
+        # The node receives these together with the runs that its catalog lacks.
+        futures = [executor.submit(cluster.post_job, job) for _ in range(8)]
+        cluster.wait_until_connected(range(1, 5))
+        list(
+            executor.map(
+                lambda index: submit_to_node(cluster, 1 + index % 4, job, f"run-{index}"),
+                range(MAX_ACTIVE_RUN_COUNT),
+            )
+        )
+        cluster.signal_node(0, signal.SIGCONT)
+    active_count = MAX_ACTIVE_RUN_COUNT + sum(future.result().status == 200 for future in futures)
     assert_promise(active_count <= MAX_ACTIVE_RUN_COUNT, f"active_count={active_count}")
 
 
