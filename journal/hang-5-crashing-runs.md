@@ -26,14 +26,15 @@ fail no run while another equipped node is absent, and beside them a healthy nod
 
 **Test.** `test_every_run_of_a_crashing_model_fails`, on four layouts of slots.
 
-**An absent node.** That rule made crashing runs stall once they had made every live node with enough slots faulty. A fault is now
-*inconclusive* if workers have died only in runs that no node has solved, or that have failed or been cancelled since. Deaths on two
-nodes without a conclusive fault, with three declines each, fail the run once the other equipped nodes have been absent for 60 s.
-The cost: if two hosts are broken, no run has shown that yet, and the only healthy one is absent for longer, new runs fail with
-`worker_failure`. A single such run did so before. The tests are `AbsentLargeNodeTest` and
-`test_crashing_wide_runs_fail_while_a_large_node_is_down`.
+**Open.** That rule makes crashing runs stall while an equipped node is absent, once they have made the other ones faulty.
+Broken hosts beside an absent healthy one give exactly the same events, and those runs must complete when the node returns. No rule can
+serve both, so the run stays `running` with a `stall_cause` that quotes the crash. `tests/known_issues/test_scheduling.py` shows it.
 
-**Open.** A crashing run still stalls while only one equipped node is present, or while the present ones have conclusive faults.
-We tried to fail it after an absence of 10 minutes. The simulator's checker rejected that under guarantee 6, and rightly: a broken host
-beside an absent healthy one gives exactly the same events, and that run must complete when the node returns. No rule can serve
-both, so the run stays `running` with a `stall_cause` that quotes the crash. `tests/known_issues/test_scheduling.py` shows it.
+**Failed attempts.**
+
+1. Failing the run after an absence of 10 minutes. The simulator's checker rejected that under guarantee 6.
+2. Failing it after 60 s if, on two nodes, workers had died only in runs that no node had solved. An independent test of that change,
+   run by a model, rebooted the healthy node beside two broken hosts. All six healthy runs that were submitted meanwhile failed,
+   whereas 8fb0f03 completes them. Runs with saved slices failed too once another run was cancelled, because a node remembered only
+   one run as evidence against itself. A visible stall is the lesser bug, so the change was reverted.
+   `AbsentLargeNodeTest.NewRunsCompleteAfterALongAbsence` guards against such a timeout.

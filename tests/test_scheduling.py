@@ -5,8 +5,6 @@ import time
 from harness import poll_until, wait_until
 from known_issues.support import (
     FINAL_STATES,
-    HEARTBEAT_OPTIONS,
-    RECOVERY_TIMEOUT_S,
     TINY_JOB,
     assert_run_completes,
     submit_to_node,
@@ -83,23 +81,3 @@ def test_unsplit_urgent_run_leaves_its_idle_slots_to_other_runs(start_cluster):
     run_id = submit_to_node(cluster, 0, job)
     has_progress = poll_until(lambda: cluster.get_status(run_id).get("accepted_count"), 15)
     assert has_progress, "the run of normal priority has no slice"
-
-
-def test_crashing_wide_runs_fail_while_a_large_node_is_down(
-    start_cluster, model_directory, model_environment
-):
-    compile_slab_plugin(model_directory, "abort();")
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
-    cluster.stop_nodes()
-    for index in range(3):
-        cluster.configure_node(index, solve_slots=2)
-    cluster.start_nodes()
-    cluster.kill_node(2)
-    cluster.wait_until_connected([0, 1, 3, 4, 5])
-    job = SLAB_JOB | {"slots_per_solve": 2}
-    run_ids = [submit_to_node(cluster, 0, job, f"run-{index}") for index in range(3)]
-    have_failed = poll_until(
-        lambda: all(cluster.get_status(run_id).get("state") == "failed" for run_id in run_ids),
-        2 * RECOVERY_TIMEOUT_S,
-    )
-    assert have_failed, "a crashing run is still running"

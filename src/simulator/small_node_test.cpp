@@ -85,20 +85,13 @@ class AbsentLargeNodeTest : public testing::Test {
   const int absent_index_ = cluster_.add_node({.solve_slot_count = 2}).get_index();
 };
 
-TEST_F(AbsentLargeNodeTest, RunsThatCrashOnTwoNodesFailAfterOneMinute) {
+TEST_F(AbsentLargeNodeTest, NewRunsCompleteAfterALongAbsence) {
   add_large_nodes(2);
   scenario_.get_node(absent_index_).crash(CrashKind::kPowerLoss);
   submit_runs();
-  EXPECT_EQ(count_runs_after(2min, pb::RUN_STATE_FAILED), kRunCount);
-}
-
-TEST_F(AbsentLargeNodeTest, CrashingRunsAwaitADrainedNodeForOneMinute) {
-  add_large_nodes(2);
-  cluster_.execute_request(
-      make_mode_request(fmt::format("n{}", absent_index_), pb::NODE_MODE_DRAINING));
-  submit_runs();
-  EXPECT_EQ(count_runs_after(50s, pb::RUN_STATE_RUNNING), kRunCount);
-  EXPECT_EQ(count_runs_after(1min, pb::RUN_STATE_FAILED), kRunCount);
+  EXPECT_EQ(count_runs_after(5min, pb::RUN_STATE_RUNNING), kRunCount);
+  scenario_.get_node(absent_index_).start();
+  EXPECT_EQ(count_runs_after(90min, pb::RUN_STATE_COMPLETE), kRunCount);
 }
 
 TEST_F(AbsentLargeNodeTest, RunThatHasSucceededThereWaitsWithoutTimeout) {

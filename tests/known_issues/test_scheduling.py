@@ -1,5 +1,6 @@
 """Runs that stall instead of failing."""
 
+import pytest
 from harness import poll_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
@@ -12,14 +13,16 @@ from .support import (
 )
 
 
-@known_issue("hang-5")
-def test_crashing_wide_runs_fail_on_the_only_live_large_node(
-    start_cluster, model_directory, model_environment
-):
+@pytest.fixture
+def cluster(start_cluster, model_directory, model_environment):
     compile_slab_plugin(model_directory, "abort();")
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
+    return start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
+
+
+def assert_wide_runs_fail(cluster, large_node_indexes):
+    """node-2 is down."""
     cluster.stop_nodes()
-    for index in (1, 2):
+    for index in large_node_indexes:
         cluster.configure_node(index, solve_slots=2)
     cluster.start_nodes()
     cluster.kill_node(2)
@@ -31,3 +34,13 @@ def test_crashing_wide_runs_fail_on_the_only_live_large_node(
         2 * RECOVERY_TIMEOUT_S,
     )
     assert_promise(have_failed, "a crashing run is still running")
+
+
+@known_issue("hang-5")
+def test_crashing_wide_runs_fail_on_the_only_live_large_node(cluster):
+    assert_wide_runs_fail(cluster, large_node_indexes=(1, 2))
+
+
+@known_issue("hang-5", is_race=True)
+def test_crashing_wide_runs_fail_while_a_large_node_is_down(cluster):
+    assert_wide_runs_fail(cluster, large_node_indexes=(0, 1, 2))

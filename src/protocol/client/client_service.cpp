@@ -168,8 +168,8 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
                            handler = std::move(handler)](pb::ClientResponse response) {
     if (!response.run().is_queued()) return handler(std::move(response));
     const std::string& run_id = request.run_id();
-    const auto failed_names = confirm_slice_failure(context_.membership, context_.health, run_id,
-                                                    response.run().job().problem(), 0);
+    const auto failed_names =
+        confirm_slice_failure(context_.membership, run_id, response.run().job().problem(), 0);
     if (request.has_refusal() && failed_names) {
       pb::ClientRequest failure_request;
       failure_request.mutable_dequeue_run()->set_run_id(run_id);

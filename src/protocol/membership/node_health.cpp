@@ -29,10 +29,9 @@ void NodeHealth::record_worker_death(const std::string& run_id, const std::strin
   model.has_failed_in_several_runs |=
       model.worker_death_count > 0 && model.last_failed_run_id != run_id;
   model.last_failed_run_id = run_id;
-  if (has_run_succeeded) model.conclusive_run_id = run_id;
   if (++model.worker_death_count >= kMaxWorkerDeathCount &&
       (has_run_succeeded || model.has_failed_in_several_runs)) {
-    add_fault(model, model_id, message);
+    record_model_fault(run_id, model_id, message);
   }
 }
 
@@ -44,16 +43,11 @@ void NodeHealth::record_fine_solve(const std::string& model_id) {
 void NodeHealth::record_model_fault(const std::string& run_id, const std::string& model_id,
                                     const std::string& message) {
   Model& model = models_[model_id];
-  model.last_failed_run_id = model.conclusive_run_id = run_id;
-  add_fault(model, model_id, message);
-}
-
-void NodeHealth::add_fault(Model& model, const std::string& model_id, const std::string& message) {
+  model.last_failed_run_id = run_id;
   if (model.fault) return;
   pb::ModelFault& fault = model.fault.emplace();
   fault.set_model_id(model_id);
   fault.set_message(message);
-  fault.set_is_inconclusive(model.conclusive_run_id.empty());
   runtime_.write_log(LogLevel::kError, "taking no work of model={}: {}", model_id, message);
   postpone_self_test(model);
 }
@@ -117,49 +111,21 @@ void NodeHealth::evict_decline() {
   }));
 }
 
-bool NodeHealth::has_been_absent(const std::string& name, Intervals duration) const {
-  const auto entry = absence_start_times_.find(name);
-  return entry != absence_start_times_.end() && runtime_.has_elapsed(entry->second, duration);
-}
-
-void NodeHealth::update_absences() {
-  const uint64_t version = membership_.get_view_version();
-  if (std::exchange(absence_view_version_, version) == version) return;
-  for (const pb::Member* member : membership_.get_roster()) {
-    if (membership_.is_eligible(member->name())) {
-      absence_start_times_.erase(member->name());
-    } else {
-      absence_start_times_.try_emplace(member->name(), runtime_.get_time());
-    }
-  }
-}
-
 void NodeHealth::handle_tick() {
-  update_absences();
-  size_t change_count = std::erase_if(declines_, [&](const Decline& decline) {
+  size_t removed_count = std::erase_if(declines_, [&](const Decline& decline) {
     return runtime_.has_elapsed(decline.declined_at, kMinDeclineLifetime) &&
            catalog_.has_ended(decline.slice.run_id());
   });
   for (auto& [model_id, model] : models_) {
     const pb::RunSummary* run = catalog_.find(model.last_failed_run_id);
     if (run && run->state() == pb::RUN_STATE_FAILED) {
-      change_count += std::exchange(model, {}).fault.has_value();
+      removed_count += std::exchange(model, {}).fault.has_value();
     } else if (runtime_.get_time() >= model.retry_time &&
                catalog_.has_ended(model.last_failed_run_id)) {
-      change_count += std::exchange(model.fault, std::nullopt).has_value();
-    }
-    // A run that ends without completing may have been the cause itself.
-    const pb::RunSummary* conclusive_run = catalog_.find(model.conclusive_run_id);
-    if (conclusive_run && (conclusive_run->state() == pb::RUN_STATE_FAILED ||
-                           conclusive_run->state() == pb::RUN_STATE_CANCELLED)) {
-      model.conclusive_run_id.clear();
-    }
-    if (model.fault && model.fault->is_inconclusive() != model.conclusive_run_id.empty()) {
-      model.fault->set_is_inconclusive(model.conclusive_run_id.empty());
-      ++change_count;
+      removed_count += std::exchange(model.fault, std::nullopt).has_value();
     }
   }
-  if (change_count > 0) publish();
+  if (removed_count > 0) publish();
 }
 
 void NodeHealth::publish() {

@@ -34,8 +34,6 @@ class NodeHealth {
   void record_self_test(const std::string& model_id, bool has_passed);
   // Replaces the entry of the same slice. It lasts as long as the run.
   void decline_slice(pb::DeclinedSlice slice);
-  // Whether this node has seen the node `name` as not eligible for at least `duration`.
-  bool has_been_absent(const std::string& name, Intervals duration) const;
   void handle_tick();
 
  private:
@@ -45,8 +43,6 @@ class NodeHealth {
     int fault_count = 0;
     std::string last_failed_run_id;
     bool has_failed_in_several_runs = false;
-    // The latest run that failed here for a local reason, or although it has succeeded elsewhere.
-    std::string conclusive_run_id;
     std::optional<pb::ModelFault> fault;
     Instant retry_time{};
   };
@@ -55,10 +51,8 @@ class NodeHealth {
     Instant declined_at;
   };
 
-  void add_fault(Model& model, const std::string& model_id, const std::string& message);
   void postpone_self_test(Model& model);
   void evict_decline();
-  void update_absences();
   void publish();
 
   Runtime& runtime_;
@@ -66,8 +60,6 @@ class NodeHealth {
   const Catalog& catalog_;
   std::map<std::string, Model> models_;
   std::vector<Decline> declines_;  // Oldest first.
-  std::map<std::string, Instant> absence_start_times_;
-  uint64_t absence_view_version_ = 0;
 };
 
 }  // namespace parareal

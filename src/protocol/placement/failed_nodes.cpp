@@ -1,5 +1,6 @@
 #include "protocol/placement/failed_nodes.h"
 
+#include "protocol/membership/node_health.h"
 #include "protocol/placement/placement.h"
 
 namespace parareal {
@@ -10,33 +11,18 @@ constexpr size_t kMaxFailedNodeCount = 4;
 // With fewer nodes, some of which are faulty, each other one must have declined the slice this
 // often.
 constexpr uint32_t kMinHealthyDeclineCount = 3;
-// How long an absent node is awaited if the deaths on several nodes are attributed to the run.
-constexpr Intervals kAbsenceTimeout{60};
-
-const pb::ModelFault* find_model_fault(const pb::Member& member, const pb::Problem& problem) {
-  const auto& faults = member.process().model_faults();
-  const auto fault = std::ranges::find(faults, get_model_id(problem), &pb::ModelFault::model_id);
-  return fault == faults.end() ? nullptr : &*fault;
-}
-
-// Whether the slice keeps killing the node's workers, and nothing shows that the node is the cause.
-bool are_deaths_attributed_to_run(const pb::Member& member, const pb::DeclinedSlice* decline,
-                                  const pb::Problem& problem) {
-  const pb::ModelFault* fault = find_model_fault(member, problem);
-  return decline && decline->decline_count() >= kMinHealthyDeclineCount &&
-         (!fault || fault->is_inconclusive());
-}
 
 // Whether the node keeps failing to start the slice's solve. A merely long solve gives no fault.
 bool keeps_failing_locally(const pb::Member& member, const pb::DeclinedSlice* decline,
                            const pb::Problem& problem) {
-  return decline && decline->decline_count() > 1 && find_model_fault(member, problem);
+  return decline && decline->decline_count() > 1 &&
+         std::ranges::count(member.process().model_faults(), get_model_id(problem),
+                            &pb::ModelFault::model_id) > 0;
 }
 
 }  // namespace
 
 std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& membership,
-                                                              const NodeHealth& health,
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
                                                               int slice_index) {
@@ -44,9 +30,7 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
   bool has_untried_node = false;
   bool has_live_untried_node = false;
   bool has_absent_node = false;
-  std::vector<std::string> awaited_names;  // The untried nodes that may yet solve the slice.
   // Of the nodes whose workers have died.
-  int attributing_node_count = 0;
   bool has_faulty_node = false;
   bool has_healthy_node = false;
   bool must_retry_healthy_node = false;
@@ -59,8 +43,6 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
     const pb::DeclinedSlice* other = find_declined_slice(*member, run_id, slice_index);
     if (member == &membership.get_self() || (other && other->has_worker_died())) {
       failed_names.push_back(member->name());
-      attributing_node_count += membership.is_eligible(member->name()) &&
-                                are_deaths_attributed_to_run(*member, other, problem);
       if (!membership.is_eligible(member->name())) {
         has_absent_node = true;
       } else if (!membership.can_compute(member->name(), get_model_id(problem))) {
@@ -73,17 +55,10 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
       has_untried_node = true;
       if (keeps_failing_locally(*member, other, problem)) continue;
       has_absent_node |= !membership.is_eligible(member->name());
-      awaited_names.push_back(member->name());
       // Within a minority, and just after it, the nodes beyond the partition only seem dead.
       has_live_untried_node |= membership.is_eligible(member->name()) || !has_live_majority ||
                                membership.is_expected_to_return(member->name());
     }
-  }
-  if (!has_live_untried_node && attributing_node_count > 1 && !awaited_names.empty() &&
-      std::ranges::all_of(awaited_names, [&](const std::string& name) {
-        return health.has_been_absent(name, kAbsenceTimeout);
-      })) {
-    return failed_names;
   }
   // Workers die on a node with a model fault whatever the run.
   if (has_faulty_node &&

@@ -35,8 +35,8 @@ void SliceSupervisor::handle_repeated_failure(const TaskOutcome& outcome) {
     return publish_decline();
   }
 
-  const auto failed_names = confirm_slice_failure(context_.membership, context_.health,
-                                                  run_.get_id(), run_.get_problem(), slice_index_);
+  const auto failed_names =
+      confirm_slice_failure(context_.membership, run_.get_id(), run_.get_problem(), slice_index_);
   if (!failed_names) {
     decline.set_has_worker_died(true);
     return publish_decline();
