@@ -1,9 +1,16 @@
 """A node with other model files than the rest leaves submissions to them."""
 
+import shutil
+import signal
+import time
+
 import numpy as np
 import pytest
-from harness import read_state
+from harness import read_state, wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from paused_run import HEARTBEAT_OPTIONS, PYTHON_HEADER
+
+FLUX_EXPRESSION = 'np.memmap(DIRECTORY / "flux.f64", float)[0]'
 
 
 def test_node_with_replaced_model_file_does_not_refuse_job_finally(
@@ -49,3 +56,107 @@ def test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job(
     assert outdated_name in process.stderr
     cluster.run("fetch", cluster.complete_run(job_path), "--raw", tmp_path / "raw")
     assert read_state(tmp_path / "raw/slice_00003.f64")[0] == 8
+
+
+@pytest.fixture
+def start_with_model_copies(start_cluster, model_environment, model_directory, tmp_path):
+    """The function returns a cluster, and each node's copy of the model directory."""
+
+    def start_nodes(node_count):
+        cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS, environment=model_environment)
+        cluster.stop_nodes()
+        directories = [tmp_path / f"models-{index}" for index in range(node_count)]
+        for node_index, directory in enumerate(directories):
+            shutil.copytree(model_directory, directory)
+            cluster.configure_node(node_index, model_directory=str(directory))
+            cluster.start_node(node_index)
+        cluster.wait_until_connected()
+        return cluster, directories
+
+    return start_nodes
+
+
+def write_model_with_data_file(directory):
+    write_slab_python_model(directory, "heat += self.flux", f"self.flux = {FLUX_EXPRESSION}")
+    np.array([1.0]).tofile(directory / "flux.f64")
+
+
+@pytest.mark.parametrize("mount_path", ["slab.d", "slab.d/forcing"])
+def test_node_whose_mount_failed_accepts_no_job(
+    start_with_model_copies, model_directory, mount_path
+):
+    compile_slab_plugin(model_directory)
+    (model_directory / mount_path).mkdir(parents=True)
+    cluster, directories = start_with_model_copies(3)
+    for directory in directories[:2]:
+        (directory / mount_path / "river.txt").write_text("1")
+
+    def count_mounted_nodes():
+        members = cluster.send_request(0, "GET", "/v1/cluster")[1]["nodes"]
+        return sum(member["models"] != members[2]["models"] for member in members)
+
+    wait_until(lambda: count_mounted_nodes() == 2)
+    run_id = cluster.submit_by_http(SLAB_JOB)
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+    status, body = cluster.post_job(SLAB_JOB, node_index=2)
+    assert status == 503 and "has mounted slab.d/" in str(body), body
+
+
+def test_majority_of_all_nodes_decides_which_data_file_is_current(
+    start_with_model_copies, model_directory
+):
+    write_model_with_data_file(model_directory)
+    cluster, directories = start_with_model_copies(7)
+    # Any five nodes include three consecutive ones.
+    for first_index in range(7):
+        for node_index, directory in enumerate(directories):
+            is_outdated = (node_index - first_index) % 7 < 3
+            np.array([100.0 if is_outdated else 1.0]).tofile(directory / "flux.f64")
+        status, body = cluster.post_job(SLAB_JOB, node_index=first_index)
+        assert status == 503 and "flux.f64" in str(body), body
+        cluster.run("cancel", cluster.submit_by_http(SLAB_JOB, node_index=(first_index + 3) % 7))
+
+
+def test_comparison_does_not_await_a_paused_node(start_with_model_copies, model_directory):
+    write_model_with_data_file(model_directory)
+    cluster, directories = start_with_model_copies(4)
+    np.array([100.0]).tofile(directories[2] / "flux.f64")
+    cluster.signal_node(3, signal.SIGSTOP)
+    start_time = time.monotonic()
+    cluster.submit_by_http(SLAB_JOB)
+    duration_s = time.monotonic() - start_time
+    cluster.signal_node(3, signal.SIGCONT)
+    assert duration_s < 10  # The comparison's timeout.
+
+
+def test_outdated_node_neither_decides_nor_fails_queued_continuations(
+    start_with_model_copies, model_directory, make_job, tmp_path
+):
+    (pause_path := tmp_path / "paused").touch()
+    header = f'os.environ["PAUSE_PATH"] = "{pause_path}"' + PYTHON_HEADER
+    step_body = "wait_until_resumed(step_index % 8); heat += self.flux"
+    # The predecessor reads no file, so the outdated node keeps taking work.
+    init_body = f'self.flux = {FLUX_EXPRESSION} if config.get_boolean("is_forced", False) else 1'
+    write_slab_python_model(model_directory, step_body, init_body, header)
+    np.array([1.0]).tofile(model_directory / "flux.f64")
+    cluster, directories = start_with_model_copies(3)
+    np.array([100.0]).tofile(directories[2] / "flux.f64")
+    job = SLAB_JOB | {"model": {"name": "slab", "is_forced": True}}
+    job_path = make_job(**job, continue_from=cluster.submit_by_http(SLAB_JOB))
+    run_ids = [cluster.submit(job_path) for _ in range(6)]
+    pause_path.unlink()
+    for run_id in run_ids:
+        status = cluster.wait_for_state(run_id, "complete", "failed")
+        assert status["state"] == "complete", status["error"]
+        cluster.run("fetch", run_id, "--raw", tmp_path / run_id)
+        assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 16
+
+
+def test_tie_is_not_final_while_a_node_is_down(start_with_model_copies, model_directory):
+    write_model_with_data_file(model_directory)
+    cluster, directories = start_with_model_copies(3)
+    np.array([100.0]).tofile(directories[2] / "flux.f64")
+    cluster.kill_node(1)
+    for node_index in (0, 2):
+        status, body = cluster.post_job(SLAB_JOB, node_index=node_index)
+        assert status == 503 and "1 of 2 compared nodes" in str(body), body

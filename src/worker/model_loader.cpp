@@ -17,6 +17,7 @@
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/model_instance.h"
 #include "scheme/selection/model_id.h"
+#include "scheme/selection/model_id_entry.h"
 #include "worker/model_environment.h"
 #include "worker/model_files.h"
 #include "worker/python_model.h"
@@ -290,7 +291,18 @@ Result<void> check_file_fingerprint(const PararealModel& model,
 Result<void> compare_source_files(const PararealModel& model,
                                   const pb::ModelFingerprint& expected) {
   const LoadedModel* plugin = find_loaded_model(model);
-  return plugin == nullptr ? Result<void>() : plugin->files.compare_source_files(expected);
+  if (plugin == nullptr) return {};
+  const auto entry = std::ranges::find_if(expected.programs(), is_model_id_entry);
+  const auto is_expected_id = [&](const std::string& model_id) {
+    return make_model_id_entry(model_id).content_hash() == entry->content_hash();
+  };
+  if (entry != expected.programs().end() &&
+      std::ranges::none_of(get_model_identity(model).model_ids, is_expected_id)) {
+    return make_error(ErrorCode::kConflict,
+                      "the files have model_id={}; check that every node has mounted {}.d/",
+                      get_model_id(model), model.name);
+  }
+  return plugin->files.compare_source_files(expected);
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

@@ -156,7 +156,11 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
                         if (outcome) return distribute_inputs(context_, value, handle_inputs);
                         pb::ClientRequest::DequeueRun refusal;
                         refusal.set_run_id(run_id);
-                        refusal.set_refusal(outcome.error().message);
+                        if (outcome.error().code == ErrorCode::kUnavailable) {
+                          refusal.set_node_fault(outcome.error().message);
+                        } else {
+                          refusal.set_refusal(outcome.error().message);
+                        }
                         decline_start(refusal, handler);
                       });
 }

@@ -1,55 +1,130 @@
 #include "protocol/client/model_comparison.h"
 
+#include <algorithm>
 #include <memory>
+#include <set>
 
 #include "protocol/core/hashing.h"
 #include "protocol/placement/placement.h"
+#include "scheme/selection/model_id_entry.h"
 
 namespace parareal {
 namespace {
 
-// Each comparison starts a worker and hashes the files.
-constexpr size_t kMaxSampleSize = 5;
 constexpr Intervals kComparisonTimeout{40};
 
-std::vector<std::string> choose_sample(const NodeContext& context, const std::string& model_id) {
-  std::vector<std::string> names;
-  for (const pb::Member* member : context.membership.get_roster()) {
-    if (context.membership.is_alive(*member) &&
-        std::ranges::count(member->process().models(), model_id) > 0) {
-      names.push_back(member->name());
-    }
-  }
-  sort_by_rendezvous_hash(names, model_id, std::identity());
-  names.resize(std::min(names.size(), kMaxSampleSize));
-  return names;
+// Whether a node lists the problem's model ID, but has found other files since, as after a mount.
+// They may have been temporary, so only a comparison shows which files it has now.
+bool is_model_id_superseded(const Membership& membership, const pb::Problem& problem) {
+  const std::string required_id = get_model_id(problem);
+  const auto has_name = [&](const std::string& model_id) {
+    return has_model_name(model_id, problem.model().name());
+  };
+  return std::ranges::any_of(membership.get_roster(), [&](const pb::Member* member) {
+    return has_model(*member, required_id) &&
+           *std::ranges::find_if(member->process().models(), has_name) != required_id;
+  });
 }
 
-class Tally {
+// Each request starts a worker that hashes the files. So a minimal majority is asked first, and the
+// other nodes only after a delay or a reply that confirms nothing.
+class Comparison : public std::enable_shared_from_this<Comparison> {
  public:
-  Tally(int64_t node_count, std::function<void(const Result<void>&)> handler)
-      : pending_count_(node_count), handler_(std::move(handler)) {}
+  Comparison(NodeContext& context, const pb::Problem& problem,
+             const pb::ModelFingerprint& fingerprint,
+             std::function<void(const Result<void>&)> handler)
+      : context_(context), handler_(std::move(handler)) {
+    const std::string model_id = get_model_id(problem);
+    auto& request = *request_.mutable_model_comparison_request();
+    request.set_model_name(problem.model().name());
+    *request.mutable_fingerprint() = fingerprint;
+    *request.mutable_fingerprint()->add_programs() = make_model_id_entry(model_id);
+    for (const pb::Member* member : context.membership.get_roster()) {
+      node_count_ += has_model(*member, model_id);
+      if (!context.membership.is_alive(*member) || member->name() == context.runtime.get_name())
+        continue;
+      if (has_model(*member, model_id)) {
+        unasked_names_.push_back(member->name());
+      } else if (std::ranges::any_of(member->process().models(), [&](const std::string& other_id) {
+                   return has_model_name(other_id, problem.model().name());
+                 })) {
+        ++other_id_count_;
+      }
+    }
+    sort_by_rendezvous_hash(unasked_names_, model_id, std::identity());
+    pending_names_.insert(unasked_names_.begin(), unasked_names_.end());
+  }
 
-  void add_reply(const std::string& name, const pb::ModelComparisonReply& reply) {
-    --pending_count_;
-    if (reply.is_equal()) ++equal_count_;
-    if (!reply.difference().empty())
-      differences_.push_back(fmt::format("on {}, {}", name, reply.difference()));
-    const int64_t other_count = std::ssize(differences_);
-    if (!handler_ || (pending_count_ > 0 && equal_count_ <= other_count + pending_count_)) return;
+  void start_requests() {
+    send_requests((pending_names_.size() + other_id_count_ + 1) / 2);
+    context_.messenger.start_timer(kCallTimeout, [self = shared_from_this()] {
+      self->send_requests(self->unasked_names_.size());
+    });
+    poll_membership();
+  }
+
+ private:
+  void send_requests(size_t request_count) {
+    for (; handler_ && request_count > 0 && !unasked_names_.empty(); --request_count) {
+      const std::string name = std::move(unasked_names_.back());
+      unasked_names_.pop_back();
+      context_.messenger.call(name, request_,
+                              std::bind_front(&Comparison::handle_reply, shared_from_this(), name),
+                              kComparisonTimeout);
+    }
+  }
+
+  void handle_reply(const std::string& name, const pb::Envelope* reply) {
+    pending_names_.erase(name);
+    if (reply && reply->model_comparison_reply().is_equal()) {
+      ++equal_count_;
+    } else {
+      if (reply && !reply->model_comparison_reply().difference().empty()) {
+        differences_.push_back(
+            fmt::format("on {}, {}", name, reply->model_comparison_reply().difference()));
+      }
+      send_requests(unasked_names_.size());
+    }
+    report_final_outcome();
+  }
+
+  void poll_membership() {
+    report_final_outcome();
+    if (!handler_) return;
+    context_.messenger.start_timer(kRetryPeriod,
+                                   [self = shared_from_this()] { self->poll_membership(); });
+  }
+
+  // Does nothing while the replies of live nodes can change the outcome.
+  void report_final_outcome() {
+    const size_t pending_count = std::ranges::count_if(
+        pending_names_,
+        [&](const std::string& name) { return context_.membership.is_alive(name); });
+    const size_t other_count = differences_.size() + other_id_count_;
+    const bool is_final = pending_count == 0 || equal_count_ > other_count + pending_count ||
+                          (!differences_.empty() && other_count > equal_count_ + pending_count);
+    if (!handler_ || !is_final) return;
     const auto handler = std::exchange(handler_, nullptr);
-    if (equal_count_ > other_count || other_count == 0) return handler({});
+    // If only model IDs differ, check_model_files decides.
+    if (equal_count_ > other_count || differences_.empty()) return handler({});
+    // A node that has not voted may break a tie later.
+    const bool is_conflict =
+        equal_count_ == other_count && equal_count_ + differences_.size() >= node_count_;
     handler(
-        make_error(equal_count_ == other_count ? ErrorCode::kConflict : ErrorCode::kUnavailable,
+        make_error(is_conflict ? ErrorCode::kConflict : ErrorCode::kUnavailable,
                    "{} of {} compared nodes have other model files than the validating node: {}",
                    other_count, equal_count_ + other_count, differences_.front()));
   }
 
- private:
-  int64_t pending_count_;
-  int64_t equal_count_ = 0;
+  NodeContext& context_;
+  std::function<void(const Result<void>&)> handler_;  // Null once it has been called.
+  pb::Envelope request_;
+  std::vector<std::string> unasked_names_;
+  std::set<std::string> pending_names_;  // Includes unasked_names_.
+  size_t equal_count_ = 1;               // Includes this node.
+  size_t other_id_count_ = 0;
+  size_t node_count_ = 0;  // With the problem's model ID, dead ones included.
   std::vector<std::string> differences_;
-  std::function<void(const Result<void>&)> handler_;
 };
 
 }  // namespace
@@ -73,25 +148,11 @@ void serve_model_comparisons(NodeContext& context) {
 void compare_model_files(NodeContext& context, const pb::Problem& problem,
                          const pb::ModelFingerprint& fingerprint,
                          std::function<void(const Result<void>&)> handler) {
-  if (fingerprint.programs().empty() && fingerprint.data_files().empty()) return handler({});
-  const std::vector<std::string> names = choose_sample(context, get_model_id(problem));
-  if (names.empty()) return handler({});
-  pb::Envelope request;
-  request.mutable_model_comparison_request()->set_model_name(problem.model().name());
-  *request.mutable_model_comparison_request()->mutable_fingerprint() = fingerprint;
-  const auto tally = std::make_shared<Tally>(std::ssize(names), std::move(handler));
-  pb::ModelComparisonReply own_reply;
-  own_reply.set_is_equal(true);
-  for (const std::string& name : names) {
-    const auto handle_reply = [tally, name](const pb::Envelope* reply) {
-      tally->add_reply(name, reply ? reply->model_comparison_reply() : pb::ModelComparisonReply());
-    };
-    if (name == context.runtime.get_name()) {
-      tally->add_reply(name, own_reply);
-    } else {
-      context.messenger.call(name, request, handle_reply, kComparisonTimeout);
-    }
+  if (fingerprint.programs().empty() && fingerprint.data_files().empty() &&
+      !is_model_id_superseded(context.membership, problem)) {
+    return handler({});
   }
+  std::make_shared<Comparison>(context, problem, fingerprint, std::move(handler))->start_requests();
 }
 
 }  // namespace parareal

@@ -11,8 +11,8 @@ namespace parareal {
 
 void serve_model_comparisons(NodeContext& context);
 
-// Succeeds if most nodes of a sample, which is the same for all jobs of a model, have the files of
-// `fingerprint`. Fails with kUnavailable if most have others, and with kConflict for a tie. Calls
+// Succeeds if most live nodes with the model have the files of `fingerprint` and of the problem's
+// model ID. Fails with kConflict for a tie of all nodes, and else with kUnavailable. Calls
 // `handler` once, possibly before returning.
 void compare_model_files(NodeContext& context, const pb::Problem& problem,
                          const pb::ModelFingerprint& fingerprint,
