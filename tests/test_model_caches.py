@@ -161,3 +161,42 @@ def test_added_data_file_is_refused_although_the_constructor_writes_a_log(
     run.cluster.stop_nodes()
     np.array([100.0]).tofile(model_directory / "flux_2.f64")
     run.assert_failure("flux_2.f64 was added")
+
+
+@pytest.mark.parametrize("source", ["data_directory", "model_code", "swapped_files"])
+def test_outdated_cache_is_refused(start_paused_run, fill_cache, model_directory, tmp_path, source):
+    def install_model(flux):
+        path = model_directory / ("slab.d/flux.f64" if source == "data_directory" else "flux.f64")
+        expression = str(flux)
+        if source != "model_code":
+            path.parent.mkdir(exist_ok=True)
+            np.array([flux]).tofile(path)
+            expression = f'np.memmap("{path}", float)[0]'
+        if source == "swapped_files":
+            np.array([101 - flux]).tofile(model_directory / "wind.f64")
+            expression += ' + 0 * np.memmap(DIRECTORY / "wind.f64", float)[0]'
+        init_body = f"self.flux = read_cached_flux(lambda: {expression})"
+        write_flux_model(model_directory, header=TIMESTAMPED_CACHE_HEADER, init_body=init_body)
+
+    install_model(100.0)
+    fill_cache()
+    outdated_path = (model_directory / "cache.nc").rename(tmp_path / "outdated.nc")
+    install_model(1.0)
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    outdated_path.rename(model_directory / "cache.nc")  # As on a node with its own directory.
+    run.assert_failure("cache.nc was edited")
+
+
+def test_keyed_caches_with_equal_bytes_match_after_an_edit_of_the_model(
+    start_paused_run, fill_cache, model_directory
+):
+    np.ones(1).tofile(model_directory / "flux.f64")
+    init_body = "self.flux = read_cached_flux()"
+    write_flux_model(model_directory, header=KEYED_CACHE_HEADER, init_body=init_body)
+    fill_cache()
+    write_flux_model(model_directory, header=KEYED_CACHE_HEADER, init_body=init_body + "  # W/m2")
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    (model_directory / "flux.f64").touch()
+    run.assert_completion()

@@ -26,7 +26,9 @@ std::vector<File> list_exclusive_inputs(const pb::ModelFingerprint& first,
 // A cache's name may depend on its node, as through the modification time of its source.
 bool is_same_cache(const File& first, const File& second) {
   return first.path_hash() == second.path_hash() ||
-         (first.source_hash() != 0 && first.source_hash() == second.source_hash());
+         (first.source_hash() != 0 && second.source_hash() != 0 &&
+          (first.source_hash() == second.source_hash() ||
+           first.content_hash() == second.content_hash()));
 }
 
 std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,

@@ -245,9 +245,13 @@ fs::path ModelFiles::pin_library(const fs::path& path) {
 }
 
 uint64_t ModelFiles::compute_source_hash() const {
-  std::set<Digest> digests;
+  // A cache also depends on NAME.d/, and on the code that computed it.
+  std::set<std::string> digests = {compute_combined_digest(DigestRules::kCurrent)};
   for (const auto& [path, file] : files_) {
-    if (file.role == Role::kData && !file.is_written) digests.insert(get_portable_digest(file));
+    if (file.role == Role::kIdentity || file.is_written) continue;
+    // The name of another cache may depend on its node.
+    const uint64_t path_hash = file.origin.source_hash == 0 ? compute_path_hash(path, file) : 0;
+    digests.insert(get_portable_digest(file) + std::to_string(path_hash));
   }
   HashBudget budget;
   for (const fs::path& path : external_data_paths_) {
