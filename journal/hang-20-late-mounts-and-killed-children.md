@@ -28,3 +28,11 @@ node took tasks and failed them. Now a model's refusal that names a missing file
 An empty subdirectory of `NAME.d/` counts as missing files. The first such fix was reverted: a further independent test, run by a model, showed that nodes then
 took a solver's temporary file in it into the model ID, which failed the run and refused later jobs
 (`test_temporary_file_in_empty_data_subdirectory_keeps_the_model_id`). A node now also keeps the IDs that it had at its start.
+
+A third independent test, run by a model, found three forms that those two messages of `create` missed: a file of `get_initial_state`, a
+solver's file, and a constructor that lists the mount point. Validation has created and probed the model, so during the 600 intervals
+every refusal by `create` is now local, and so is a failure of `create` or the probe that names a missing file
+(`test_run_survives_late_mount_of_data_file`). A lasting one fails its run that much later.
+
+Still open: a file that only later steps read, and a constructor that silently reads fewer files. The first looks like a job that
+exceeds its forcing, and the second like an edit; both should fail at once.

@@ -2,19 +2,26 @@
 
 import time
 
+import pytest
 from paused_run import PausedRun, write_flux_model
 
 MOUNT_DELAY_S = 40
 
 
-def test_run_survives_late_mount_of_constructors_file(
-    start_cluster, model_environment, model_directory, tmp_path
+@pytest.mark.parametrize("reader", ["constructor", "glob", "solver"])
+def test_run_survives_late_mount_of_data_file(
+    start_cluster, model_environment, model_directory, tmp_path, reader
 ):
     path = tmp_path / "flux.txt"
     path.write_text("1")
     (model_directory / "flux.txt").symlink_to(path)
-    init_body = 'self.flux = np.loadtxt((DIRECTORY / "flux").with_suffix(".txt"))'
-    write_flux_model(model_directory, init_body=init_body)
+    flux = 'np.loadtxt((DIRECTORY / "flux").with_suffix(".txt"))'
+    if reader == "glob":
+        flux = f'max(map(np.loadtxt, pathlib.Path("{tmp_path}").glob("flux*.txt")))'
+    if reader == "solver":
+        write_flux_model(model_directory, flux, first_step_index=0)
+    else:
+        write_flux_model(model_directory, init_body=f"self.flux = {flux}")
     run = PausedRun(start_cluster, model_environment, tmp_path)
     run.cluster.stop_nodes()
     unmounted_path = path.rename(tmp_path / "unmounted")

@@ -30,9 +30,12 @@ TaskFailure classify_error(const Error& error) {
   return is_local ? TaskFailure::kLocal : TaskFailure::kWorkerDied;
 }
 
-// Whether the model refused a job, which validation has accepted, for a missing file.
-bool is_missing_file_refusal(const Error& error) {
-  return error.code == ErrorCode::kInvalidArgument &&
+// Validation has created the model and probed its solver, so a later failure of these has a cause
+// on the host. A constructor's error need not name a file, as after listing an empty directory.
+bool may_lack_mount(const Error& error, const WorkerProcess& worker) {
+  if (error.code == ErrorCode::kInvalidArgument) return true;
+  // A running worker reports the failure of a solve as a result, and that of a probe as an error.
+  return (worker.is_running() || worker.is_creating_or_probing()) &&
          (error.message.find("FileNotFoundError") != std::string::npos ||
           error.message.find("No such file or directory") != std::string::npos);
 }
@@ -244,11 +247,14 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
   if (error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted) {
     store_.record_write_failure(task->job->problem().state_size_bytes());
   }
+  const bool awaits_mount =
+      task->worker && pool_.may_await_mount() && may_lack_mount(error, *task->worker);
   if (task->worker) {
     task->worker->terminate();
     if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);
   }
-  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, inputs = task->inputs,
+  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, awaits_mount,
+                              inputs = task->inputs,
                               output_path_prefix = task->output_path_prefix] {
     remove_output_files(output_path_prefix);
     if (weak_task.expired()) return;
@@ -256,9 +262,8 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
     for (const BlobHandle& input : inputs) {
       if (const auto outcome = store_.verify(input); !outcome) cause = outcome.error();
     }
-    asio::post(event_loop_, [this, weak_task, cause] {
+    asio::post(event_loop_, [this, weak_task, cause, awaits_mount] {
       if (const TaskPointer task = weak_task.lock()) {
-        const bool awaits_mount = pool_.may_await_mount() && is_missing_file_refusal(cause);
         fail_task(task, awaits_mount ? TaskFailure::kLocal : classify_error(cause), cause.message);
       }
     });

@@ -116,6 +116,7 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
     if (response.has_is_probing()) {
+      is_creating_or_probing_ = response.is_probing();
       count_probe_time();
       probe_deadline_ = probe_counted_until_;
       if (response.is_probing()) probe_deadline_ += kMaxProbeDuration;
@@ -134,6 +135,7 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   const ResponseHandler handle_response = std::move(response_handlers_.front());
   response_handlers_.pop_front();
   provided_input_.reset();
+  is_creating_or_probing_ = false;
   resident_size_bytes_ = response.resident_size_bytes();
   // The worker may have begun a later request, whose error needs its output.
   const bool keeps_output = !response_handlers_.empty() && response.error_code() == 0 &&

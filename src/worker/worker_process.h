@@ -53,6 +53,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::chrono::steady_clock::duration take_input_wait_time();
 
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
+  // Whether the worker is, or has exited while, creating its model or probing its solver.
+  bool is_creating_or_probing() const { return is_creating_or_probing_; }
   // As of the last response, when no input was mapped; 0 before the first.
   int64_t get_resident_size_bytes() const { return resident_size_bytes_; }
 
@@ -100,6 +102,7 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   std::string termination_reason_;
   ErrorCode exit_error_code_ = ErrorCode::kModelFailure;
   int64_t resident_size_bytes_ = 0;
+  bool is_creating_or_probing_ = true;
   bool is_writing_ = false;
   bool is_suspended_ = false;
   bool is_reaped_ = false;
