@@ -5,9 +5,17 @@ continuation was refused for `data_files_digest`, or failed because another, unc
 
 **Cause.** A continuation inherits the digest of all files that the first run's constructor opened.
 
-**Fix.** If the digest differs and the constructor got an initial state, the adapter calls it again without that state, and accepts the digest
-of the files that it then opens. Dropping the inherited digest was rejected, because it detects an edit between two runs.
+**Fix.** If the digest differs and the constructor got an initial state, the adapter searches the model directory for up to four
+further files with which the digest matches. That proves all of the first run's files unchanged. It tries 32 files of at most 2 GiB in
+total, first those that the sources name.
 
-**Cost.** Such a constructor runs twice in each process, and the chain needs the initial file until a continuation changes a key.
+**Rejected.** Dropping the inherited digest, because it detects an edit between two runs. A second call of the constructor, without the
+initial state, was reverted: an independent test, run by a model, showed that it aborted a wrapped Fortran module
+(`test_continuation_calls_the_constructor_once_per_process`).
+
+**Cost.** Each process of such a continuation hashes those files.
+
+**Open.** The continuation fails if the search does, as after the initial file was replaced or deleted. One digest cannot distinguish that
+from a change of another file. The error names the value of `model.data_files_digest` with which the job runs.
 
 **Test.** `test_continuation_need_not_read_the_initial_file`.

@@ -99,6 +99,18 @@ saved slices. A probe of all the run's steps would be the serial solve.
   `tests/known_issues/test_model_digests.py` shows it.
 - A cache whose source is no file, such as a download, counts as equal to its rebuilt copy.
 - Without extended attributes, and for caches that 8fb0f03 wrote, copies must have equal bytes, and a solver's cache counts as added.
-- A Python model's file of the initial state must stay readable, because `OSError` ends the worker.
+- The file of the initial state must stay unchanged if the solver rejects the piecewise constant state.
 
 **Tests.** `tests/test_model_caches.py` and `tests/test_model_dependencies.py`.
+
+## Outdated caches
+
+An independent test of the origins, run by a model, completed a run with two versions of a cache: its source in `NAME.d/` had been
+edited, and one node had kept its copy. The source hash covered only the contents of other data files. It now also covers their paths,
+the model's digest, its programs and its libraries. Caches with equal bytes still match, under any name.
+
+**Cost.** Copies with different bytes, built before and after any change of the model, no longer share a run.
+
+The probe also survives the deletion of a Python model's initial file: its call of `get_initial_state` no longer ends the worker.
+
+**Tests.** `test_outdated_cache_is_refused` and `test_run_survives_deletion_of_its_initial_file`.

@@ -41,3 +41,8 @@ the fingerprint's files with theirs. A node in the minority answers 503, and a t
 external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and three outdated nodes can be most of the five.
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
+
+**Sampled initial values.** An independent test of the comparison, run by a model, started a perturbed job from a client's file in which
+every value differed by 100. A fill value of 1e20 made the tolerance 1e11, and a solver that rejected the piecewise constant state lost the
+samples with its probe. The tolerance now follows the median of the distinct magnitudes, and the first probe returns the samples
+(`test_perturbation_compares_the_sampled_values`).

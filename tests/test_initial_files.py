@@ -1,10 +1,17 @@
 """Python models that read their initial state from a data file, unless the job gives one."""
 
+import re
 import shutil
 
 import pytest
 from harness import Client, read_state
 from model_builders import SLAB_JOB, write_slab_python_model
+from paused_run import PausedRun, write_flux_model
+
+INITIAL_STATE_MEMBER = """
+    def get_initial_state(self):
+        return {"heat": np.loadtxt(DIRECTORY / "initial.txt")}
+"""
 
 
 def write_model(model_directory, init_body="pass"):
@@ -26,11 +33,7 @@ def test_perturbation_needs_the_data_files_of_the_nodes(
 ):
     write_model(model_directory)
     if not is_read_by_constructor:
-        members = """
-    def get_initial_state(self):
-        return {"heat": np.loadtxt(DIRECTORY / "initial.txt")}
-"""
-        write_slab_python_model(model_directory, members=members)
+        write_slab_python_model(model_directory, members=INITIAL_STATE_MEMBER)
     cluster = start_cluster(2, environment=model_environment)
     client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
     client = Client(
@@ -65,3 +68,74 @@ def test_continuation_need_not_read_the_initial_file(
     if init_body != "pass":
         (model_directory / "grid.txt").write_text("2")
         assert "was edited" in cluster.run("serial", job_path, "--step", 9, exit_code=None).stderr
+
+
+def test_continuation_calls_the_constructor_once_per_process(
+    start_cluster, model_directory, model_environment, make_job
+):
+    # As a Fortran module does when it allocates an array twice.
+    write_model(model_directory, 'hasattr(Model, "work") and os.abort(); Model.work = []')
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.submit(make_job(**SLAB_JOB))
+    cluster.run("wait", first_id)
+    cluster.run("wait", cluster.submit(make_job(**SLAB_JOB, continue_from=first_id)))
+
+
+def test_run_survives_deletion_of_its_initial_file(
+    start_cluster, model_directory, model_environment, tmp_path
+):
+    write_flux_model(model_directory, "1", members=INITIAL_STATE_MEMBER)
+    (model_directory / "initial.txt").write_text("0 0")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    (model_directory / "initial.txt").unlink()
+    run.assert_completion()
+
+
+@pytest.mark.parametrize(
+    "step_body, node_values, client_values",
+    [
+        pytest.param("heat[1:] += 1e-3 / np.diff(heat)", "1 2", "101 102", id="distinct_values"),
+        pytest.param("heat += 1", "1 1e20 1e20", "101 1e20 1e20", id="fill_value"),
+    ],
+)
+def test_perturbation_compares_the_sampled_values(
+    start_cluster,
+    model_directory,
+    model_environment,
+    make_job,
+    tmp_path,
+    step_body,
+    node_values,
+    client_values,
+):
+    header = "VALUE_COUNT = 64"
+    members = """
+    def __init__(self, config):
+        config.add_variable("heat", {"x": VALUE_COUNT})
+
+    def get_initial_state(self):
+        return {"heat": np.resize(np.loadtxt(DIRECTORY / "initial.txt"), VALUE_COUNT)}
+"""
+    write_slab_python_model(model_directory, step_body, header=header, members=members)
+    (model_directory / "initial.txt").write_text(node_values)
+    cluster = start_cluster(2, environment=model_environment)
+    client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
+    client = Client(
+        cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
+    )
+    job_path = make_job(**SLAB_JOB, ensemble={"perturbation": {"count": 2, "amplitude": 0.1}})
+    client.run("submit", job_path)
+    (client_directory / "initial.txt").write_text(client_values)
+    assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
+
+
+def test_error_of_continuation_names_a_usable_data_digest(
+    start_cluster, model_directory, model_environment, make_job
+):
+    write_model(model_directory)
+    cluster = start_cluster(2, environment=model_environment)
+    job = SLAB_JOB | {"continue_from": cluster.complete_run(make_job(**SLAB_JOB))}
+    (model_directory / "initial.txt").unlink()
+    status = cluster.wait_for_state(cluster.submit(make_job(**job)), "failed")
+    [digest] = set(re.findall(r"submit it with \W+(\w+)", status["error"]["message"]))
+    cluster.complete_run(make_job(**job | {"model": job["model"] | {"data_files_digest": digest}}))

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <csignal>
+#include <set>
 
 #include "api/limits.h"
 #include "api/node_client.h"
@@ -113,12 +114,16 @@ bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFinge
 // in the last bits.
 bool has_other_state_samples(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
   if (left.state_samples().empty() || right.state_samples().empty()) return false;
-  double max_magnitude = 0;
-  for (const double value : left.state_samples())
-    max_magnitude = std::max(max_magnitude, std::abs(value));
+  // The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
+  std::set<double> magnitudes;
+  for (const double value : right.state_samples()) {
+    if (std::isfinite(value)) magnitudes.insert(std::abs(value));
+  }
+  const double median_magnitude =
+      magnitudes.empty() ? 0 : *std::next(magnitudes.begin(), (std::ssize(magnitudes) - 1) / 2);
   return !std::ranges::equal(
       left.state_samples(), right.state_samples(), [&](double value, double other) {
-        return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * max_magnitude;
+        return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * median_magnitude;
       });
 }
 

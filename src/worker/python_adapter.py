@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import functools
 import hashlib
 import importlib.util
 import itertools
@@ -36,6 +37,11 @@ MAX_RANK = 4
 # The size of a message's JSON header in bytes, and the count of the doubles that follow it.
 MESSAGE_SIZES = struct.Struct("QQ")
 DATA_DIGEST_KEY = "data_files_digest"
+# Limits of the search for the files that a continuation's constructor skips.
+MAX_SKIPPED_FILE_COUNT = 4
+MAX_CANDIDATE_COUNT = 32
+MAX_CANDIDATES_SIZE_BYTES = 2 << 30
+MAX_SEARCHED_ENTRY_COUNT = 10_000
 REFUSAL_EXIT_CODE = 2
 # The library of open_tracer.c, with which python_process.cpp begins LD_PRELOAD, and its log.
 TRACER_PATH = "/proc/{}/fd/19"
@@ -99,7 +105,6 @@ class Config:
         self._channel: Channel | None = channel
         self.tolerance = tolerance
         self.slots_per_solve = max(slots_per_solve, 1)
-        self.hides_initial_state = False
         self.has_read_initial_state = False
         self.shapes: dict[str, tuple[int, ...]] = {}
         self.fields: list[dict[str, object]] = []
@@ -136,8 +141,6 @@ class Config:
         return None if text is None else str(text)
 
     def get_input(self, name: str) -> Values | None:
-        if name == "initial_state" and self.hides_initial_state:
-            return None
         shape, values = self._call_getter("get_input", name)
         self.has_read_initial_state |= name == "initial_state" and shape is not None
         return None if shape is None else values.reshape(shape)
@@ -252,8 +255,11 @@ def print_solver_error(error: BaseException) -> None:
 
 
 def compute_digest(contents: Mapping[Path, bytes]) -> str:
-    digests = [hashlib.sha256(contents[path]).digest() for path in sorted(contents)]
-    return hashlib.sha256(b"".join(digests)).hexdigest()
+    return combine_digests({path: hashlib.sha256(contents[path]).digest() for path in contents})
+
+
+def combine_digests(digests: Mapping[Path, bytes]) -> str:
+    return hashlib.sha256(b"".join(digests[path] for path in sorted(digests))).hexdigest()
 
 
 def is_local_path(path: Path, directory: Path) -> bool:
@@ -375,6 +381,22 @@ class ModelImporter:
         finally:
             self._opened_paths = None
 
+    def list_candidate_paths(self, opened_paths: set[Path]) -> list[Path]:
+        """Other files that a constructor might read. Those that the sources name come first."""
+        source = b"".join(text for path, text in self.contents.items() if path.suffix == ".py")
+        entries = []
+        for path in itertools.islice(self._directory.rglob("*"), MAX_SEARCHED_ENTRY_COUNT):
+            with contextlib.suppress(OSError):
+                is_known = path in opened_paths or path in self.contents
+                if not is_known and is_local_path(path, self._directory) and path.is_file():
+                    is_named = os.fsencode(path.stem) in source
+                    entries.append((not is_named, path.stat().st_size, path))
+        paths, total_size_bytes = [], 0
+        for _, size_bytes, path in sorted(entries)[:MAX_CANDIDATE_COUNT]:
+            if (total_size_bytes := total_size_bytes + size_bytes) <= MAX_CANDIDATES_SIZE_BYTES:
+                paths.append(path)
+        return paths
+
     def find_spec(self, name: str, search_path: Any, _target: object = None) -> Any:
         """The hook of sys.meta_path."""
         spec = machinery.PathFinder.find_spec(name, search_path)
@@ -480,7 +502,8 @@ class ModelServer:
         except BaseException as error:
             if request["method"] != "create":
                 print_solver_error(error)
-                if isinstance(error, MemoryError | OSError | BrokenExecutor):
+                is_host_fault = isinstance(error, MemoryError | OSError | BrokenExecutor)
+                if is_host_fault and request["exits_on_host_fault"]:
                     exit_process(1)  # The service retries the solve.
             reply = {"error": format_error(error)}, ()
         self._channel.send_message(*reply)
@@ -508,39 +531,34 @@ class ModelServer:
         try:
             with trace_child_processes(), self._importer.collect_opened_paths() as data_paths:
                 model = self._model_class(config)
-            conflict = find_data_conflict(config, data_paths)
-            if (
-                conflict
-                and config.has_read_initial_state
-                and self._has_unedited_initial_files(config)
-            ):
-                conflict = ""
-            return Instance(model, config, conflict)
-        finally:
-            config.invalidate()
-
-    def _has_unedited_initial_files(self, job_config: Config) -> bool:
-        """A continuation inherits the digest of a run whose constructor got no initial state."""
-        config = Config(self._channel, job_config.tolerance, job_config.slots_per_solve)
-        config.hides_initial_state = True
-        try:
-            with self._importer.collect_opened_paths() as data_paths:
-                self._model_class(config)
-            return bool(data_paths) and not find_data_conflict(config, data_paths)
-        except Exception:  # The caller reports the conflict.
-            return False
+            return Instance(model, config, find_data_conflict(config, data_paths, self._importer))
         finally:
             config.invalidate()
 
 
-def find_data_conflict(config: Config, paths: set[Path]) -> str:
+def find_data_conflict(config: Config, paths: set[Path], importer: ModelImporter) -> str:
     """The files that a constructor reads depend on the job, so their digest is a key's default."""
     if not paths and not (config.has_read_initial_state and config.find_data_digest()):
         return ""
-    digest = compute_digest({path: path.read_bytes() for path in paths})[:16]
+
+    @functools.cache
+    def hash_file(path: Path) -> bytes:
+        return hashlib.sha256(path.read_bytes()).digest()
+
+    def compute_data_digest(*skipped_paths: Path) -> str:
+        return combine_digests({path: hash_file(path) for path in (*paths, *skipped_paths)})[:16]
+
+    digest = compute_data_digest()
     expected_digest = config.get_text(DATA_DIGEST_KEY, digest)
     if digest == expected_digest:
         return ""
+    # A continuation inherits a digest that may also cover the files of the first initial state.
+    candidates = importer.list_candidate_paths(paths) if config.has_read_initial_state else []
+    for skipped_count in range(1, MAX_SKIPPED_FILE_COUNT + 1):
+        for skipped_paths in itertools.combinations(candidates, skipped_count):
+            with contextlib.suppress(OSError):
+                if compute_data_digest(*skipped_paths) == expected_digest:
+                    return ""
     return (
         f"{' or '.join(sorted(map(str, paths))) or 'a data file'} was edited: the job has "
         f'model.{DATA_DIGEST_KEY}="{expected_digest}"; restore the files, or submit it with '

@@ -23,4 +23,8 @@ struct PythonModel {
 // Imports the file `path` in a new PythonProcess, and wraps its class Model. Not thread-safe.
 Result<PythonModel> load_python_model(const std::string& name, const std::filesystem::path& path);
 
+// By default, an exception such as OSError in a method that this thread calls ends the process.
+// With is_enabled=false, the call returns a failure instead.
+void set_exit_on_host_fault(bool is_enabled);
+
 }  // namespace parareal

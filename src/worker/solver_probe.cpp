@@ -12,6 +12,7 @@
 
 #include "common/file.h"
 #include "scheme/problem/problem.h"
+#include "worker/python_model.h"
 
 namespace parareal {
 namespace {
@@ -85,12 +86,13 @@ Result<pb::ModelFingerprint> SolverProbe::probe_initial_state() {
   }
   Result<State> state = make_initial_state();
   RETURN_IF_ERROR(state);
-  pb::ModelFingerprint fingerprint;
-  fingerprint.set_initial_state_digest(compute_digest(*state));
+  Result<pb::ModelFingerprint> fingerprint = sample_state(*state);
+  RETURN_IF_ERROR(fingerprint);
+  fingerprint->set_initial_state_digest(compute_digest(*state));
   const Result<Digest> digest = solve_first_steps(*std::move(state));
   RETURN_IF_ERROR(digest);
-  fingerprint.set_probe_digest(*digest);
-  RETURN_IF_ERROR(check_solver(fingerprint));
+  fingerprint->set_probe_digest(*digest);
+  RETURN_IF_ERROR(check_solver(*fingerprint));
   return fingerprint;
 }
 
@@ -112,20 +114,27 @@ Result<pb::ModelFingerprint> SolverProbe::probe_state_samples() {
   RETURN_IF_ERROR(fingerprint);
   const Result<Digest> digest = solve_from_samples(*fingerprint);
   RETURN_IF_ERROR(digest);
+  fingerprint->clear_state_samples();
   fingerprint->set_sample_probe_digest(*digest);
   return fingerprint;
 }
 
 Result<void> SolverProbe::check_solver(const pb::ModelFingerprint& expected) {
-  Result<State> state = make_initial_state();
-  // Only the first slice needs the initial state, so its file may have changed since.
-  const bool uses_samples = !expected.sample_probe_digest().empty() &&
-                            (!state || compute_digest(*state) != expected.initial_state_digest());
-  if (!uses_samples && !state) return state.error();
+  Result<State> state = State();
+  if (!uses_samples_) {
+    // Only the first slice needs the initial state, so its file may have been changed or deleted.
+    const bool has_sample_probe = !expected.sample_probe_digest().empty();
+    set_exit_on_host_fault(!has_sample_probe);
+    state = make_initial_state();
+    set_exit_on_host_fault(true);
+    uses_samples_ =
+        has_sample_probe && (!state || compute_digest(*state) != expected.initial_state_digest());
+    if (!uses_samples_ && !state) return state.error();
+  }
   const Result<Digest> digest =
-      uses_samples ? solve_from_samples(expected) : solve_first_steps(*std::move(state));
+      uses_samples_ ? solve_from_samples(expected) : solve_first_steps(*std::move(state));
   RETURN_IF_ERROR(digest);
-  if (*digest == (uses_samples ? expected.sample_probe_digest() : expected.probe_digest()))
+  if (*digest == (uses_samples_ ? expected.sample_probe_digest() : expected.probe_digest()))
     return {};
   return make_error(ErrorCode::kConflict,
                     "the first steps of model {} give other bits than when the job was submitted: "

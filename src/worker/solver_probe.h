@@ -14,11 +14,11 @@ class SolverProbe {
   SolverProbe(ModelInstance& model, const pb::Problem& problem)
       : model_(model), problem_(problem) {}
 
-  // The probe_digest and initial_state_digest. Fails unless two solves agree.
+  // The probe_digest, initial_state_digest and state_samples. Fails unless two solves agree.
   Result<pb::ModelFingerprint> probe_initial_state();
   // Only the state_samples of `state`.
   Result<pb::ModelFingerprint> sample_state(std::span<const double> state);
-  // The state_samples and sample_probe_digest.
+  // Only the sample_probe_digest. A solver may reject the state that the samples describe.
   Result<pb::ModelFingerprint> probe_state_samples();
   // Fails with kConflict if the solver gives other bits.
   Result<void> check_solver(const pb::ModelFingerprint& expected);
@@ -37,6 +37,7 @@ class SolverProbe {
   ModelInstance& model_;
   const pb::Problem& problem_;
   bool has_used_files_ = false;
+  bool uses_samples_ = false;
 };
 
 // Fails with kConflict if `result`, of the task for the initial state, is not the validated one.

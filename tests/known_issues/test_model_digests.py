@@ -37,3 +37,19 @@ def test_node_that_lacks_a_data_file_accepts_no_job(
     arguments = ["submit", make_job(**SLAB_JOB), "--retry-timeout", RECOVERY_TIMEOUT_S]
     process = cluster.make_client(2).run(*arguments, exit_code=None)
     assert_promise(process.returncode != 0, "the outdated node accepted the job")
+
+
+@known_issue("promise-29")
+def test_continuation_survives_deletion_of_the_unread_initial_file(
+    start_cluster, model_environment, model_directory, make_job
+):
+    init_body = (
+        'if config.get_input("initial_state") is None: np.loadtxt(DIRECTORY / "initial.txt")'
+    )
+    write_slab_python_model(model_directory, init_body=init_body)
+    (model_directory / "initial.txt").write_text("1 1")
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    (model_directory / "initial.txt").unlink()
+    process = cluster.run("run", make_job(**SLAB_JOB, continue_from=first_id), exit_code=None)
+    assert_promise(process.returncode == 0, process.stdout + process.stderr)
