@@ -14,7 +14,20 @@ per second.
 
 **Not chosen.** Marking the recipient `disk_full`: one degraded run with large states would exclude it from all small runs.
 
-**Cost.** One round trip per full candidate. A transfer in progress reduces the free space, so a repeated request may be
-refused, which leaves a surplus copy.
+**Cost.** One round trip per full candidate.
 
 **Test.** `NearlyFullDiskTest.RepairsSkipNodesWithLessThanOneStateFree`.
+
+## Two regressions of that fix
+
+**Found by** an independent test of the fix, run by a model.
+
+- `fetch` waited for 24 hours if no node had space for a recomputation: a node that answers `lacks_space` stays eligible, so the
+  recomputation never ended. It now fails once every candidate has answered so.
+  Test: `FullDiskTest.FetchFailsUntilANodeHasSpaceForTheRecomputation`.
+- One slow repair filled all nearly full nodes. A blob's own transfer reduced the free space, so the repeated request was
+  refused and the next node began another transfer. A blob that is being received or solved now needs no further space.
+  Test: `BlobRestorerTest.FullNodeRefusesOnlyABlobThatItIsNotReceiving`.
+
+**Open.** A transfer of over 9 s is still repeated on further nodes, and those copies stay (promise-7). A transfer of 20
+heartbeat intervals left 4 or 5 copies.

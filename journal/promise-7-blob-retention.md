@@ -6,8 +6,13 @@
 
 **Cause.** A pinned blob had no expiry time, so it was removed 10 s after its last pin, even if it had just been uploaded.
 
-**Fix.** Every blob has an expiry time. **Cost.** Deleting a run frees its input on the submitting node only 10 minutes after
-the upload.
+**Fix.** A node retains an upload independently of pins: for 10 minutes, or until the deletion of the last run that was
+submitted with it on that node. A new upload or a renewal has no such run yet.
+
+**A regression.** The first fix kept every upload for 10 minutes. An independent test of it, run by a model, filled the disks
+with a loop of submit and delete, and no command freed them.
+
+**Tests.** `tests/test_input_copies.py` and `InputRetentionTest`.
 
 ## The inputs of a refused submission stayed
 
@@ -26,8 +31,10 @@ file predates its process. The file stays for 10 more minutes, for a retry. Ever
 
 - Inputs stay if the submitting node crashes, if it fails in the second phase, or if a holder restarts before the abort or
   misses it. Repeating the request ID and deleting that run frees them.
+- A refused input stays if a holder restarts and the submission is refused again within about 30 s: that holder cannot tell
+  the file from a copy whose pin was lost, so the new pin is not revocable. No fix was attempted.
 - Replaced copies of slices stay until their run is deleted. No fix was attempted.
 - Each restart resets the retention of a deleted run's blobs: 14, 43 and 134 intervals for 0, 1 and 4 restarts. After a start, a blob without
   a pin may also be one whose pin was lost, so it is kept until the records have been checked. No fix was attempted.
 
-`tests/known_issues/test_blob_retention.py` shows all three.
+`tests/known_issues/test_blob_retention.py` shows all four.

@@ -2,7 +2,7 @@
 
 import faults
 import numpy as np
-from harness import wait_until
+from harness import poll_until, wait_until
 from known_issues.basin import upload_basin
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
@@ -10,6 +10,8 @@ from known_issues.support import (
     TINY_JOB,
     complete_on_node,
     fill_disk_until_noticed,
+    kill_nodes,
+    start_command,
     upload_job_input,
 )
 
@@ -45,11 +47,39 @@ def test_fetch_fails_if_later_part_of_input_is_lost(start_cluster, tmp_path):
     run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1, "model": {"inputs": inputs}})
     (event,) = cluster.get_accepted_events(run_id)
     delete_all_copies(cluster, [event["sha256"], inputs["surface_temperature.part1"]["sha256"]])
-    process = cluster.run(
-        "fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw", exit_code=None
-    )
+    with start_command(
+        cluster, "fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw"
+    ) as process:
+        _, stderr = process.communicate(timeout=3 * RECOVERY_TIMEOUT_S)
     assert process.returncode != 0
-    assert "needs model.inputs.surface_temperature.part1" in process.stderr
+    assert "needs model.inputs.surface_temperature.part1" in stderr
     assert cluster.get_status(run_id)["degraded_input_count"] == 1
     metrics = str(cluster.send_request(0, "GET", "/metrics/cluster").body)
     assert "parareal_cluster_degraded_inputs 1" in metrics
+
+
+def test_inputs_of_refused_submission_leave_the_disks(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    kill_nodes(cluster, 2, 3)
+    assert cluster.post_job(job, "refused").status == 503
+    cluster.stop_nodes()  # Ends the 10 minutes for which an upload is kept.
+    cluster.start_nodes()
+    wait_until(lambda: not faults.find_copies(cluster, digest), 2 * RECOVERY_TIMEOUT_S)
+
+
+def test_upload_outlives_deleted_run_with_the_same_input(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    run_id = complete_on_node(cluster, 0, job)
+    upload_job_input(cluster, 0)
+    cluster.run("delete", run_id)
+    is_removed = poll_until(lambda: 0 not in faults.find_copies(cluster, digest), timeout_s=60)
+    assert not is_removed, "the upload is removed in less than its 10 minutes"
+
+
+def test_deletion_frees_the_upload_that_the_run_consumed(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    cluster.run("delete", complete_on_node(cluster, 0, job))
+    wait_until(lambda: not faults.find_copies(cluster, digest), 4 * RECOVERY_TIMEOUT_S)

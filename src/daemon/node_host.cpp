@@ -152,6 +152,10 @@ int64_t NodeHost::get_free_disk_bytes() const {
                               static_cast<double>(services_.store.get_free_bytes()));
 }
 
+bool NodeHost::has_blob_file(const Digest& digest) const {
+  return services_.store.has_file(digest);
+}
+
 void NodeHost::write_log(LogLevel level, std::string_view message) {
   services_.logger.write_log(level, message);
 }

@@ -1,6 +1,7 @@
 #include "protocol/node.h"
 
 #include "common/limits.h"
+#include "common/run_id.h"
 #include "protocol/client/client_service.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
@@ -100,6 +101,21 @@ struct Node::Components {
     update_disk_full();
   }
 
+  // The outcome is irrelevant: a submission that times out may still create its run.
+  void consume_uploads(const pb::ClientRequest& request) {
+    if (!request.has_submit() && !request.has_dequeue_run()) return;
+    const std::string run_id = request.has_submit() ? compute_run_id(request.submit().request_id())
+                                                    : request.dequeue_run().run_id();
+    // An existing run with the same request ID may have another job.
+    const bool is_repeated = request.has_submit() && context.catalog.find(run_id);
+    const pb::Problem& problem =
+        request.has_submit() ? request.submit().job().problem() : request.dequeue_run().problem();
+    for (const pb::ModelInput& input : problem.model().inputs()) {
+      const Digest& digest = input.blob().digest();
+      if (!is_repeated || blobs.is_pinned(run_id, digest)) blobs.consume_upload(run_id, digest);
+    }
+  }
+
   void update_disk_full() {
     const bool was_full = context.membership.get_self().process().is_disk_full();
     // A full node gets no work, so the runs that it has no space for leave its cache.
@@ -172,6 +188,7 @@ void Node::handle_message(std::string_view message) {
 void Node::handle_client_request(RequestId request_id, const pb::ClientRequest& request) {
   Runtime& runtime = components_->context.runtime;
   runtime.process_event([&] {
+    components_->consume_uploads(request);
     components_->clients.handle_request(
         request, [&runtime, request_id](pb::ClientResponse response) {
           runtime.get_environment().send_response(request_id, std::move(response));

@@ -75,6 +75,35 @@ TEST(FullDiskTest, DrainingHolderStaysUntilAnInputHasTwoOtherCopies) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(FullDiskTest, FetchFailsUntilANodeHasSpaceForTheRecomputation) {
+  Scenario scenario(
+      {.problem = {.step_count = 10,
+                   .slice_count = 1,
+                   .tolerance = 0,
+                   .model_parameters = {make_number_parameter("value_count", 1 << 14)}}});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  const pb::SavedSlice slice = scenario.wait_until_complete().slices(0);
+  scenario.get_loop().run_for(2min);
+  const pb::Blob& output = slice.certificate().output();
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    node.get_disk().set_free_bytes(output.size_bytes() - 1);
+  }
+  for (const pb::NodeReference& copy : slice.output_copies()) {
+    cluster.get_node(copy.name()).crash(CrashKind::kPowerLoss);
+  }
+  scenario.get_loop().run_for(30s);
+  const pb::ClientRequest request = make_fetch_request(scenario.get_run_id(), output.digest());
+  SimulatedNode& survivor = *std::ranges::find_if(cluster.get_nodes(), &SimulatedNode::is_running);
+  const std::string message = cluster.execute_request(survivor, request).error_message();
+  EXPECT_TRUE(message.ends_with("disk space")) << message;
+
+  for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().set_free_bytes(int64_t{1} << 30);
+  scenario.get_loop().run_for(10s);
+  EXPECT_EQ(cluster.execute_request(survivor, request).error_message(), "");
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 // The parameter is whether all copies of one output are lost, so that it is recomputed.
 using NearlyFullDiskTest = testing::TestWithParam<bool>;
 

@@ -31,9 +31,24 @@ class InputRetentionTest : public testing::Test {
   SimulatedCluster& cluster_ = scenario_.get_cluster();
 };
 
+TEST_F(InputRetentionTest, DeletionFreesTheUploadAndTheCopiesOfARefusedAttempt) {
+  drop_messages([](const pb::Envelope& message) { return message.has_vote_request(); });
+  ASSERT_TRUE(has_error(submit_job(0), ErrorCode::kUnavailable));
+  drop_messages([](const pb::Envelope&) { return false; });
+  ASSERT_EQ(submit_job(1).error_message(), "");
+  scenario_.wait_until_complete();
+  cluster_.execute_request(make_delete_request(scenario_.get_run_id()));
+  scenario_.get_loop().run_for(1min);
+  EXPECT_EQ(count_input_copies(), 0);
+}
+
 TEST_F(InputRetentionTest, UploadOutlivesDeletedRunWithTheSameInput) {
   ASSERT_EQ(submit_job(0).error_message(), "");
   scenario_.wait_until_complete();
+  pb::ClientRequest renewal;
+  renewal.mutable_renew_uploads()->add_digests(
+      scenario_.get_job().problem().model().inputs(0).blob().digest());
+  cluster_.execute_request(scenario_.get_node(0), renewal);
   cluster_.execute_request(make_delete_request(scenario_.get_run_id()));
   scenario_.get_loop().run_for(kUploadLifetime / 2);
   EXPECT_EQ(count_input_copies(), 1);

@@ -129,6 +129,10 @@ class SimulatedNode final : public Environment, public NetworkEndpoint {
   Instant get_time() const override;
   int64_t get_wall_time_ms() const override;
   int64_t get_free_disk_bytes() const override;
+  // A simulated transfer occupies no space until it is complete.
+  bool has_blob_file(const Digest& digest) const override {
+    return disk_.get_image().blobs.contains(digest);
+  }
   void write_log(LogLevel level, std::string_view message) override;
   void send_message(const std::string& address, std::string message) override;
   void send_bulk_probe(const std::string& address, std::string message) override;

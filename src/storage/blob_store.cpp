@@ -110,6 +110,15 @@ BlobHandle BlobStore::find_next_unreadable(const Digest& digest) const {
   return entries_.at(next == unreadable_digests_.end() ? *unreadable_digests_.begin() : *next).blob;
 }
 
+bool BlobStore::has_file(const Digest& digest) const {
+  const std::lock_guard lock(index_mutex_);
+  return entries_.contains(digest) ||
+         std::ranges::any_of(writer_digests_, [&](const auto& pointer) {
+           const auto writer_digest = pointer.lock();
+           return writer_digest && *writer_digest == digest;
+         });
+}
+
 std::vector<Digest> BlobStore::list_digests() const {
   const std::lock_guard lock(index_mutex_);
   std::vector<Digest> digests;
@@ -137,8 +146,16 @@ std::filesystem::path BlobStore::make_temporary_path() {
 Result<std::unique_ptr<BlobWriter>> BlobStore::create_writer(const Digest& digest,
                                                              int64_t size_bytes) {
   RETURN_IF_ERROR(check_free_space(size_bytes));
-  return BlobWriter::create({spare_files_.take_path(size_bytes), digest, size_bytes},
-                            [this, size_bytes] { record_write_failure(size_bytes); });
+  const auto writer_digest = std::make_shared<const Digest>(digest);
+  {
+    const std::lock_guard lock(index_mutex_);
+    std::erase_if(writer_digests_, [](const auto& pointer) { return pointer.expired(); });
+    writer_digests_.push_back(writer_digest);
+  }
+  // The writer owns `writer_digest` through its failure handler.
+  return BlobWriter::create(
+      {spare_files_.take_path(size_bytes), digest, size_bytes},
+      [this, size_bytes, writer_digest] { record_write_failure(size_bytes); });
 }
 
 BlobHandle BlobStore::insert_entry(const BlobFile& file, bool is_published) {

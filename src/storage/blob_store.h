@@ -53,6 +53,8 @@ class BlobStore {
   bool is_unreadable(const Digest& digest) const;
   // Returns the unreadable blob that follows `digest` in cyclic order, or null if there is none.
   BlobHandle find_next_unreadable(const Digest& digest) const;
+  // Whether the blob has a writer or a committed file, published or not.
+  bool has_file(const Digest& digest) const;
   std::vector<Digest> list_digests() const;
   BlobFile get_file(const BlobHandle& blob) const;
 
@@ -135,6 +137,8 @@ class BlobStore {
   // A blob that is not published is in one of these.
   std::set<Digest> unpublished_digests_;
   std::set<Digest> unreadable_digests_;
+  // Each pointer expires with its BlobWriter.
+  std::vector<std::weak_ptr<const Digest>> writer_digests_;
 };
 
 }  // namespace parareal

@@ -28,6 +28,16 @@ TEST_F(BlobStoreTest, CommittedBlobIsVisibleOnlyOncePublished) {
   EXPECT_EQ(store->get_stored_bytes(), content_.size());
 }
 
+TEST_F(BlobStoreTest, BlobHasAFileWhileItIsWrittenOrCommitted) {
+  auto writer = *store->create_writer(digest_, std::ssize(content_));
+  EXPECT_TRUE(store->has_file(digest_));
+  EXPECT_FALSE(store->has_file(compute_digest(content_.substr(1))));
+  writer.reset();
+  EXPECT_FALSE(store->has_file(digest_));
+  const BlobHandle blob = *commit_blob(content_);
+  EXPECT_TRUE(store->has_file(digest_));
+}
+
 TEST_F(BlobStoreTest, ReopeningKeepsBlobsAndRemovesTemporaryFiles) {
   add_blob(content_);
   std::ofstream(store->make_temporary_path()) << "partial";

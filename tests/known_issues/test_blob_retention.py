@@ -13,6 +13,7 @@ from .support import (
     TINY_JOB,
     assert_promise,
     complete_on_node,
+    kill_nodes,
     known_issue,
     upload_job_input,
 )
@@ -29,6 +30,23 @@ def test_inputs_of_interrupted_submission_leave_the_disks(start_cluster):
         wait_until(lambda: 1 in faults.find_copies(cluster, digest))
         for index in (0, 2, 3, 4):
             cluster.kill_node(index)
+    cluster.stop_nodes()  # Ends the 10 minutes for which an upload is kept.
+    cluster.start_nodes()
+    is_removed = poll_until(lambda: not faults.find_copies(cluster, digest), 2 * RECOVERY_TIMEOUT_S)
+    assert_promise(is_removed, f"the input is on the nodes {faults.find_copies(cluster, digest)}")
+
+
+@known_issue("promise-7", is_race=True)
+def test_inputs_that_are_refused_again_after_a_restart_leave_the_disks(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    kill_nodes(cluster, 2, 3)
+    assert cluster.post_job(job, "refused").status == 503
+    cluster.stop_nodes()
+    for index in (0, 1):
+        cluster.start_node(index)
+    cluster.wait_until_connected([0, 1])
+    assert cluster.post_job(job, "refused").status == 503
     cluster.stop_nodes()  # Ends the 10 minutes for which an upload is kept.
     cluster.start_nodes()
     is_removed = poll_until(lambda: not faults.find_copies(cluster, digest), 2 * RECOVERY_TIMEOUT_S)

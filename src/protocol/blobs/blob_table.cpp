@@ -49,14 +49,21 @@ bool BlobTable::has_unpublished_pins() const {
 }
 
 void BlobTable::touch(const Digest& digest) {
-  touch(digest, context_.runtime.get_duration(kUnusedBlobLifetime));
-}
-
-void BlobTable::touch(const Digest& digest, Duration duration) {
   const auto blob = blobs_.find(digest);
   if (blob == blobs_.end()) return;
   Instant& expiry_time = blob->second.expiry_time;
-  expiry_time = std::max(expiry_time, context_.runtime.get_time() + duration);
+  const Runtime& runtime = context_.runtime;
+  expiry_time =
+      std::max(expiry_time, runtime.get_time() + runtime.get_duration(kUnusedBlobLifetime));
+}
+
+void BlobTable::touch(const Digest& digest, Duration duration) {
+  if (contains(digest)) uploads_[digest] = {context_.runtime.get_time() + duration, ""};
+}
+
+void BlobTable::consume_upload(const std::string& run_id, const Digest& digest) {
+  const auto upload = uploads_.find(digest);
+  if (upload != uploads_.end()) upload->second.consuming_run_id = run_id;
 }
 
 bool BlobTable::make_durable(const Digest& digest) {
@@ -94,6 +101,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
   pins_by_run_id_[run_id].insert(digest);
   unpinned_digests_.erase(digest);
+  blobs_.at(digest).expiry_time = kDistantPast;
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
   pb::StoredPin pin;
   pin.set_run_id(run_id);
@@ -122,7 +130,9 @@ void BlobTable::release_submission_pins(const std::string& run_id, uint64_t subm
     submission_ids.erase(submission_id);
     if (!submission_ids.empty()) continue;
     // A retry of the submission then need not transfer the blob again.
-    touch(digest, kUploadLifetime);
+    if (contains(digest)) {
+      blobs_.at(digest).expiry_time = context_.runtime.get_time() + kUploadLifetime;
+    }
     unpin(run_id, digest);
   }
   std::erase_if(pins->second, [](const auto& entry) { return entry.second.empty(); });
@@ -217,7 +227,17 @@ void BlobTable::retain_recovered_blobs() {
   for (const Digest& digest : recovered_digests_) touch(digest);
 }
 
+void BlobTable::retain_uploads() {
+  std::erase_if(uploads_, [&](const auto& entry) {
+    const auto& [digest, upload] = entry;
+    touch(digest);
+    return context_.runtime.get_time() >= upload.expiry_time ||
+           context_.catalog.is_deleted(upload.consuming_run_id);
+  });
+}
+
 void BlobTable::remove_expired_blobs() {
+  retain_uploads();
   retain_recovered_blobs();
   const Runtime& runtime = context_.runtime;
   std::erase_if(unpinned_digests_, [&](const Digest& digest) {

@@ -26,9 +26,12 @@ class BlobTable {
   // Whether a run that the catalog lacks pins a blob.
   bool has_unpublished_pins() const;
 
-  // Keeps a blob, if present, for `duration` from now.
+  // Keeps a blob, if present, for kUnusedBlobLifetime from now.
   void touch(const Digest& digest);
+  // Keeps a blob, if present, as a client's upload: for `duration` from now, or until the deletion
+  // of a run that consumes it after this call.
   void touch(const Digest& digest, Duration duration);
+  void consume_upload(const std::string& run_id, const Digest& digest);
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
   bool make_durable(const Digest& digest);
@@ -39,7 +42,7 @@ class BlobTable {
   // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
   void pin(const std::string& run_id, const Digest& digest, uint64_t submission_id = 0);
   // Revokes each `pin` with this nonzero ID. A blob is unpinned once all its calls are revoked,
-  // unless the pin predates this process or the catalog has the run. It then counts as an upload.
+  // unless the pin predates this process or the catalog has the run. It stays for kUploadLifetime.
   void release_submission_pins(const std::string& run_id, uint64_t submission_id);
 
   // Calls `call` once, after the blob is next added, synced or lost, or `notify` is called for it.
@@ -61,8 +64,12 @@ class BlobTable {
     // Of the sync in progress. An earlier one may have covered a file that has been replaced.
     uint64_t sync_id = 0;
     Instant verified_at = kDistantPast;
-    Instant expiry_time = kDistantPast;  // Also applies after the last pin is removed.
+    Instant expiry_time = kDistantPast;  // Each new pin resets it.
     std::set<std::string> pinning_run_ids;
+  };
+  struct Upload {
+    Instant expiry_time;
+    std::string consuming_run_id;  // Of the latest submission since the upload, or empty.
   };
   struct Watchers {
     Instant renewed_at;
@@ -73,6 +80,7 @@ class BlobTable {
   void record_pin_requester(const std::string& run_id, const Digest& digest,
                             uint64_t submission_id);
   void retain_recovered_blobs();
+  void retain_uploads();
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);
@@ -81,6 +89,7 @@ class BlobTable {
   std::unordered_map<Digest, Entry> blobs_;
   // An index, so that a sweep does not visit the stored results.
   std::set<Digest> unpinned_digests_;
+  std::map<Digest, Upload> uploads_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
   // By run ID and digest, for each pin that only submissions have requested: all their IDs.
   std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;

@@ -37,7 +37,8 @@ bool BlobRecomputation::advance(const pb::CopyRequest& request, bool is_repair) 
   }
   // If a solve fails or gives other bytes, the replay finds the cause and reports it.
   is_replaying_ |= (solvers_by_name_.empty() && full_names_.empty()) || count_refusals() > 0;
-  if (!is_replaying_) return true;
+  // Without a solver, every candidate lacks the space for a solve, and a replay needs more.
+  if (!is_replaying_) return is_searching || !solvers_by_name_.empty();
   const std::string& owner_name = run_->get_owner_name(slice_index);
   if (owner_name.empty()) return is_searching || count_refusals() < solvers_by_name_.size();
   exchange_.fetch_from_slice(request.digest(), run_->get_id(), slice_index, owner_name,

@@ -19,7 +19,7 @@ class BlobRecomputation {
       : context_(context), exchange_(exchange), run_(std::move(run)), advance_call_(advance_call) {}
 
   // Call at each tick until the blob is on this node. Returns false if the live nodes lack the
-  // model or the data to recompute it.
+  // model, the data or the disk space to recompute it.
   bool advance(const pb::CopyRequest& request, bool is_repair);
 
  private:

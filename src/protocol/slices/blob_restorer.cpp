@@ -47,8 +47,12 @@ class BlobRestorer::Attempt {
 
   // A solve that has started runs until the blob exists, whether or not anyone still asks for it.
   bool has_ended() const {
+    return waiters_.empty() && !recomputation_ && !has_solved_ && !is_solving();
+  }
+
+  bool is_solving() const {
     const ScheduledTask* task = maker_.scheduler_.find_task(task_id_);
-    return waiters_.empty() && !recomputation_ && !has_solved_ && !(task && task->has_started());
+    return task && task->has_started();
   }
 
   void advance() {
@@ -233,7 +237,7 @@ BlobRestorer::BlobRestorer(NodeContext& context, BlobTable& blobs, BlobExchange&
 BlobRestorer::~BlobRestorer() = default;
 
 void BlobRestorer::handle_copy_request(const pb::Envelope& message) {
-  if (lacks_space(message.copy_request())) {
+  if (lacks_space(message.run_id(), message.copy_request())) {
     pb::Envelope reply;
     reply.mutable_copy_result()->set_lacks_space(true);
     return context_.messenger.reply(Caller(message), std::move(reply));
@@ -249,17 +253,25 @@ void BlobRestorer::handle_copy_request(const pb::Envelope& message) {
   make_copy(message.run_id(), message.copy_request(), /*must_persist=*/true, send_result);
 }
 
-bool BlobRestorer::lacks_space(const pb::CopyRequest& request) const {
+bool BlobRestorer::lacks_space(const std::string& run_id, const pb::CopyRequest& request) const {
   // The answer also denies the copy, which an unreadable file does not justify.
   if (request.size_bytes() == 0 || blobs_.contains(request.digest()) ||
       blobs_.is_unreadable(request.digest())) {
     return false;
   }
+  // The blob's own transfer or solve reduces the free space, which must not fail a repeated
+  // request.
+  const Environment& environment = context_.runtime.get_environment();
+  const auto attempt = attempts_.find({run_id, request.digest()});
+  if (environment.has_blob_file(request.digest()) ||
+      (attempt != attempts_.end() && attempt->second->is_solving())) {
+    return false;
+  }
   int64_t required_bytes = request.size_bytes();
-  if (request.must_solve() && !blobs_.contains(request.start_state().digest())) {
+  if (request.must_solve() && !environment.has_blob_file(request.start_state().digest())) {
     required_bytes += request.start_state().size_bytes();
   }
-  return required_bytes > context_.runtime.get_environment().get_free_disk_bytes();
+  return required_bytes > environment.get_free_disk_bytes();
 }
 
 void BlobRestorer::make_copy(const std::string& run_id, const pb::CopyRequest& request,

@@ -32,7 +32,7 @@ class BlobRestorer {
 
   void handle_copy_request(const pb::Envelope& message);
   void release_aborted_pins();
-  bool lacks_space(const pb::CopyRequest& request) const;
+  bool lacks_space(const std::string& run_id, const pb::CopyRequest& request) const;
 
   NodeContext& context_;
   BlobTable& blobs_;

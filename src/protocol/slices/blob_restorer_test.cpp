@@ -7,18 +7,38 @@
 namespace parareal {
 namespace {
 
-TEST(BlobRestorerTest, RepeatedRequestsForABlobThatNeverArrivesKeepFewHandlers) {
-  TestCluster test(2, 2);
+struct BlobRestorerTest : testing::Test {
+  TestCluster test{2, 2};
   NodeContext& context = test.context;
-  Neighbours neighbours(context);
-  BlobTable blobs(context, {});
-  BlobExchange exchange(context, blobs);
-  RunDirectory runs(context, blobs, exchange);
-  SlotLedger ledger(context, neighbours);
-  DeferredCall schedule_call(context.runtime, [] {});
-  Scheduler scheduler(context, blobs, ledger, schedule_call);
-  BlobRestorer restorer(context, blobs, exchange, runs, scheduler);
+  Neighbours neighbours{context};
+  BlobTable blobs{context, {}};
+  BlobExchange exchange{context, blobs};
+  RunDirectory runs{context, blobs, exchange};
+  SlotLedger ledger{context, neighbours};
+  DeferredCall schedule_call{context.runtime, [] {}};
+  Scheduler scheduler{context, blobs, ledger, schedule_call};
+  BlobRestorer restorer{context, blobs, exchange, runs, scheduler};
+};
 
+TEST_F(BlobRestorerTest, FullNodeRefusesOnlyABlobThatItIsNotReceiving) {
+  test.environment.incoming_digest = compute_digest(std::string_view("incoming"));
+  std::map<std::string, bool> lacks_space_by_content;
+  for (const std::string content : {"incoming", "absent"}) {
+    pb::Envelope message = make_envelope("0123456789abcdef");
+    message.mutable_copy_request()->set_digest(compute_digest(content));
+    message.mutable_copy_request()->set_size_bytes(content.size());
+    message.mutable_copy_request()->add_source_names("node1");
+    context.runtime.process_event([&] {
+      context.messenger.call("node0", message, [&, content](const pb::Envelope* reply) {
+        lacks_space_by_content[content] = reply && reply->copy_result().lacks_space();
+      });
+    });
+  }
+  EXPECT_TRUE(lacks_space_by_content["absent"]);
+  EXPECT_FALSE(lacks_space_by_content.contains("incoming"));
+}
+
+TEST_F(BlobRestorerTest, RepeatedRequestsForABlobThatNeverArrivesKeepFewHandlers) {
   pb::CopyRequest request;
   request.set_digest(compute_digest(std::string_view("input")));
   request.add_source_names("node1");
