@@ -208,7 +208,7 @@ void Node::handle_blob_added(const Digest& digest) {
 void Node::handle_blob_uploaded(const Digest& digest) {
   components_->context.runtime.process_event([&] {
     components_->blobs.handle_added(digest);
-    components_->blobs.touch(digest, kUploadLifetime);
+    components_->blobs.retain_upload(digest);
   });
 }
 

@@ -57,8 +57,8 @@ void BlobTable::touch(const Digest& digest) {
       std::max(expiry_time, runtime.get_time() + runtime.get_duration(kUnusedBlobLifetime));
 }
 
-void BlobTable::touch(const Digest& digest, Duration duration) {
-  if (contains(digest)) uploads_[digest] = {context_.runtime.get_time() + duration, ""};
+void BlobTable::retain_upload(const Digest& digest) {
+  if (contains(digest)) uploads_[digest] = {context_.runtime.get_time() + kUploadLifetime, ""};
 }
 
 void BlobTable::consume_upload(const std::string& run_id, const Digest& digest) {
@@ -227,7 +227,7 @@ void BlobTable::retain_recovered_blobs() {
   for (const Digest& digest : recovered_digests_) touch(digest);
 }
 
-void BlobTable::retain_uploads() {
+void BlobTable::touch_uploads() {
   std::erase_if(uploads_, [&](const auto& entry) {
     const auto& [digest, upload] = entry;
     touch(digest);
@@ -237,7 +237,7 @@ void BlobTable::retain_uploads() {
 }
 
 void BlobTable::remove_expired_blobs() {
-  retain_uploads();
+  touch_uploads();
   retain_recovered_blobs();
   const Runtime& runtime = context_.runtime;
   std::erase_if(unpinned_digests_, [&](const Digest& digest) {

@@ -28,9 +28,9 @@ class BlobTable {
 
   // Keeps a blob, if present, for kUnusedBlobLifetime from now.
   void touch(const Digest& digest);
-  // Keeps a blob, if present, as a client's upload: for `duration` from now, or until the deletion
-  // of a run that consumes it after this call.
-  void touch(const Digest& digest, Duration duration);
+  // Keeps a blob, if present, as a client's upload: for kUploadLifetime from now, or until the
+  // deletion of a run that consumes it after this call.
+  void retain_upload(const Digest& digest);
   void consume_upload(const std::string& run_id, const Digest& digest);
   // Starts an fsync unless the blob is absent, durable or being synced. Returns whether it is
   // durable, which includes verified in this process.
@@ -80,7 +80,7 @@ class BlobTable {
   void record_pin_requester(const std::string& run_id, const Digest& digest,
                             uint64_t submission_id);
   void retain_recovered_blobs();
-  void retain_uploads();
+  void touch_uploads();
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);

@@ -102,8 +102,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kFetchBlob:
       return fetch_blob(request.fetch_blob(), std::move(handler));
     case pb::ClientRequest::kRenewUploads:
-      for (const Digest& digest : request.renew_uploads().digests())
-        blobs_.touch(digest, kUploadLifetime);
+      for (const Digest& digest : request.renew_uploads().digests()) blobs_.retain_upload(digest);
       return handler({});
     case pb::ClientRequest::kGetCluster:
       return handler(describe_cluster());
@@ -214,7 +213,7 @@ void ClientService::fetch_blob(const pb::ClientRequest::FetchBlob& request,
                                ResponseHandler handler) {
   if (request.is_retained()) {
     handler = [this, digest = request.digest(), respond = handler](pb::ClientResponse response) {
-      blobs_.touch(digest, kUploadLifetime);
+      blobs_.retain_upload(digest);
       respond(std::move(response));
     };
   }
