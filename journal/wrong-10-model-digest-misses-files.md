@@ -114,3 +114,20 @@ the model's digest, its programs and its libraries. Caches with equal bytes stil
 The probe also survives the deletion of a Python model's initial file: its call of `get_initial_state` no longer ends the worker.
 
 **Tests.** `test_outdated_cache_is_refused` and `test_run_survives_deletion_of_its_initial_file`.
+
+## Valid constructors that the wider tracing failed
+
+An independent test, run by a model, found five models that ran in 8fb0f03 and now failed with `worker_failure`.
+
+| Form | Fix |
+|---|---|
+| A program read its inputs through links in a random run directory. | Two files that only one constructor each has read match if their contents do. |
+| A mesh generator ran only if the mesh was missing. | If a constructor creates files, an input of only its child processes is optional: the other constructor may lack it, but may not have other bytes or a substitute. Its entry has `is_unread` without `is_written`. |
+| A pool's initializer raced with the return of `__init__`. | The input of a child that is still running is optional too. |
+| A persistent Fortran solver opened its log for update. | A file that a running child has opened for update is not covered. |
+| `create` compiled and loaded a library. | A library that was written during `create` counts as created, not as installed. |
+
+**Cost, and open.** As in 8fb0f03, only the probe notices an added or removed optional input, or an edit of a file that a persistent child opens for update.
+One node's trace does not distinguish these from the valid forms.
+
+**Tests.** `tests/test_constructor_processes.py`, and `test_added_input_of_a_child_that_creates_files_fails_the_run` for the open part.

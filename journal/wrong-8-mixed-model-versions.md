@@ -32,15 +32,24 @@ Test: `test_perturbation_needs_the_data_files_of_the_nodes`.
 An independent test of the clients, run by a model, gave one of five nodes an older `parameters.nc`. The ensemble member that this node validated
 completed with another result and the same `problem_sha256`: the node recorded its own files as the fingerprint, and solved every slice.
 
-**Fix.** Before a submission or the start of a queued continuation, `compare_model_files` has up to five live nodes, the same for all jobs of a model, compare
-the fingerprint's files with theirs. A node in the minority answers 503, and a tie gives 409. These files depend on the job, so the roster cannot list them.
+**Fix.** Before a submission or the start of a queued continuation, `compare_model_files` has other live nodes compare
+the fingerprint's files with theirs. A node in the minority answers 503, and a tie of all nodes gives 409. These files depend on the job, so the roster cannot list them.
 
-**Cost.** Up to five workers on other nodes load the model for each submission whose fingerprint has files. A node that does not answer can delay it by 40 heartbeat intervals.
+**Cost.** A worker on half of the nodes, or on all after a difference, loads the model for each submission whose fingerprint has files. A live node that does not answer can delay it by 40 heartbeat intervals.
 
 **Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks, an outdated cache or
-external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and three outdated nodes can be most of the five.
+external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and neither has a dead one.
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
+
+An independent test of this fix, run by a model, found the first three of these forms. `tests/test_outdated_model_files.py` has the tests.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Three outdated nodes of nine decided every job. | They were most of a fixed sample of five. | A majority of all live nodes with the model must agree. |
+| Three paused nodes delayed a submission by 41 s. | Their calls had to time out. | The other nodes are asked after three intervals, and dead nodes are not awaited. |
+| A node whose mount of `NAME.d/` had failed decided the jobs that it validated. | The others still listed their model ID from before the mount (hang-20), which counted as a vote. | If a node has found another ID since its start, new workers compare the ID too. Dropping the first ID would let a solver's temporary file replace it. |
+| A tie was final although a node was down, and an outdated node's refusal counted toward the failure of a queued continuation. | | Both are now faults of the node, so the submission or the start is retried. |
 
 **Sampled initial values.** An independent test of the comparison, run by a model, started a perturbed job from a client's file in which
 every value differed by 100. A fill value of 1e20 made the tolerance 1e11, and a solver that rejected the piecewise constant state lost the

@@ -42,8 +42,17 @@ std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
   const std::vector<File> other_inputs = list_exclusive_inputs(other, own);
   if (std::ranges::any_of(other_inputs, [&](const File& file) { return has_written(own, file); }))
     return std::nullopt;
-  for (const File& file : list_exclusive_inputs(own, other)) {
-    const auto is_copy = [&](const File& other_file) { return is_same_cache(file, other_file); };
+  const std::vector<File> own_inputs = list_exclusive_inputs(own, other);
+  const bool has_other_content = std::ranges::any_of(other_inputs, [&](const File& file) {
+    return std::ranges::count(own_inputs, file.content_hash(), &File::content_hash) == 0;
+  });
+  for (const File& file : own_inputs) {
+    // An input with is_unread is optional, so it counts only if `other` has a substitute.
+    if (file.is_unread() && !has_other_content) continue;
+    // A link in a temporary run directory has a random path.
+    const auto is_copy = [&](const File& other_file) {
+      return is_same_cache(file, other_file) || file.content_hash() == other_file.content_hash();
+    };
     if (!file.is_solver_output() && !has_written(other, file) &&
         std::ranges::none_of(other_inputs, is_copy)) {
       return file.path_hash();

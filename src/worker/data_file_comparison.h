@@ -7,8 +7,8 @@
 
 namespace parareal {
 
-// Returns the path_hash of a file that only one of the constructors has found, unless a cache
-// explains that. Files of `actual` come first.
+// Returns the path_hash of a file that only one of the constructors has found, unless a cache,
+// a copy or a child process explains that. Files of `actual` come first.
 std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& actual,
                                                  const pb::ModelFingerprint& expected);
 

@@ -65,7 +65,8 @@ LocatedFiles locate_files(const FileAccesses& accesses, const fs::path& model_di
         files.local_accesses.try_emplace(model_directory / *relative_path, access).first->second;
     for (const auto flag :
          {&FileAccess::is_read, &FileAccess::is_loaded, &FileAccess::is_writable,
-          &FileAccess::is_written, &FileAccess::is_created, &FileAccess::has_lost_content}) {
+          &FileAccess::is_written, &FileAccess::is_created, &FileAccess::has_lost_content,
+          &FileAccess::is_opened_by_interpreter, &FileAccess::is_opened_by_running_child}) {
       merged.*flag |= access.*flag;
     }
   }

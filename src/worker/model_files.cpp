@@ -141,9 +141,11 @@ Result<std::set<fs::path>> ModelFiles::list_data_directory() {
 Result<void> ModelFiles::add_used_files(const UsedFiles& used_files) {
   const auto [local_accesses, external_accesses] = locate_files(used_files.accesses, directory_);
   std::vector<fs::path> created_paths;
+  const bool has_created_files =
+      std::ranges::any_of(std::views::values(used_files.accesses), &FileAccess::is_created);
   for (const auto& [path, access] : local_accesses) {
     if (snapshot_paths_.contains(path)) continue;
-    RETURN_IF_ERROR(add_data_file(path, access));
+    RETURN_IF_ERROR(add_data_file(path, access, has_created_files));
     if (access.is_created) created_paths.push_back(path);
   }
   for (const auto& [path, access] : external_accesses) {
@@ -178,7 +180,8 @@ void ModelFiles::mark_solver_outputs(const FileAccesses& accesses) const {
     write_file_origin(path, name_, {.is_solver_output = true});
 }
 
-Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access) {
+Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access,
+                                       bool has_created_files) {
   const std::string write_stamp = read_write_stamp(path);
   if (write_stamp.empty()) return {};  // A temporary file.
   if (!access.is_created && !access.is_written && !access.write_stamp.empty() &&
@@ -191,6 +194,9 @@ Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access) 
   file.is_read = access.is_read || access.is_loaded;
   file.is_written = access.is_written || access.is_created;
   file.has_lost_content = access.has_lost_content;
+  // A generator may run only if its output is missing, and a running child may read at any time.
+  file.is_optional = !file.is_written && !access.is_opened_by_interpreter && !access.is_loaded &&
+                     (has_created_files || access.is_opened_by_running_child);
   if (!file.is_written) file.origin = read_file_origin(path, name_);
   if (file.is_read && !access.is_written && !file.origin.is_solver_output) {
     file.watched_path = access.is_loaded ? pin_library(path) : path;
@@ -249,8 +255,9 @@ uint64_t ModelFiles::compute_source_hash() const {
   std::set<std::string> digests = {compute_combined_digest(DigestRules::kCurrent)};
   for (const auto& [path, file] : files_) {
     if (file.role == Role::kIdentity || file.is_written) continue;
-    // The name of another cache may depend on its node.
-    const uint64_t path_hash = file.origin.source_hash == 0 ? compute_path_hash(path, file) : 0;
+    // The name of another cache may depend on its node, and a run directory's may be random.
+    const uint64_t path_hash =
+        file.origin.source_hash == 0 && !file.is_optional ? compute_path_hash(path, file) : 0;
     digests.insert(get_portable_digest(file) + std::to_string(path_hash));
   }
   HashBudget budget;
@@ -272,7 +279,7 @@ bool ModelFiles::matches_entry(const fs::path& path, const File& file,
   if (file.has_lost_content && !entry.is_written()) return false;
   if (truncate_digest(get_portable_digest(file)) == entry.content_hash()) return true;
   if (file.role != Role::kData) return false;
-  if (!file.is_read && entry.is_unread()) return true;
+  if (!file.is_read && entry.is_written() && entry.is_unread()) return true;
   if (!file.has_lost_content && entry.source_hash() != 0 &&
       entry.source_hash() == file.origin.source_hash)
     return true;
@@ -343,7 +350,7 @@ pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
     entry.set_source_hash(file.origin.source_hash);
     entry.set_is_solver_output(file.origin.is_solver_output);
     entry.set_is_written(file.is_written);
-    entry.set_is_unread(!file.is_read);
+    entry.set_is_unread(!file.is_read || file.is_optional);
   }
   return fingerprint;
 }

@@ -70,6 +70,7 @@ class ModelFiles {
     bool is_read = true;
     bool is_written = false;
     bool has_lost_content = false;  // As in FileAccess.
+    bool is_optional = false;       // An equal constructor need not read it.
     FileOrigin origin{};
     // Of an installed library.
     std::string library_name{};
@@ -84,7 +85,8 @@ class ModelFiles {
   Result<void> add_remaining_files(const std::string& name);
   Result<std::set<std::filesystem::path>> list_data_directory();
   Result<void> check_data_directory();
-  Result<void> add_data_file(const std::filesystem::path& path, FileAccess access);
+  Result<void> add_data_file(const std::filesystem::path& path, FileAccess access,
+                             bool has_created_files);
   Result<void> add_installed_library(const std::filesystem::path& path);
   void add_package(const std::string& name, const std::vector<std::filesystem::path>& paths);
   // Returns a path that follows the inode, since a replacement does not affect a mapped library.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cfenv>
+#include <chrono>
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
@@ -96,10 +97,18 @@ std::set<std::filesystem::path> list_loaded_libraries() {
       (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str());
 }
 
-UsedFiles find_new_libraries(const std::set<std::filesystem::path>& previous_paths) {
+// A library that was written after `start_time` counts as one that the model has compiled.
+UsedFiles find_new_libraries(
+    const std::set<std::filesystem::path>& previous_paths,
+    std::filesystem::file_time_type start_time = std::filesystem::file_time_type::max()) {
   UsedFiles used_files;
   for (const std::filesystem::path& path : list_loaded_libraries()) {
-    if (!previous_paths.contains(path)) used_files.accesses[path].is_loaded = true;
+    if (previous_paths.contains(path)) continue;
+    std::error_code ignored_error;
+    const auto write_time = std::filesystem::last_write_time(path, ignored_error);
+    used_files.accesses[path] = {
+        .is_loaded = true,
+        .is_created = write_time > start_time && write_time <= std::chrono::file_clock::now()};
   }
   return used_files;
 }
@@ -148,6 +157,7 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   const bool is_creation = kind == ModelCallKind::kCreation;
   std::set<std::filesystem::path> library_paths;
   if (is_creation && model->used_files == nullptr) library_paths = list_loaded_libraries();
+  const auto start_time = std::chrono::file_clock::now();
   const std::fenv_t service_environment =
       exchange_floating_point_environment(&model->floating_point_environment);
   lock.unlock();
@@ -156,7 +166,7 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   model->floating_point_environment = exchange_floating_point_environment(&service_environment);
   if (is_creation) {
     exit_on_failure(model->files.add_used_files(model->used_files == nullptr
-                                                    ? find_new_libraries(library_paths)
+                                                    ? find_new_libraries(library_paths, start_time)
                                                     : std::exchange(*model->used_files, {})));
   } else if (model->used_files != nullptr && !model->used_files->accesses.empty()) {
     model->files.mark_solver_outputs(std::exchange(*model->used_files, {}).accesses);

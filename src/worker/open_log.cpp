@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
+#include <csignal>
 #include <sstream>
 
 #include "common/check.h"
@@ -18,19 +18,26 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void add_access(const fs::path& path, int flags, const std::string& write_stamp,
-                FileAccesses& accesses) {
+void add_access(const fs::path& path, int flags, pid_t child_process_id,
+                const std::string& write_stamp, FileAccesses& accesses) {
   if (path.parent_path().filename() == "__pycache__") {
     // The bytecode stands for its source, which Python then does not open.
     const std::string name = path.filename();
     const std::string source_name = name.substr(0, name.find('.')) + ".py";
-    if (path.extension() == ".pyc")
-      accesses[path.parent_path().parent_path() / source_name].is_read = true;
+    if (path.extension() != ".pyc") return;
+    FileAccess& access = accesses[path.parent_path().parent_path() / source_name];
+    access.is_read = true;
+    access.is_opened_by_interpreter |= child_process_id == 0;
     return;
   }
-  FileAccess& access = accesses.try_emplace(path, write_stamp).first->second;
   const bool is_created = write_stamp.empty() || (flags & O_TRUNC) != 0;
   const bool is_write = is_created || (flags & (O_WRONLY | O_APPEND)) != 0;
+  const bool is_running_child = child_process_id > 0 && kill(child_process_id, 0) == 0;
+  // Fortran opens logs as well as inputs for update, and a running child may write them later.
+  if (!is_write && (flags & O_RDWR) != 0 && is_running_child) return;
+  FileAccess& access = accesses.try_emplace(path, write_stamp).first->second;
+  access.is_opened_by_interpreter |= child_process_id == 0;
+  access.is_opened_by_running_child |= is_running_child;
   access.has_lost_content |=
       is_write && access.is_read && !access.is_writable && !access.is_created && !access.is_written;
   access.is_created |= is_created;
@@ -58,14 +65,15 @@ FileAccesses OpenLog::stop_tracing() const {
   const auto read_field = [&](std::string& field) { return !!std::getline(stream, field, '\0'); };
   FileAccesses accesses;
   for (std::array<std::string, 4> fields; std::ranges::all_of(fields, read_field);) {
-    const auto& [flags_text, write_stamp, base_directory, path] = fields;
+    const auto& [numbers, write_stamp, base_directory, path] = fields;
     int flags = 0;
-    std::from_chars(flags_text.data(), flags_text.data() + flags_text.size(), flags);
+    pid_t child_process_id = 0;
+    std::istringstream(numbers) >> flags >> child_process_id;
     fs::path full_path;
     for (const fs::path& part : fs::path(base_directory) / path) {
       if (part != ".") full_path /= part;
     }
-    add_access(full_path, flags, write_stamp, accesses);
+    add_access(full_path, flags, child_process_id, write_stamp, accesses);
   }
   return accesses;
 }

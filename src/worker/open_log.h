@@ -19,6 +19,8 @@ struct FileAccess {
   bool is_written = false;        // In place.
   bool is_created = false;        // The model supplied its whole content, possibly by a rename.
   bool has_lost_content = false;  // It was written or replaced after it had been read.
+  bool is_opened_by_interpreter = false;  // Not only by its child processes.
+  bool is_opened_by_running_child = false;
 };
 
 using FileAccesses = std::map<std::filesystem::path, FileAccess>;
@@ -30,8 +32,8 @@ struct UsedFiles {
   std::map<std::string, std::vector<std::filesystem::path>> packages{};
 };
 
-// A memory file to which open_tracer.c appends four null-terminated fields per access: the flags,
-// the write stamp, the base directory and the path.
+// A memory file to which open_tracer.c appends four null-terminated fields per access: the flags
+// with the ID of the child process or 0, the write stamp, the base directory and the path.
 class OpenLog {
  public:
   OpenLog();

@@ -27,19 +27,22 @@
 static const off_t kMaxSolverLogSizeBytes = 4 << 20;
 
 static char log_path[64];
+static pid_t interpreter_process_id;  // 0 in other programs.
 
 __attribute__((constructor)) static void read_log_path(void) {
   const char* path = getenv(PARAREAL_LOG_VARIABLE);
   if (path != NULL) snprintf(log_path, sizeof(log_path), "%s", path);
+  if (strstr(log_path, "/self/") != NULL) interpreter_process_id = getpid();
 }
 
 // The log is opened anew each time, because a program may close and reuse any descriptor.
 static void write_entry(int directory, const char* path, int flags, const char* write_stamp) {
-  char flags_text[16], link_path[32] = "/proc/self/cwd", base[PATH_MAX] = "";
-  snprintf(flags_text, sizeof(flags_text), "%d", flags);
+  char numbers[32], link_path[32] = "/proc/self/cwd", base[PATH_MAX] = "";
+  const pid_t child_process_id = getpid() == interpreter_process_id ? 0 : getpid();
+  snprintf(numbers, sizeof(numbers), "%d %d", flags, child_process_id);
   if (directory != AT_FDCWD) snprintf(link_path, sizeof(link_path), "/proc/self/fd/%d", directory);
   if (path[0] != '/' && readlink(link_path, base, sizeof(base) - 1) < 0) return;
-  const char* fields[] = {flags_text, write_stamp, base, path};
+  const char* fields[] = {numbers, write_stamp, base, path};
   struct iovec parts[4];
   for (int index = 0; index < 4; ++index)
     parts[index] = (struct iovec){(void*)fields[index], strlen(fields[index]) + 1};

@@ -53,3 +53,17 @@ def test_continuation_survives_deletion_of_the_unread_initial_file(
     (model_directory / "initial.txt").unlink()
     process = cluster.run("run", make_job(**SLAB_JOB, continue_from=first_id), exit_code=None)
     assert_promise(process.returncode == 0, process.stdout + process.stderr)
+
+
+@known_issue("wrong-10")
+def test_added_input_of_a_child_that_creates_files_fails_the_run(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    script = "cd {DIRECTORY}; echo > setup.log; cat *.txt 2>&- || echo 1"
+    init_body = f'self.flux = float(subprocess.getoutput(f"{script}"))'
+    write_flux_model(model_directory, init_body=init_body)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").write_text("100")
+    _, values = run.finish_run()
+    assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
