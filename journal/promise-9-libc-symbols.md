@@ -11,6 +11,6 @@ an earlier release stored, and its continuations, keep the old binding: they may
 
 **Rejected.** `RTLD_DEEPBIND` also bypasses the executable's copies of `environ` and `stdout`, and preloaded allocators.
 
-**Cost.** A new job of such a plug-in may have other bits than in 8fb0f03. The plug-in's initializers, and the libraries that it links, still need the option.
+**Cost.** A new job of such a plug-in may have other bits than in 8fb0f03. [wrong-27](wrong-27-libc-symbols.md) covers variables, linked libraries and initializers.
 
 **Test.** `tests/test_plugin_symbols.py`.

@@ -19,7 +19,12 @@ def write_script(path, command):
 
 
 def compile_slab_plugin(
-    directory, fine_body="state[0] += step_count;", create_body="", header="", members=""
+    directory,
+    fine_body="state[0] += step_count;",
+    create_body="",
+    header="",
+    members="",
+    options=(),
 ):
     """`members` holds designated initializers of PararealModel, which override the defaults."""
     source = f"""
@@ -50,7 +55,7 @@ const PararealModel* parareal_get_model(void) {{
 }}
 """
     directory.mkdir(exist_ok=True)
-    compile_library(directory / "slab.so", source)
+    compile_library(directory / "slab.so", source, *options)
 
 
 def write_slab_python_model(directory, step_body="heat += 1", init_body="", header="", members=""):

@@ -1,8 +1,8 @@
-"""A plug-in calls its own functions, even if libc has others of those names."""
+"""A plug-in uses its own functions and variables, even if libc has others of those names."""
 
 import pytest
 from harness import Client, read_state
-from model_builders import SLAB_JOB, compile_slab_plugin
+from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 
 
 @pytest.mark.parametrize("call", ["step()", "steps[0]()", "(local_step = step)()"])
@@ -17,3 +17,60 @@ def test_libc_does_not_replace_function_of_plugin(
     client = Client(environment=model_environment)
     client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw", cwd=tmp_path)
     assert read_state(tmp_path / "raw/slice_00000.f64")[0] == 7
+
+
+@pytest.fixture
+def evaluate_in_plugin(model_environment, model_directory, make_job, tmp_path):
+    def evaluate_expression(header, expression, link_options=()):
+        fine_body = f"state[0] = {expression};"
+        compile_slab_plugin(model_directory, fine_body, header=header, options=link_options)
+        client = Client(environment=model_environment)
+        client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw", cwd=tmp_path)
+        return read_state(tmp_path / "raw/slice_00000.f64")[0]
+
+    return evaluate_expression
+
+
+@pytest.mark.parametrize("variable", ["double step", "double gamma", "double y0", "int daylight"])
+def test_libc_does_not_replace_variable_of_plugin(evaluate_in_plugin, variable):
+    assert evaluate_in_plugin(f"{variable} = 7;", variable.split()[1]) == 7
+
+
+@pytest.mark.parametrize("expression", ["step()", "get_lapse_rate(10)", "y0"])
+def test_libc_does_not_replace_symbol_of_linked_library(evaluate_in_plugin, tmp_path, expression):
+    source = """
+double y0 = 7;
+double step(void) { return 7; }
+double gamma(double height) { return 7; }
+double get_lapse_rate(double height) { return gamma(height); }
+"""
+    compile_library(library_path := tmp_path / "libocean.so", source)
+    header = "extern double y0, step(void), get_lapse_rate(double);"
+    assert evaluate_in_plugin(header, expression, ["-xnone", library_path]) == 7
+
+
+def test_plugin_shares_environ_that_it_defines_without_a_value(evaluate_in_plugin):
+    assert evaluate_in_plugin("char** environ;", "environ != NULL") == 1
+
+
+def test_binding_keeps_the_values_that_an_initializer_stored(evaluate_in_plugin):
+    header = """
+int step(void) { return 1; }
+int take_fast_step(void) { return 3; }
+int (*chosen_step)(void) = step;
+int daylight;
+__attribute__((constructor)) static void choose_step(void) {
+  chosen_step = take_fast_step;
+  daylight = 4;
+}
+"""
+    assert evaluate_in_plugin(header, "chosen_step() + daylight") == 7
+
+
+def test_documented_linker_option_covers_initializers(evaluate_in_plugin):
+    header = """
+double y0 = 7;
+static volatile double value;
+__attribute__((constructor)) static void copy_value(void) { value = y0; }
+"""
+    assert evaluate_in_plugin(header, "value", ["-Wl,-Bsymbolic"]) == 7

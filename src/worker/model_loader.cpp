@@ -245,9 +245,9 @@ Result<const PararealModel*> load_model(const std::string& name,
   // A library's initializers may have changed it.
   const std::fenv_t environment = exchange_floating_point_environment(FE_DFL_ENV);
   RETURN_IF_ERROR(new_model);
-  // The runs of earlier releases keep the functions that they began with.
+  // The runs of earlier releases keep the symbols that they began with.
   if (path->extension() == kLibrarySuffix && thread_variables == ThreadVariables::kFixed)
-    RETURN_IF_ERROR(bind_own_functions(dlopen(path->c_str(), RTLD_NOW | RTLD_NOLOAD)));
+    RETURN_IF_ERROR(bind_own_symbols(dlopen(path->c_str(), RTLD_NOW | RTLD_NOLOAD)));
   LoadedModel& model = models.emplace(*path, *std::move(new_model)).first->second;
   model.floating_point_environment = environment;
   set_versions(model);

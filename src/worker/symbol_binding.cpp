@@ -12,8 +12,10 @@
 #include <map>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "common/file.h"
+#include "worker/file_locations.h"
 
 namespace parareal {
 namespace {
@@ -27,44 +29,101 @@ bool is_allocation_function(std::string_view name) {
 
 Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const char* library_path) {
   void* slot = std::bit_cast<void*>(slot_address);
-  if (std::memcmp(slot, &address, sizeof(address)) == 0) return {};
   const Elf64_Addr page_offset = slot_address % getpagesize();
   if (mprotect(std::bit_cast<void*>(slot_address - page_offset), page_offset + sizeof(address),
                PROT_READ | PROT_WRITE) != 0) {
-    return make_errno_error("bind the functions of", library_path);
+    return make_errno_error("bind the symbols of", library_path);
   }
   std::memcpy(slot, &address, sizeof(address));
   return {};
 }
 
-}  // namespace
+// Null unless `library` itself defines the symbol.
+void* find_definition(const link_map* library, const char* name) {
+  void* handle = dlopen(library->l_name, RTLD_NOW | RTLD_NOLOAD);
+  void* address = handle == nullptr ? nullptr : dlsym(handle, name);
+  dl_find_object owner{};
+  return _dl_find_object(address, &owner) == 0 && owner.dlfo_link_map == library ? address
+                                                                                 : nullptr;
+}
 
-Result<void> bind_own_functions(void* library) {
-  link_map* map = nullptr;
-  if (dlinfo(library, RTLD_DI_LINKMAP, static_cast<void*>(&map)) != 0)
-    return make_error(ErrorCode::kInvalidArgument, "cannot inspect the model: {}", dlerror());
+bool is_process_symbol(const char* name, const void* address) {
+  // dlsym omits obsolete symbols, which have only glibc's first version.
+  return address != nullptr && (address == dlsym(RTLD_DEFAULT, name) ||
+                                address == dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5"));
+}
+
+// Empty for a function.
+std::span<const char> get_variable_bytes(const void* address) {
+  Dl_info info;
+  void* entry = nullptr;
+  dladdr1(address, &info, &entry, RTLD_DL_SYMENT);
+  const auto* symbol = static_cast<const Elf64_Sym*>(entry);
+  if (symbol == nullptr || ELF64_ST_TYPE(symbol->st_info) != STT_OBJECT) return {};
+  return {static_cast<const char*>(address), symbol->st_size};
+}
+
+// A definition without a value, such as `char** environ;`, may stand for the process's variable. An
+// initializer may also have stored its value there.
+bool is_shared_variable(const void* own_address, const void* process_address) {
+  const size_t size_bytes = get_variable_bytes(process_address).size();
+  return size_bytes > 0 &&
+         std::ranges::equal(get_variable_bytes(own_address), std::vector<char>(size_bytes));
+}
+
+Result<void> bind_references(const link_map* map, std::span<const link_map* const> libraries) {
   // glibc has added the load address to the addresses among these.
   std::map<Elf64_Sxword, Elf64_Xword> values;
   for (const Elf64_Dyn* entry = map->l_ld; entry->d_tag != DT_NULL; ++entry)
     values[entry->d_tag] = entry->d_un.d_val;
+  const auto* versions = std::bit_cast<const Elf64_Versym*>(values[DT_VERSYM]);
   for (const auto& [table_tag, size_tag] :
        {std::pair(DT_RELA, DT_RELASZ), std::pair(DT_JMPREL, DT_PLTRELSZ)}) {
     for (const Elf64_Rela& relocation :
          std::span(std::bit_cast<const Elf64_Rela*>(values[table_tag]),
                    values[size_tag] / sizeof(Elf64_Rela))) {
       const Elf64_Xword type = ELF64_R_TYPE(relocation.r_info);
-      const Elf64_Sym& symbol =
-          std::bit_cast<const Elf64_Sym*>(values[DT_SYMTAB])[ELF64_R_SYM(relocation.r_info)];
-      if ((type != R_X86_64_JUMP_SLOT && type != R_X86_64_GLOB_DAT && type != R_X86_64_64) ||
-          symbol.st_shndx == SHN_UNDEF || symbol.st_info != ELF64_ST_INFO(STB_GLOBAL, STT_FUNC) ||
-          is_allocation_function(std::bit_cast<const char*>(values[DT_STRTAB]) + symbol.st_name)) {
+      if (type != R_X86_64_JUMP_SLOT && type != R_X86_64_GLOB_DAT && type != R_X86_64_64) continue;
+      const size_t symbol_index = ELF64_R_SYM(relocation.r_info);
+      const Elf64_Sym& symbol = std::bit_cast<const Elf64_Sym*>(values[DT_SYMTAB])[symbol_index];
+      const char* name = std::bit_cast<const char*>(values[DT_STRTAB]) + symbol.st_name;
+      // The version names the library that the linker chose.
+      const bool is_versioned_import = symbol.st_shndx == SHN_UNDEF && versions != nullptr &&
+                                       versions[symbol_index] > VER_NDX_GLOBAL;
+      if (ELF64_ST_BIND(symbol.st_info) != STB_GLOBAL || is_versioned_import ||
+          is_allocation_function(name)) {
         continue;
       }
-      RETURN_IF_ERROR(write_address(map->l_addr + relocation.r_offset,
-                                    map->l_addr + symbol.st_value + relocation.r_addend,
-                                    map->l_name));
+      const Elf64_Addr slot_address = map->l_addr + relocation.r_offset;
+      Elf64_Addr slot_value = 0;
+      std::memcpy(&slot_value, std::bit_cast<const void*>(slot_address), sizeof(slot_value));
+      const auto* bound_address = std::bit_cast<const void*>(slot_value - relocation.r_addend);
+      if (!is_process_symbol(name, bound_address)) continue;
+      const void* own_address = nullptr;
+      for (const link_map* library : libraries) {
+        if (own_address == nullptr) own_address = find_definition(library, name);
+      }
+      if (own_address == nullptr || is_shared_variable(own_address, bound_address)) continue;
+      RETURN_IF_ERROR(write_address(
+          slot_address, std::bit_cast<Elf64_Addr>(own_address) + relocation.r_addend, map->l_name));
     }
   }
+  return {};
+}
+
+}  // namespace
+
+Result<void> bind_own_symbols(void* plugin) {
+  link_map* map = nullptr;
+  if (dlinfo(plugin, RTLD_DI_LINKMAP, static_cast<void*>(&map)) != 0)
+    return make_error(ErrorCode::kInvalidArgument, "cannot inspect the model: {}", dlerror());
+  std::vector<const link_map*> libraries{map};
+  for (const link_map* library = map->l_next; library != nullptr; library = library->l_next) {
+    // An allocator's other functions, such as its strdup, do not match libc's free.
+    if (!is_platform_file(library->l_name) && find_definition(library, "malloc") == nullptr)
+      libraries.push_back(library);
+  }
+  for (const link_map* library : libraries) RETURN_IF_ERROR(bind_references(library, libraries));
   return {};
 }
 

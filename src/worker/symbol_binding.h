@@ -1,13 +1,14 @@
-// Gives a loaded library the effect of the linker option -Bsymbolic-functions.
+// Gives the symbols of a plug-in and its libraries precedence over those of the process.
 #pragma once
 
 #include "common/result.h"
 
 namespace parareal {
 
-// Redirects the references of `library`, a result of dlopen, to the functions that it defines, if
-// the process has others of those names, such as libc's `step`. RTLD_DEEPBIND would also bypass the
-// executable's copies of `environ` and `stdout`, and any preloaded allocator.
-Result<void> bind_own_functions(void* library);
+// Redirects references to the functions and variables that `plugin`, the latest result of dlopen,
+// and its libraries define, if the process has others of those names, such as libc's `step`. Their
+// initializers have already run. RTLD_DEEPBIND would also bypass the executable's copies of
+// `environ` and `stdout`, and any preloaded allocator.
+Result<void> bind_own_symbols(void* plugin);
 
 }  // namespace parareal
