@@ -277,7 +277,9 @@ std::string FaultInjector::repeat_mode_changes() {
   const auto choose_removals = [this](const pb::ClusterStatus& cluster) {
     int margin = 0;
     for (const pb::MemberStatus& member : cluster.members()) {
-      if (!is_removed(member.name())) margin += destroyed_names_.contains(member.name()) ? -1 : 1;
+      const bool is_absent = destroyed_names_.contains(member.name()) ||
+                             &cluster_.get_node(member.name()) == disconnected_node_;
+      if (!is_removed(member.name())) margin += is_absent ? -1 : 1;
     }
     std::vector<std::string> names;
     for (const pb::MemberStatus& member : cluster.members()) {
