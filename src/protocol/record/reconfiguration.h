@@ -14,7 +14,8 @@ bool is_full_for_inputs(const pb::Member& member, const pb::Job& job);
 // After such a step, a new holder's catch-up reaches a member of every earlier majority, and so
 // does every new majority that has no new holder.
 //
-// With `avoids_full_disks`, spare nodes are preferred to holders that are full for the inputs.
+// With `avoids_full_disks`, spare nodes are preferred to holders that are full for the inputs of
+// `value`'s job.
 bool reconfigure_replicas(pb::Register& value, const Membership& membership,
                           bool avoids_full_disks = false);
 

@@ -318,6 +318,7 @@ bool RecordReplica::needs_decision(bool is_acting) {
   if (checked == checked_holder_versions_ && !avoids_full_disks) return false;
   pb::Register value;
   *value.mutable_summary() = summary;
+  if (avoids_full_disks) *value.mutable_definition() = state_.get_register().definition();
   if (reconfigure_replicas(value, context_.membership, avoids_full_disks)) return true;
   checked_holder_versions_ = checked;
   return false;
@@ -430,7 +431,8 @@ bool RecordReplica::change_holders(pb::Register& value) const {
   const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
   for (const pb::NodeReference& holder : next.holders())
     add_holder(*value.mutable_summary(), holder);
-  return can_serve_record(value.summary());
+  // The missing copy justifies a majority that depends on the new holder.
+  return 2 * sync_.count_responsive_holders(value.summary()) >= value.summary().holders_size();
 }
 
 bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {
