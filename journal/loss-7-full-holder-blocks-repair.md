@@ -38,7 +38,7 @@ added node had the input. One disk replacement then lost it.
 
 **Fix.** A holder requests only inputs that fit. This has no cost.
 
-**Test.** `LargeInputTest.NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput`.
+**Test.** `NearlyFullHolderTest.NodeDoesNotRequestTheInput`.
 
 ## A full holder was never replaced
 
@@ -59,7 +59,8 @@ copies that could not be stored, and a slice waited 8 minutes for its input.
 **Cause.** Every rule looked only at `is_disk_full`, which covered only states. A draining holder's copy also counted as lasting.
 
 **Fix.** A holder updates the free space in its roster entry when that decides whether a missing input fits, and the rules for holders
-read it. A node is full while it cannot store an input that an active run needs there.
+read it. A node is full while it cannot store an input that an active run needs there. For a missing copy, a holder is added
+even if a dead one then makes the majority depend on it.
 
 **Cost.** Such a node takes no other work until that run ends or it has more space.
 

@@ -8,16 +8,20 @@ ones, a job with inputs got 503 "try again" without end.
 **Cause.** A node without a cached run reserved 0 bytes, and was full only with less free space than that. Inputs must be
 on a majority of the record's holders, and that failure had only one message.
 
-**Fix.** The reserve is at least 64 KiB. If most of the run's group lacks the space for its inputs, the run is created with
-other holders: the largest group, of at least three nodes, of which a majority has space. The usual group still votes on the
-creation, so a request ID still gives one run. The record grows once the full nodes have space again.
-Without such a group, the job gets 429 with the names of the full nodes.
+**Fix.** The reserve is at least 64 KiB. A job whose inputs fit no majority gets 429 with the names of the full nodes.
 
-**Rejected without a trial.** Admitting inputs on a minority of the holders: its loss would then lose an acknowledged run.
+**Rejected without a trial.** Admitting inputs on two holders: the loss of a minority would then lose an acknowledged run.
 
-**Cost.** With k nodes that have space, such a run starts with at most 2k - 1 holders, and survives the loss of k - 1 of them. No
-choice of holders does better, since its inputs have only k copies.
+**Cost.** Added nodes admit jobs with inputs only once they outnumber the full ones.
 
-**Tests.** `FullDiskTest`, whose test of the former refusal is replaced by one of the majority of copies,
-`LargeInputTest.NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput`, and
-`test_added_nodes_admit_job_with_input_while_most_are_full` in `tests/test_input_copies.py`.
+**Tests.** `FullDiskTest`.
+
+## Open: added nodes admit no job with inputs
+
+**Tried and undone.** Such a run was created with fewer holders, of which a majority had space. An independent test, run by a model,
+lost acknowledged runs that way. The record grew back onto nearly full nodes, so two lost disks of 16 failed the run. It also
+shrank for inputs that all nodes already had, and a queued continuation never started.
+
+**Why no choice of holders works.** With k nodes that have space, the inputs have k copies, so k lost disks fail the run. Guarantee 6
+promises more than that of any acknowledged run. The job gets 429 instead, also if the nodes lack space only for its inputs.
+`tests/known_issues/test_input_storage.py` shows it.

@@ -20,33 +20,15 @@ TEST(FullDiskTest, IdleNodesWithoutSpaceAdmitNoRunUntilTheyHaveSpaceAgain) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
-TEST(FullDiskTest, InputsAreOnAMajorityOfTheHoldersWhileMostNodesAreFull) {
-  for (const auto& [full_count, added_count] : {std::pair(3, 2), {4, 4}, {16, 2}, {20, 9}}) {
-    SCOPED_TRACE(fmt::format("full_count={} added_count={}", full_count, added_count));
-    Scenario scenario({.node_count = full_count, .has_input = true});
-    SimulatedCluster& cluster = scenario.get_cluster();
-    for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().set_free_bytes(0);
-    for (int count = 0; count < added_count; ++count) cluster.add_node();
-    scenario.get_loop().run_for(10s);
-    const pb::ClientResponse response = cluster.execute_request(
-        scenario.get_node(full_count), make_submit_request("scenario", scenario.get_job()));
-    ASSERT_EQ(response.error_message(), "");
-    const Digest& digest = scenario.get_job().problem().model().inputs(0).blob().digest();
-    const auto count_copies = [&](const pb::RunStatus& run) {
-      return std::ranges::count_if(run.record_holder_names(), [&](const std::string& name) {
-        return cluster.get_node(name).get_disk().has_durable_blob(digest);
-      });
-    };
-    EXPECT_GE(response.run().record_holder_names_size(), 3);
-    EXPECT_GT(2 * count_copies(response.run()), response.run().record_holder_names_size());
-    const pb::RunStatus run = scenario.wait_until_complete();
-    EXPECT_GT(2 * count_copies(run), run.record_holder_names_size());
-
-    for (SimulatedNode& node : cluster.get_nodes()) node.get_disk().set_free_bytes(1 << 30);
-    scenario.get_loop().run_for(1min);
-    EXPECT_EQ(count_copies(scenario.get_status()), std::min(full_count + added_count, 16));
-    EXPECT_EQ(scenario.get_violation(), "");
-  }
+TEST(FullDiskTest, JobWithInputsIsRefusedWithTheNamesOfAFullMajority) {
+  Scenario scenario({.has_input = true});
+  for (const int index : {2, 3, 4}) scenario.get_node(index).get_disk().set_full(true);
+  scenario.get_loop().run_for(5s);
+  const pb::ClientResponse response = scenario.get_cluster().execute_request(
+      scenario.get_node(0), make_submit_request("refused", scenario.get_job()));
+  EXPECT_TRUE(has_error(response, ErrorCode::kResourceExhausted));
+  EXPECT_NE(response.error_message().find("n2, n3, n4 are full"), std::string::npos)
+      << response.error_message();
 }
 
 TEST(FullDiskTest, DrainingHolderStaysUntilAnInputHasTwoOtherCopies) {

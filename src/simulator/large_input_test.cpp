@@ -45,31 +45,19 @@ TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
   EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
 }
 
-TEST(LargeInputTest, NearlyFullNodesNeitherBlockASubmissionNorRequestItsInput) {
+TEST(LargeInputTest, JobIsRefusedWhileMostHoldersAreNearlyFull) {
   ReferenceSet references;
   const pb::ClientRequest request =
       make_submit_request("large", make_job_with_parts(references, 1));
   SimulatedCluster cluster(references, {});
   for (int index = 0; index < 3; ++index) cluster.add_node().get_disk().set_free_bytes(8 << 20);
+  cluster.add_node();
   SimulatedNode& added_node = cluster.add_node();
   cluster.get_loop().run_for(std::chrono::seconds(20));
   const pb::ClientResponse refusal = cluster.execute_request(added_node, request);
   EXPECT_TRUE(has_error(refusal, ErrorCode::kResourceExhausted));
   EXPECT_NE(refusal.error_message().find("n0, n1, n2 are full"), std::string::npos)
       << refusal.error_message();
-
-  cluster.add_node();
-  cluster.get_loop().run_for(std::chrono::seconds(20));
-  ASSERT_EQ(cluster.execute_request(added_node, request).error_message(), "");
-  cluster.execute_request(make_cancel_request(compute_run_id("large")));
-  cluster.get_loop().run_for(std::chrono::minutes(1));
-  int request_count = 0;
-  cluster.get_network().set_observer([&](const NetworkMessage& message) {
-    request_count += parse_envelope(message).has_blob_request();
-  });
-  cluster.get_loop().run_for(std::chrono::minutes(1));
-  EXPECT_EQ(request_count, 0);
-  EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
 }
 
 // Of the nodes n0 to n2, the last has too little space for the input.
@@ -130,6 +118,20 @@ TEST_F(NearlyFullHolderTest, SlicesLeaveTheNode) {
 
 TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputAfterARemoval) {
   expect_spare_node_to_copy_input(/*is_lost_node_removed=*/true);
+}
+
+TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputWhileAHolderIsDown) {
+  expect_spare_node_to_copy_input(/*is_lost_node_removed=*/false);
+}
+
+TEST_F(NearlyFullHolderTest, NodeDoesNotRequestTheInput) {
+  store_ended_run();
+  int request_count = 0;
+  cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+    request_count += parse_envelope(message).has_blob_request();
+  });
+  run_for_minute();
+  EXPECT_EQ(request_count, 0);
 }
 
 TEST_F(NearlyFullHolderTest, DrainMovesTheInputToASpareNode) {

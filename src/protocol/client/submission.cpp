@@ -38,8 +38,7 @@ Result<void> check_failure_domains(const Membership& membership) {
 }
 
 bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Member* member) {
-  // A queued run gets its initial state as an input.
-  int64_t size_bytes = job.awaits_predecessor() ? job.problem().state_size_bytes() : 0;
+  int64_t size_bytes = 0;
   for (const pb::ModelInput& input : job.problem().model().inputs()) {
     size_bytes += input.blob().size_bytes();
   }
@@ -113,9 +112,7 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
                       job.problem().slice_count(), get_model_id(job.problem()));
   }
   pb::RunSummary& summary = *value.mutable_summary();
-  summary =
-      choose_first_holders(context.membership, run_id,
-                           std::bind_front(lacks_input_space, std::cref(loads), std::cref(job)));
+  summary = choose_first_holders(context.membership, run_id);
   summary.set_version(1);
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
   RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes()));

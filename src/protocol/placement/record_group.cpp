@@ -3,39 +3,8 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <tuple>
 
 namespace parareal {
-namespace {
-
-// The smallest group that survives the loss of a member.
-constexpr int kMinRedundantGroupSize = 3;
-
-Members choose_group_with_disk_space(const Membership& membership, Members candidates,
-                                     const MemberPredicate& is_full) {
-  const auto can_store_inputs = [&](const Members& group) {
-    return 2 * std::ranges::count_if(group,
-                                     [&](const pb::Member* member) {
-                                       return membership.is_alive(*member) && !is_full(member);
-                                     }) >
-           std::ssize(group);
-  };
-  Members default_group = choose_group(candidates);
-  if (can_store_inputs(default_group) || std::ranges::none_of(default_group, is_full)) {
-    return default_group;
-  }
-  std::ranges::stable_sort(candidates, std::greater(), [&](const pb::Member* member) {
-    return std::tuple(membership.is_eligible(member->name()) && !is_full(member),
-                      membership.is_alive(*member), member->mode() == pb::NODE_MODE_ACTIVE);
-  });
-  for (int size = kMaxRecordHolderCount; size >= kMinRedundantGroupSize; --size) {
-    Members group = choose_group(candidates, {.max_size = size});
-    if (can_store_inputs(group)) return group;
-  }
-  return default_group;
-}
-
-}  // namespace
 
 int count_tolerated_domains(int domain_count) {
   return (domain_count - (domain_count <= kMaxSmallGroupSize ? 1 : 2)) / 2;
@@ -82,16 +51,13 @@ Members choose_group(const Members& candidates, GroupLimits limits) {
   return group;
 }
 
-pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id,
-                                    const MemberPredicate& is_full) {
+pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id) {
   Members members = membership.get_roster();
   sort_by_rendezvous_hash(members, run_id,
                           [](const pb::Member* member) -> const auto& { return member->name(); });
   pb::RunSummary summary;
   summary.set_run_id(run_id);
-  for (const pb::Member* member : is_full
-                                      ? choose_group_with_disk_space(membership, members, is_full)
-                                      : choose_group(members)) {
+  for (const pb::Member* member : choose_group(members)) {
     *summary.add_holders() = make_reference(*member);
   }
   return summary;

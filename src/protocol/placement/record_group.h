@@ -2,7 +2,6 @@
 // each failure domain in turn, so a cluster with few domains has several members in each.
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -38,12 +37,7 @@ int choose_group_size(const DomainSizes& sizes, GroupLimits limits = {});
 // `candidates` are in order of preference.
 Members choose_group(const Members& candidates, GroupLimits limits = {});
 
-using MemberPredicate = std::function<bool(const pb::Member*)>;
-
-// The run's group under the current roster, dead members included. A majority of the holders must
-// store a job's inputs. If the members that satisfy `is_full` prevent that, the result is the
-// largest group that has such a majority. The run's group still decides the creation.
-pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id,
-                                    const MemberPredicate& is_full = nullptr);
+// The run's group under the current roster, dead members included.
+pb::RunSummary choose_first_holders(const Membership& membership, const std::string& run_id);
 
 }  // namespace parareal

@@ -82,11 +82,6 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
 void RecordService::recover_votes(const pb::RunSummary& summary) {
   pb::Register base;
   *base.mutable_summary() = summary;
-  // The group votes even if full disks have made other nodes the holders.
-  const pb::RunSummary group = choose_first_holders(context_.membership, summary.run_id());
-  if (is_holder(group, context_.membership.get_self_reference())) {
-    add_holder(*base.mutable_summary(), context_.membership.get_self_reference());
-  }
   if (RecordReplica* replica = open_replica(summary.run_id(), base)) replica->restart_catch_up();
 }
 

@@ -22,7 +22,7 @@ class RecordService {
   std::vector<pb::RunSummary> get_unpublished_runs() const;
   bool has_unpublished_blobs() const { return blobs_.has_unpublished_pins(); }
   // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
-  // nothing if this node has no replica of it and is none of its voters.
+  // nothing if this node has no replica of it and is none of its holders.
   void recover_votes(const pb::RunSummary& summary);
   void handle_tick();
 
