@@ -12,6 +12,8 @@
 An independent test of these fixes, run by a model, found that a long solve now outlived SIGHUP, so an alarm ends it after 2 s. It also mixed two
 series in an existing directory, which was checked only at the start. Each commit now checks it under a lock.
 
+That alarm, like a second SIGINT, leaves the temporary file.
+
 **Cost.** None.
 
 **Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file has not been tried: HDF5 opens

@@ -13,3 +13,12 @@ That deadline is kept on the steady clock too. The confirmation waits for all li
 **Cost.** A silent holder that still counts as alive delays each expiry by 3 s.
 
 **Tests.** `test_slow_clock_of_first_holder_postpones_no_expiry` and `ClockThatIsSetBackPostponesNoExpiry`.
+
+## A regression
+
+An independent test of this fix, run by a model, expired runs a day early with one fast clock at a time: the waiting confirmation combined an old
+reply with the present clock of the first holder. That clock must now have passed the expiry at the confirmation's start and end, which
+lie at most 5 intervals apart. `test_clocks_that_are_fast_in_turn_expire_no_run` shows it.
+
+**Open.** An estimate from a slow clock stays until the next reply, so a second slow clock still postpones an expiry. Refreshing the estimates
+of every stored run was rejected, because its calls would grow with the history. `tests/known_issues/test_late_expiry.py` shows it.

@@ -13,3 +13,6 @@ once space is free.
 **Cost.** Each attempt is gossiped and logged, as after any other declined start.
 
 **Test.** `test_queued_run_with_full_holders_has_stall_cause`.
+
+An independent test of this fix, run by a model, found that the cause stayed after the start, until the first slice was saved. A failed start now has its own
+field, `start_failure`, which is reported only while the run is queued.

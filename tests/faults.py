@@ -125,6 +125,24 @@ def make_clock_environment(cluster, offset_s):
     return {"LD_PRELOAD": path}
 
 
+def set_clock_offset(cluster, node_index, offset_s):
+    """Steps the wall clock of a node that restart_with_clock has started."""
+    path = cluster.directory / f"clock-offset-{node_index}"
+    os.close(os.open(path, os.O_CREAT))
+    os.utime(path, (0, offset_s))
+    return path
+
+
+def restart_with_clock(cluster, node_index, offset_s=0):
+    """The node reads its clock offset from the modification time of a file."""
+    path = set_clock_offset(cluster, node_index, offset_s)
+    offset = f'-DOFFSET_S=({{ struct stat file; stat("{path}", &file); file.st_mtime; }})'
+    cluster.kill_node(node_index)
+    compile_library(path.with_suffix(".so"), "#include <sys/stat.h>\n" + _CLOCK_SOURCE, offset)
+    cluster.start_node(node_index, {"LD_PRELOAD": path.with_suffix(".so")})
+    cluster.wait_until_connected()
+
+
 def assign_failure_domains(cluster, domains):
     """Restarts all nodes, each in the failure domain at its index in `domains`."""
     cluster.stop_nodes()

@@ -1,7 +1,16 @@
 """Records expire, become idle and report stalls despite wrong clocks, outages and full disks."""
 
-from faults import fill_disk, make_clock_environment, mount_small_disks
-from harness import wait_until
+import signal
+import time
+
+from faults import (
+    fill_disk,
+    make_clock_environment,
+    mount_small_disks,
+    restart_with_clock,
+    set_clock_offset,
+)
+from harness import poll_until, wait_until
 from known_issues.support import submit_to_node
 from model_builders import SLAB_JOB, compile_slab_plugin
 
@@ -24,12 +33,12 @@ def submit_runs(cluster, retention_days):
     return [submit_to_node(cluster, 0, job, f"run-{index}") for index in range(16)]
 
 
-def wait_until_idle(cluster):
+def wait_until_idle(cluster, node_count=3):
     def is_idle(node_index):
         status, body = cluster.send_request(node_index, "GET", "/metrics")
         return status == 200 and b"\nparareal_active_records 0\n" in body
 
-    wait_until(lambda: all(map(is_idle, range(len(cluster.nodes)))))
+    wait_until(lambda: all(map(is_idle, range(node_count))))
 
 
 def test_slow_clock_of_first_holder_postpones_no_expiry(start_cluster):
@@ -51,17 +60,65 @@ def test_fast_clock_of_first_holder_keeps_no_record_active(start_cluster):
         cluster.wait_for_state(run_id, "complete")
 
 
+def complete_runs_with_steppable_clocks(cluster, retention_days):
+    for index in range(3):
+        restart_with_clock(cluster, index)
+    run_ids = submit_runs(cluster, retention_days)
+    for run_id in run_ids:
+        cluster.wait_for_state(run_id, "complete")
+    wait_until_idle(cluster)
+    return run_ids
+
+
+def test_clocks_that_are_fast_in_turn_expire_no_run(start_cluster):
+    cluster = start_cluster(3)
+    run_ids = complete_runs_with_steppable_clocks(cluster, retention_days=1)
+
+    def read_statuses(**options):
+        return [
+            cluster.send_request(0, "GET", f"/v1/runs/{run_id}", **options).status
+            for run_id in run_ids
+        ]
+
+    set_clock_offset(cluster, 1, 2 * DAY_S)
+    read_statuses()
+    wait_until_idle(cluster)
+    set_clock_offset(cluster, 1, 0)
+    cluster.signal_node(1, signal.SIGSTOP)
+    set_clock_offset(cluster, 2, 2 * DAY_S)
+    read_statuses(timeout_s=0.05)
+    time.sleep(0.5)  # Node 0 then has the reply of node 2, and awaits that of node 1.
+    cluster.signal_node(0, signal.SIGSTOP)
+    set_clock_offset(cluster, 2, 0)
+    cluster.signal_node(1, signal.SIGCONT)
+    set_clock_offset(cluster, 0, 2 * DAY_S)
+    cluster.signal_node(0, signal.SIGCONT)
+    assert not poll_until(lambda: 404 in read_statuses(), 5)
+
+
+def test_clock_step_keeps_no_record_active_while_a_node_is_down(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    complete_runs_with_steppable_clocks(cluster, retention_days=1)
+    cluster.kill_node(2)
+    cluster.wait_until_connected([0, 1])
+    set_clock_offset(cluster, 0, 2 * DAY_S)
+    time.sleep(1)  # The next tick notices the step.
+    wait_until_idle(cluster, node_count=2)
+
+
 def test_queued_run_with_full_holders_has_stall_cause(
     start_cluster, model_directory, model_environment, make_job, tmp_path
 ):
     fine_body = f"""while (first_step_index == 6 && access("{tmp_path}/resumed", F_OK))
+          usleep(10000);
+        while (first_step_index == 8 && step_count == 4 && access("{tmp_path}/started", F_OK))
           usleep(10000);
         state[0] += step_count;"""
     compile_slab_plugin(model_directory, fine_body)
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS, environment=model_environment)
     mount_small_disks(cluster, 2, 3, 4)
     predecessor_id = cluster.submit(make_job(**SLAB_JOB))
-    run_id = cluster.submit(make_job(**SLAB_JOB, continue_from=predecessor_id))
+    run_id = cluster.submit(make_job(**SLAB_JOB | {"steps": 16}, continue_from=predecessor_id))
     filler_paths = [fill_disk(cluster, index) for index in (2, 3, 4)]
 
     def count_full_nodes():
@@ -82,4 +139,6 @@ def test_queued_run_with_full_holders_has_stall_cause(
     )
     for path in filler_paths:
         path.unlink()
+    assert "stall_cause" not in cluster.wait_for_state(run_id, "running")
+    (tmp_path / "started").touch()
     cluster.wait_for_state(run_id, "complete")

@@ -188,10 +188,11 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
     decline.set_run_id(run_id);
     decline.set_decline_count(published ? published->decline_count() + 1 : 1);
     decline.set_has_worker_died(request.has_refusal());
-    decline.set_stall_cause(
+    decline.set_start_failure(
         fmt::format("node {} could not start the run: {:.300}", context_.runtime.get_name(),
                     request.has_refusal() ? request.refusal() : request.node_fault()));
-    context_.runtime.write_log(LogLevel::kWarning, "run_id={}: {}", run_id, decline.stall_cause());
+    context_.runtime.write_log(LogLevel::kWarning, "run_id={}: {}", run_id,
+                               decline.start_failure());
     context_.health.decline_slice(std::move(decline));
     handler(std::move(response));
   };

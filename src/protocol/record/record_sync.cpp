@@ -17,13 +17,14 @@ RecordSync::RecordSync(NodeContext& context, BlobTable& blobs, RecordState& stat
       may_have_lost_record_(!context.is_caught_up) {}
 
 bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
+  // Clocks that are wrong one after another, as around a pause of this node, are no majority.
+  if (context_.runtime.has_elapsed(confirmation_requested_at_, kQuorumTimeout)) return false;
+  const int64_t own_time_ms =
+      std::min(confirmation_wall_time_ms_, context_.runtime.get_environment().get_wall_time_ms());
   const pb::RunSummary& summary = state_.get_summary();
-  const int count =
-      count_holders(summary, context_.runtime.get_environment().get_wall_time_ms() >= wall_time_ms,
-                    [&](const Peer& peer) {
-                      return peer.call_number >= first_confirmed_call_number_ &&
-                             peer.wall_time_ms >= wall_time_ms;
-                    });
+  const int count = count_holders(summary, own_time_ms >= wall_time_ms, [&](const Peer& peer) {
+    return peer.call_number >= first_confirmed_call_number_ && peer.wall_time_ms >= wall_time_ms;
+  });
   return 2 * count > summary.holders_size();
 }
 
@@ -48,8 +49,10 @@ int64_t RecordSync::estimate_majority_time_ms() const {
     const Peer& peer = entry->second;
     const int64_t elapsed_ms =
         (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
-    // A forward step of this node's clock may be one of all clocks.
-    time_ms = peer.wall_time_ms + std::max(elapsed_ms, own_time_ms - peer.own_wall_time_ms);
+    // A forward step of this node's clock may be one of all clocks, which only a reply can refute.
+    const int64_t own_elapsed_ms =
+        context_.membership.is_alive(holder) ? own_time_ms - peer.own_wall_time_ms : 0;
+    time_ms = peer.wall_time_ms + std::max(elapsed_ms, own_elapsed_ms);
   }
   std::ranges::sort(times_ms, std::greater());
   return times_ms.empty() ? 0 : times_ms[times_ms.size() / 2];
@@ -161,6 +164,7 @@ void RecordSync::confirm(ConfirmationHandler handler, bool awaits_live_holders) 
   verify_inputs();
   confirmations_.push_back({.handler = std::move(handler),
                             .requested_at = context_.runtime.get_time(),
+                            .wall_time_ms = context_.runtime.get_environment().get_wall_time_ms(),
                             .first_call_number = call_count_ + 1,
                             .awaits_live_holders = awaits_live_holders,
                             .saved_count = {}});
@@ -399,6 +403,8 @@ bool RecordSync::advance_confirmation(Confirmation& confirmation) {
     context_.catalog.merge(state_.get_summary(), /*is_rumor=*/true);
   }
   first_confirmed_call_number_ = confirmation.first_call_number;
+  confirmation_requested_at_ = confirmation.requested_at;
+  confirmation_wall_time_ms_ = confirmation.wall_time_ms;
   // Not deferred: the handler reads the register at the confirmed version.
   confirmation.handler(result);
   return true;

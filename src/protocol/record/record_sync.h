@@ -102,6 +102,7 @@ class RecordSync {
   struct Confirmation {
     ConfirmationHandler handler;
     Instant requested_at;
+    int64_t wall_time_ms;  // At `requested_at`.
     uint64_t first_call_number;
     bool awaits_live_holders;
     uint64_t version = 0;
@@ -137,6 +138,8 @@ class RecordSync {
   Instant peer_confirmation_time_ = kDistantPast;
   // The first call of the confirmation that ended last.
   uint64_t first_confirmed_call_number_ = 0;
+  Instant confirmation_requested_at_ = kDistantPast;
+  int64_t confirmation_wall_time_ms_ = 0;
   bool is_idle_ = false;
   int confirmed_count_ = 0;
   uint64_t call_count_ = 0;

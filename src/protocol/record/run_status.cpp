@@ -61,13 +61,14 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
   std::vector<std::string> causes;
   for (const pb::Member* member : membership.get_roster()) {
     for (const pb::DeclinedSlice& decline : member->process().declined_slices()) {
+      const std::string& cause =
+          state.get_job().awaits_predecessor() ? decline.start_failure() : decline.stall_cause();
       if (decline.run_id() != state.get_run_id() || decline.saved_count() != saved_count ||
-          decline.stall_cause().empty() || decline.slice_index() < 0 ||
-          causes.size() == kMaxStallCauseCount) {
+          cause.empty() || decline.slice_index() < 0 || causes.size() == kMaxStallCauseCount) {
         continue;
       }
       const std::string owner_name = find_owner(decline.slice_index());
-      causes.push_back(decline.stall_cause());
+      causes.push_back(cause);
       if (owner_name != member->name())
         causes.back() += fmt::format(" (now on node {})", owner_name);
     }
