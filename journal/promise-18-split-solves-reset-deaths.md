@@ -10,5 +10,5 @@
 
 **Cost.** Those messages, beside a lease renewal every 2 s.
 
-**Test.** `BlameTest.SplitSolvesResetTheCountOfWorkerDeaths`. It replaces a test on real processes, which skipped itself with and
-without the fix, because the node had not rejoined the gang in time.
+**Tests.** `BlameTest.SplitSolvesResetTheCountOfWorkerDeaths` and `test_split_solves_reset_count_of_worker_deaths`. The latter
+submits a run for each death. With one run, it skipped itself, because the node had not rejoined the gang in time.

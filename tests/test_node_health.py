@@ -1,14 +1,40 @@
 """No model fault is declared for a node whose solves succeed."""
 
+import contextlib
+import os
 import signal
 import time
 
+from execution_benchmark.link_proxies import list_child_pids
 from harness import poll_until, wait_until
 from known_issues.support import (
+    HEARTBEAT_OPTIONS,
     get_member,
     submit_to_node,
 )
 from model_builders import SLAB_JOB, compile_slab_plugin
+
+
+def test_split_solves_reset_count_of_worker_deaths(start_cluster):
+    """Each death is in a new run, because a gang avoids a node on which a member has died."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    job = {
+        "steps": 5000,
+        "slices": 500,
+        "tolerance": 0,
+        "model": {"grid": [48, 48, 4]},
+        "cost": {"mode": "sleep", "step_cost_us": 300000},
+    }
+    for index in range(3):
+        run_id = submit_to_node(cluster, 0, job, f"run-{index}")
+        wait_until(lambda run_id=run_id: cluster.get_status(run_id).get("gang_size") == 3)
+        cluster.wait_for_slices(run_id, cluster.read_json("status", run_id)["accepted_count"] + 3)
+        for pid in list_child_pids(cluster.nodes[2]["pid"]):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        model_faults = poll_until(lambda: get_member(cluster, 2).get("model_faults"), timeout_s=2)
+        assert not model_faults, model_faults
+        cluster.run("cancel", run_id)
 
 
 def test_slow_node_is_not_blamed_for_model_fault(

@@ -112,25 +112,47 @@ TEST_P(RestartTest, RestoredSliceRecreatesNoRetiredSlice) {
                        .seed = static_cast<uint64_t>(accepted_count)});
     scenario.submit_job();
     scenario.wait_until_accepted(accepted_count);
+    auto& nodes = scenario.get_cluster().get_nodes();
+    std::set<Digest> lost_digests;
+    for (SimulatedNode& node : nodes) {
+      for (const auto& [digest, blob] : node.get_disk().get_image().blobs)
+        lost_digests.insert(digest);
+      node.crash(CrashKind::kPowerLoss);
+    }
+    for (SimulatedNode& node : nodes) {
+      for (const auto& [digest, blob] : node.get_disk().get_image().blobs) {
+        if (!blob.is_corrupt) lost_digests.erase(digest);
+      }
+    }
     // The first unsaved slice may need an iterate of its predecessor that no disk had synced.
+    // The predecessor may then repeat one visit: a coarse solve, a fine solve and a correction.
     bool is_iterate_lost = false;
     scenario.get_cluster().get_network().set_observer([&](const NetworkMessage& message) {
       const pb::Envelope envelope = parse_envelope(message);
       is_iterate_lost |= tolerance > 0 && envelope.slice_index() == accepted_count - 1 &&
-                         envelope.blob_request().must_regenerate();
+                         envelope.blob_request().must_regenerate() &&
+                         lost_digests.contains(envelope.blob_request().digest());
     });
     int repeated_count = 0;
+    int predecessor_start_count = 0;
+    std::set<std::string> predecessor_tasks;
     scenario.get_cluster().set_task_observer([&](const TaskStart& start) {
-      repeated_count += start.task.slice_index() < accepted_count - is_iterate_lost;
+      repeated_count += start.task.slice_index() < accepted_count - 1;
+      if (start.task.slice_index() != accepted_count - 1) return;
+      ++predecessor_start_count;
+      predecessor_tasks.insert(start.task.SerializeAsString());
     });
-    auto& nodes = scenario.get_cluster().get_nodes();
-    for (SimulatedNode& node : nodes) node.crash(CrashKind::kPowerLoss);
     for (SimulatedNode& node : nodes) {
       node.start();
       scenario.get_loop().run_for(start_interval);
     }
     scenario.wait_until_complete();
     EXPECT_EQ(repeated_count, 0) << "accepted_count=" << accepted_count;
+    EXPECT_LE(std::ssize(predecessor_tasks), is_iterate_lost ? 3 : 0)
+        << "accepted_count=" << accepted_count;
+    // One of them may start twice while the nodes return.
+    EXPECT_LE(predecessor_start_count, is_iterate_lost ? 4 : 0)
+        << "accepted_count=" << accepted_count;
     EXPECT_EQ(scenario.get_violation(), "");
   }
 }
