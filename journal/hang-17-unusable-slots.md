@@ -41,10 +41,10 @@ All seven nights of the table print the same output with and without both correc
 
 **A tiny run waited for a whole part of a gang** of its own priority, because a gang shrank only between parts. Shrinking at once
 for every run would let a sequence of tiny runs stop the gang. `SlotConcession` bounds that. If gangs have held all slots of a run
-without a timing, or with under 15 s of work, for 1 s, one gang abandons its part. It does so at most once per finished part. It then
+without a timing, or with under 15 s of work, for 1 s, one gang abandons its part. It does so once per finished part, or more often as described below. It then
 leaves that slot free until this has cost as much slot time as the lost part, so later tiny runs start at once.
 
-The cost is at most a factor of (n + 1) / (n - 1) for a gang of n slots, while tiny runs keep arriving at the worst moments. A script
+The cost is a factor of about (n + 1) / (n - 1) for a gang of n slots, while tiny runs arrive in turn at the worst moments. A script
 that submits 200 tiny runs in turn beside a gang did not end in 7 minutes, and now takes 72 s, of which it sleeps for 32. The tests
 are `TinyRunTest` and `test_tiny_run_does_not_wait_for_the_part_of_a_gang`.
 
@@ -58,9 +58,24 @@ in a sample, and a burst of tasks waits for the gossip before gangs shrink. The 
 normal gang, and 422 s alone. Its node expected a free slot elsewhere to take a reduced step, but such tasks are never delegated. The node
 now reclaims a slot for them.
 
+**Three faults of the concession,** found by an independent test of it, run by a model:
+
+1. One tiny run slowed a run with sampled output from 132 s to 232 s. Such a slice has no parts, so the gang abandoned all of it,
+   and solved it again on fewer slots. A gang now concedes only in a task that can run in parts. The cost: tiny runs wait for the
+   other tasks, as in 8fb0f03. The test is `TinyRunTest.GangAbandonsNoSliceThatSamplesOutput`.
+2. A tiny run starved beside one long run per slot. Without a timing it counted as the mean, ranked last, and so never got a timing.
+   One untimed run at a time now ranks first for a single slot. It never takes the only slot, since its solves might hang. The tests are
+   `OneRunWithoutATimingGetsASlotIfRunsOutnumberTheSlots` and `TinyRunTest.TwoInTurnStartBesideOneLongRunPerSlot`.
+3. A tiny run waited if a long run had taken the conceded slot, or if it needed more slots. A gang now concedes again while the time
+   that it has lost since its last result stays within 30 s, which is also the added cost per part. The last test covers that too.
+
+**Open.** A tiny run waits for the end of a task that has no parts, and of a part whose gang has used up those 30 s, even if another
+gang could concede. It waits longer on a cluster of one slot, or behind other untimed runs while runs outnumber the slots. Any bound on
+a gang's loss leaves such a wait. Removing it needs gang members that can be suspended, which we have not attempted.
+`tests/known_issues/test_scheduling.py` shows the first form.
+
 **Limits.**
 
-- A gang of one slot cannot leave it free, so a second tiny run during the same part waits for that part.
 - Gangs leave a pool only if it is oversubscribed. Otherwise they may hold the slots that a restricted gang has been granted.
 - The claims are greedy. Of three priorities with overlapping pools, the highest can claim a slot that the second needs
   in place of one that only the lowest can use.

@@ -21,3 +21,9 @@ restored slices.
 restarted nodes for them. The oldest that we saw in a real cluster was saved 5 s before the outage. Preventing that would
 stop all computation while a record is unavailable. `tests/known_issues/test_restart_cost.py` covers it. No fix was attempted for
 the cost of a solve that is lost within a segment.
+
+**Open: one crash replays a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
+node could solve it, and killed that node after 24 saved slices. A second large node, which had returned meanwhile, solved all 24 again.
+The placement is fixed at the submission, so one node had every slice log and its copy, and the replay began at the job's inputs.
+The result is right, and 8fb0f03 does the same. No fix was attempted. Placing slices on absent nodes would help only after their return,
+so a fix must resume from a saved output. `test_crash_of_the_only_placed_node_solves_no_saved_slice_again` shows it.

@@ -176,7 +176,18 @@ TEST(WaitingTest, GangOfALowerPriorityHardlyDelaysAnUrgentUnsplitRun) {
 }
 
 // Whether the tiny runs are split.
-using TinyRunTest = testing::TestWithParam<bool>;
+class TinyRunTest : public testing::TestWithParam<bool> {
+ protected:
+  static Duration time_tiny_run(Scenario& scenario, const std::string& request_id) {
+    const pb::Problem& problem = scenario.add_problem(
+        {.step_count = 40, .slice_count = 4, .tolerance = 0}, /*max_tile_count=*/64);
+    pb::Job job = make_job(problem, /*solve_duration=*/10ms);
+    if (!GetParam()) job.set_max_gang_size(1);
+    SimulatedCluster& cluster = scenario.get_cluster();
+    cluster.execute_request(make_submit_request(request_id, job));
+    return get_duration(cluster.wait_for_outcome(compute_run_id(request_id), 2h).run());
+  }
+};
 
 // A part of the gang takes 48 s.
 TEST_P(TinyRunTest, SequenceNeitherWaitsForAGangNorStopsIt) {
@@ -203,6 +214,38 @@ TEST_P(TinyRunTest, SequenceNeitherWaitsForAGangNorStopsIt) {
               1.4 * (120min / 6 + 120min / 5));
     EXPECT_EQ(scenario.get_violation(), "");
   }
+}
+
+TEST_P(TinyRunTest, GangAbandonsNoSliceThatSamplesOutput) {
+  const auto time_first_slice = [&](bool has_tiny_run) {
+    Scenario scenario(
+        {.node_count = 3,
+         .problem = {.step_count = 1000, .slice_count = 2, .tolerance = 0, .has_output = true},
+         .max_tile_count = 64,
+         .solve_duration = 180s});
+    scenario.submit_job();
+    scenario.get_loop().run_for(48s);
+    if (has_tiny_run) time_tiny_run(scenario, "tiny");
+    scenario.wait_until_accepted(1);
+    return scenario.get_loop().get_time();
+  };
+  EXPECT_LT(time_first_slice(/*has_tiny_run=*/true),
+            time_first_slice(/*has_tiny_run=*/false) + 10s);
+}
+
+// The long runs have fewer slices than the tiny ones, and their parts take 48 s.
+TEST_P(TinyRunTest, TwoInTurnStartBesideOneLongRunPerSlot) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 400, .slice_count = 1, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 20min});
+  for (const char* request_id : {"first", "second", "third"})
+    scenario.get_cluster().execute_request(make_submit_request(request_id, scenario.get_job()));
+  scenario.get_loop().run_for(55s);
+  EXPECT_LT(time_tiny_run(scenario, "tiny-0"), 8s);
+  scenario.get_loop().run_for(5s);
+  EXPECT_LT(time_tiny_run(scenario, "tiny-1"), 8s);
+  EXPECT_EQ(scenario.get_violation(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Splitting, TinyRunTest, testing::Bool());

@@ -34,8 +34,8 @@ class Scenario {
   // The sum of one counter over the running nodes.
   int64_t sum_statistic(int64_t NodeStatistics::* counter);
 
-  const pb::Problem& add_problem(const TestProblemOptions& options) {
-    return add_test_problem(references_, options);
+  const pb::Problem& add_problem(const TestProblemOptions& options, int max_tile_count = 0) {
+    return add_test_problem(references_, options, /*has_input=*/false, max_tile_count);
   }
   void submit_job();
   pb::RunStatus get_status();

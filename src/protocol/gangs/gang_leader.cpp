@@ -203,9 +203,10 @@ void GangLeader::advance_gang() {
   recruiter_.reclaim_excess_members();
   const bool is_reclaimed = recruiter_.has_reclaimed_member();
   const bool is_above_grant = grant < gang_.get_size();
-  concession_.update(queue_.get_current_task() && (is_reclaimed || is_above_grant)
-                         ? ledger.count_slots_for_short_run(key_, is_reclaimed)
-                         : 0,
+  // A task without parts may last hours, all of which a concession would lose or slow down.
+  const pb::Task* task = queue_.get_current_task();
+  const bool may_concede = task && (is_reclaimed || is_above_grant) && queue_.is_divisible(*task);
+  concession_.update(may_concede ? ledger.count_slots_for_short_run(key_, is_reclaimed) : 0,
                      gang_.get_size(), gang_.get_elapsed_time());
   const int slot_count = concession_.limit_grant(grant);
   const bool must_shrink_now =

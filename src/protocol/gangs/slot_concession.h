@@ -13,7 +13,7 @@ class SlotConcession {
 
   // `needed_count` of the gang's `size` slots are needed now, and its task has run for `task_time`.
   void update(int needed_count, int size, Duration task_time);
-  void record_result() { has_result_ = true; }
+  void record_result() { lost_time_ = {}; }
 
   // Whether the gang must abandon its task.
   bool must_shrink() const { return is_shrinking_; }
@@ -27,7 +27,7 @@ class SlotConcession {
   int former_size_ = 0;
   Instant end_time_ = kDistantPast;
   bool is_shrinking_ = false;
-  bool has_result_ = true;  // Since the last concession.
+  Duration lost_time_{};  // Of the tasks abandoned since the last result.
 };
 
 }  // namespace parareal

@@ -93,6 +93,11 @@ bool SweepQueue::has_next_task(const Limits& limits) const {
                              [&](const Sweep& sweep) { return can_submit(sweep, limits); });
 }
 
+bool SweepQueue::is_divisible(const pb::Task& task) const {
+  return task.kind() == pb::TASK_KIND_FINE && problem_.max_tile_count() > 1 &&
+         count_diagnostic_values(problem_, task.slice_index()) == 0;
+}
+
 std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits,
                                                      double min_part_step_count) {
   const auto get_rank = [this](const Sweep& sweep) {
@@ -113,8 +118,7 @@ std::optional<pb::Task> SweepQueue::submit_next_task(const Limits& limits,
   task.set_skipped_step_count(best->submitted_step_count);
   const int64_t step_count = get_task_steps(problem_, task).step_count;
   const auto part_count = static_cast<int64_t>(step_count / std::max(min_part_step_count, 1.0));
-  if (part_count > 1 && task.kind() == pb::TASK_KIND_FINE && problem_.max_tile_count() > 1 &&
-      count_diagnostic_values(problem_, task.slice_index()) == 0) {
+  if (part_count > 1 && is_divisible(task)) {
     task.set_omitted_step_count(step_count - step_count / part_count);
     best->submitted_step_count += step_count / part_count;
   } else {

@@ -47,6 +47,8 @@ class SweepQueue {
   const std::list<Sweep>& get_sweeps() const { return sweeps_; }
   const pb::TaskResult* find_result(const pb::Task& task) const;
   bool contains(const pb::Task& task) const;
+  // Only a fine solve without diagnostics can run in parts.
+  bool is_divisible(const pb::Task& task) const;
   size_t get_submitted_count() const { return submitted_.size(); }
   // The task or part that the gang is solving; null if it is idle.
   const pb::Task* get_current_task() const {
@@ -57,7 +59,7 @@ class SweepQueue {
   // request contradicts the prediction of a sweep among them.
   bool add_request(const pb::Task& task, int end_index, Instant now);
   // The next task for the gang, requested ones first. It has no input if it continues the previous.
-  // A fine solve without diagnostics is divided into parts of at least `min_part_step_count` steps.
+  // A divisible task runs in parts of at least `min_part_step_count` steps.
   std::optional<pb::Task> submit_next_task(const Limits& limits,
                                            double min_part_step_count = HUGE_VAL);
   bool has_next_task(const Limits& limits) const;

@@ -91,17 +91,34 @@ SlotRequest sum_gang_requests(const RunRequests& run, int slot_count) {
   return total;
 }
 
+// Each run gets one slot first, the shortest before the others.
+double compute_first_slot_claim(const SlotRequest& request) {
+  return -request.work / (request.held_count > 0 ? kHolderAdvantage : 1);
+}
+
 std::vector<int> divide_among_runs(std::span<const SlotRequest> requests,
                                    std::span<const double> shares, int slot_count) {
   std::vector<int> counts(requests.size());
   apportion_slots(requests, slot_count, counts, [&](int index) {
     const bool is_held = counts[index] < requests[index].held_count;
-    // Each run gets one slot first, the shortest before the others.
-    if (counts[index] == 0)
-      return std::pair(true, -requests[index].work / (is_held ? kHolderAdvantage : 1));
+    if (counts[index] == 0) return std::pair(true, compute_first_slot_claim(requests[index]));
     return std::pair(false, shares[index] / (counts[index] + (is_held ? 0.1 : 0.9)));
   });
   return counts;
+}
+
+// The work of a run without a timing is a guess, which only a slot can correct. One such run at a
+// time therefore counts as the shortest. More could starve the timed runs if their solves hang.
+void promote_untimed_run(std::span<const RunRequests> runs, std::span<const size_t> run_indexes,
+                         std::span<SlotRequest> requests) {
+  SlotRequest* best = nullptr;
+  for (size_t position = 0; position < requests.size(); ++position) {
+    SlotRequest& request = requests[position];
+    if (runs[run_indexes[position]].fine_solve_us > 0 || request.max_count == 0) continue;
+    if (!best || compute_first_slot_claim(request) > compute_first_slot_claim(*best))
+      best = &request;
+  }
+  if (best) best->work = 0;
 }
 
 }  // namespace
@@ -136,6 +153,7 @@ std::vector<RunGrants> allocate_slots(std::span<const RunRequests> runs, int slo
     const int task_count = std::min(task_share > 0 ? std::max<int>(std::lround(task_share), 1) : 0,
                                     free_count - std::min(gang_run_count, (free_count + 1) / 2));
     free_count -= task_count;
+    if (free_count > 1) promote_untimed_run(runs, run_indexes, requests);
     const std::vector<int> counts = divide_among_runs(requests, gang_shares, free_count);
     for (SlotRequest& request : requests) request.held_count = 0;
     const std::vector<int> nominal_counts = divide_among_runs(requests, gang_shares, free_count);

@@ -42,6 +42,21 @@ TEST(SlotAllocationTest, RunWithoutATimingCountsAsTheMean) {
   EXPECT_EQ(allocate_two_runs(unmeasured, make_sequential_run(100))[0].chain_slot_count, 20);
 }
 
+TEST(SlotAllocationTest, OneRunWithoutATimingGetsASlotIfRunsOutnumberTheSlots) {
+  std::vector<RunRequests> runs;
+  for (const double work : {1, 2, 3, 40, 50}) runs.push_back(make_sequential_run(work));
+  runs[3].fine_solve_us = runs[4].fine_solve_us = 0;
+  const auto list_counts = [&](int slot_count) {
+    std::vector<int> counts(runs.size());
+    std::ranges::transform(allocate_slots(runs, slot_count), counts.begin(), count_gang_slots);
+    return counts;
+  };
+  EXPECT_THAT(list_counts(3), ElementsAre(1, 1, 0, 1, 0));
+  EXPECT_THAT(list_counts(1), ElementsAre(1, 0, 0, 0, 0));
+  runs[4].chain.held_count = 1;
+  EXPECT_THAT(list_counts(3), ElementsAre(1, 1, 0, 0, 1));
+}
+
 TEST(SlotAllocationTest, UrgentRunGetsItsLargestUsefulGang) {
   RunRequests urgent = make_sequential_run(1, /*max_gang_size=*/32);
   urgent.priority = pb::PRIORITY_URGENT;

@@ -1,0 +1,15 @@
+# hang-34: the hedges of long first tasks preempt healthy gangs
+
+**Found by** a simulator test that was written for hang-17, and repeated on real processes. 8fb0f03 has it too.
+
+**Symptom.** Three healthy runs shared three slots, each with one slice of 150 s that samples output. One gang lost its task after
+about 60 s, another after 120 s, and the runs took 270 s.
+In the simulator, with first parts of 144 s and slices of 1 h, two such runs were reported as
+stalled, and a tiny run beside them saved nothing for over an hour.
+
+**Cause.** Without a timing, a task is late after 60 s, and a gang on one node has no exchanges that show its progress. Its hedge
+solves the whole slice as a plain task on another node, where it takes the slot of another run's gang member.
+
+**Open.** No fix was attempted. The same hedge rescues a run from a hung node of a busy cluster, so it cannot simply wait for an idle slot.
+
+**Test.** `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` is expected to fail.
