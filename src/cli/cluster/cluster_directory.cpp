@@ -99,14 +99,15 @@ std::vector<std::string> ClusterDirectory::list_seed_addresses() const {
   return seed_addresses;
 }
 
-Result<void> ClusterDirectory::restore_founder_seeds() const {
-  constexpr std::string_view kEmptySeedLine = "\nseed_addresses = []\n";
+Result<void> ClusterDirectory::restore_founder_seeds(
+    const std::vector<std::string>& old_addresses) const {
+  const std::string old_line = "\n" + format_toml({{"seed_addresses", old_addresses}});
   const fs::path path = nodes_[0].get_config_path();
   Result<std::string> text = read_file(path, kMaxFileSizeBytes);
   RETURN_IF_ERROR(text);
-  const size_t index = text->find(kEmptySeedLine);
+  const size_t index = text->find(old_line);
   if (index == std::string::npos) return {};
-  text->replace(index, kEmptySeedLine.size(),
+  text->replace(index, old_line.size(),
                 "\n" + format_toml({{"seed_addresses", list_seed_addresses()}}));
   return replace_file(path, *text);
 }
@@ -162,6 +163,8 @@ Result<int> ClusterDirectory::replace_port(int port) {
         std::regex_replace(*text, old_address, fmt::format("127.0.0.1:{}", new_port));
     if (new_text != *text) RETURN_IF_ERROR(replace_file(node.get_config_path(), new_text));
   }
+  // Without another member among its seeds, a node at a new address counts as a copy.
+  if (nodes_[0].port == new_port) RETURN_IF_ERROR(restore_founder_seeds({nodes_[0].get_address()}));
   RETURN_IF_ERROR(write_manifest());
   RETURN_IF_ERROR(write_api_urls());
   return new_port;

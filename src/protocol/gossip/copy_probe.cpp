@@ -18,9 +18,9 @@ CopyProbe::CopyProbe(const NodeConfig& config, const StoredState& stored_state) 
   for (const auto& member : load_messages<pb::Member>(stored_state, kMemberKeyPrefix)) {
     disk_ids.insert(member.known_disk_ids().begin(), member.known_disk_ids().end());
     const std::string& address = member.process().address();
+    start_numbers_by_name_[member.name()] = member.highest_start_number();
     if (member.name() == config.name) {
       former_address_ = address;
-      highest_start_number_ = member.highest_start_number();
     } else if (member.mode() != pb::NODE_MODE_REMOVED && address != config.address) {
       has_member_seed_ |= std::ranges::count(config.seed_addresses, address) > 0;
       if (addresses.size() < kMaxProbedMemberCount) addresses.insert(address);
@@ -55,8 +55,9 @@ void CopyProbe::handle_message(std::string_view bytes) {
   if (address == unanswered_addresses_.end()) return;
   if (reply.rumors().is_callers_former_cluster()) {
     // Seeds alone prove nothing: during a rolling change of addresses, none of them runs yet.
+    // A backup is made while all nodes are stopped, so it lacks the start of each that answers.
     const auto is_later_start = [&](const pb::Member& member) {
-      return member.name() == config_.name && member.highest_start_number() > highest_start_number_;
+      return member.highest_start_number() > start_numbers_by_name_[member.name()];
     };
     has_original_answered_ = reply.sender().name() == config_.name;
     if (has_original_answered_ || std::ranges::any_of(reply.rumors().members(), is_later_start)) {
@@ -78,7 +79,7 @@ Result<void> CopyProbe::check_answers() const {
   if (member_address_.empty() || has_member_seed_) return {};
   return make_error(
       ErrorCode::kConflict,
-      "the data directory is a copy: node {} has started again since it was last used at "
+      "the data directory may be a copy: members have started since node {} last used it at "
       "address={}. "
       "Its cluster runs at address={}, but at none of seed_addresses. For a backup, stop "
       "the original cluster first; to rejoin that cluster, add {} to seed_addresses",

@@ -1,6 +1,7 @@
 // Tells a node that has moved to another address from a copy whose original cluster still runs.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -27,9 +28,9 @@ class CopyProbe {
   const NodeConfig& config_;
   pb::ClusterIdentity identity_;
   std::string former_address_;
-  uint64_t highest_start_number_ = 0;
+  std::map<std::string, uint64_t> start_numbers_by_name_;
   std::set<std::string> unanswered_addresses_;
-  // Of the original, or of a member that knows a start of this node that the directory lacks.
+  // Of the original, or of a member that knows a start of any node that the directory lacks.
   std::string member_address_;
   bool has_original_answered_ = false;
   // Another seed is in the stored roster, or has answered as a node of this directory's cluster.
