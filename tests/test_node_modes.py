@@ -182,6 +182,25 @@ def test_silent_url_outside_the_roster_prevents_removal_without_a_quorum(start_c
     assert get_member(cluster, 1)["mode"] == "active"
 
 
+def test_error_response_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    # Like a later member with another token, it answers with 401 and supplies no roster.
+    unknown_url = start_cluster(1, *HEARTBEAT_OPTIONS).nodes[0]["api_url"]
+    kill_nodes(cluster, 1, 2)
+    wait_until(lambda: not any(get_member(cluster, index)["alive"] for index in (1, 2)))
+    api_urls = [cluster.nodes[0]["api_url"], unknown_url]
+    config_path = cluster.directory / "extended_client.toml"
+    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": "token"}))
+
+    def run_removal():
+        options = ["--config", config_path, "--retry-timeout", 2]
+        return cluster.run("cluster", "remove", "node-1", "node-2", *options, exit_code=None)
+
+    # The client shuffles api_urls, and stops before the probe if its first response is the 401.
+    assert all(run_removal().returncode in (2, 3) for _ in range(6))
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
 def test_lost_nodes_outside_api_urls_account_for_no_silent_url(start_cluster):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     grow_without_first_node(cluster)

@@ -105,12 +105,14 @@ class ClusterProbe {
     return {};
   }
 
-  // Returns one of `urls` that does not answer and that no member in `view` advertises, or an empty
+  // Returns one of `urls` that sent no roster and that no member in `view` advertises, or an empty
   // string. It may belong to a node that joined while the view's node was cut off.
   std::string find_unknown_url(const nlohmann::json& view, const std::vector<std::string>& urls,
                                bool is_local_cluster) const {
     std::set<std::string> unknown_urls(urls.begin(), urls.end());
-    std::erase_if(unknown_urls, [&](const auto& url) { return names_by_url_.contains(url); });
+    for (const auto& [url, name] : names_by_url_) {
+      if (!name.empty()) unknown_urls.erase(url);
+    }
     for (const nlohmann::json& node : view.at("nodes")) {
       // A removed node's host may have joined under a new name. `cluster up` reuses no URL.
       if (node.at("mode") == "removed" && !is_local_cluster) continue;
