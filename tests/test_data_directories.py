@@ -64,6 +64,20 @@ def test_backup_that_is_started_by_hand_does_not_join_its_original(
     assert backup.read_json("verify", run_id)["verified"]
 
 
+def test_backup_of_an_absent_node_does_not_join_the_original_cluster(start_cluster):
+    original, backup = (start_cluster(3, *HEARTBEAT_OPTIONS) for _ in range(2))
+    run_id = complete_on_node(original, 0)
+    copy_cluster(original, backup)
+    for index in (0, 1):
+        original.start_node(index)
+    original.wait_until_connected([0, 1])
+    assert backup.start_node(2).wait(EXIT_TIMEOUT_S) == 3
+    assert "a copy" in backup.read_log(2).splitlines()[-1]
+    original.stop_nodes()
+    backup.start_nodes()
+    assert backup.read_json("verify", run_id)["verified"]
+
+
 def test_node_rejoins_at_another_address(start_cluster):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0)
@@ -125,10 +139,30 @@ def test_node_does_not_start_without_its_mount(start_cluster, has_earlier_copy):
     cluster.wait_for_state(run_id, "complete", node_index=2)
 
 
-def test_node_starts_with_data_that_was_moved_from_its_mount(start_cluster):
+def test_start_removes_the_temporary_files_of_an_interrupted_start(start_cluster):
+    cluster = start_cluster(1, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, 0)
+    cluster.kill_node(0)
+    paths = [
+        cluster.get_node_directory(0) / "node.toml.mount.0123456789abcdef.tmp",
+        cluster.get_data_directory(0) / "start_id.0123456789abcdef.tmp",
+        cluster.get_node_directory(0) / "node.toml.mount.bak",
+    ]
+    for path in paths:
+        path.touch()
+    cluster.start_nodes()
+    assert [path.exists() for path in paths] == [False, False, True]
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_node_starts_with_data_that_was_moved_from_its_mount(start_cluster, is_disk_full):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, 2)
     run_id = complete_on_node(cluster, 0)
+    if is_disk_full:
+        cluster.kill_node(2)
+        faults.fill_disk(cluster, 2, free_mib=0)
+        cluster.start_nodes()
     mount_point = cluster.get_data_directory(2).parent
     other_mount_point = mount_point.with_name("other_mount")
     other_mount_point.mkdir()

@@ -145,7 +145,12 @@ class Daemon {
       database = MetadataDatabase::open(database_path);
     }
     RETURN_IF_ERROR(database);
-    if (const Result<void> outcome = record_mount_point(config_); !outcome) {
+    Result<void> outcome = record_mount_point(config_);
+    if (!outcome && outcome.error().code == ErrorCode::kResourceExhausted &&
+        reserve->release_space()) {
+      outcome = record_mount_point(config_);
+    }
+    if (!outcome) {
       logger_.write_log(LogLevel::kWarning,
                         "cannot record the mount of data_directory: " + outcome.error().message);
     }

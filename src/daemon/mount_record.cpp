@@ -1,6 +1,8 @@
 #include "daemon/mount_record.h"
 
+#include <fnmatch.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -18,8 +20,8 @@ constexpr const char* kStartIdFileName = "start_id";
 
 // A bind mount within one file system, as systemd's sandbox makes them, does not count.
 bool is_mount_point(const fs::path& path) {
-  struct stat status{};
-  struct stat parent_status{};
+  struct stat status {};
+  struct stat parent_status {};
   return !path.has_relative_path() || (stat(path.c_str(), &status) == 0 &&
                                        stat(path.parent_path().c_str(), &parent_status) == 0 &&
                                        status.st_dev != parent_status.st_dev);
@@ -36,6 +38,20 @@ bool has_data_of_start(const fs::path& data_directory, std::string_view start_id
   const auto stored_id = read_file(data_directory / kStartIdFileName, kMaxMountFileSizeBytes);
   return stored_id && *stored_id == start_id &&
          fs::exists(data_directory / kMetadataFileName, ignored_error);
+}
+
+// Removes what a process left that was killed in replace_file(path).
+void remove_temporary_files(const fs::path& path) {
+  const std::string pattern = ".????????????????.tmp";
+  const std::string prefix = path.filename().string();
+  std::error_code error;
+  for (fs::directory_iterator entry(fs::absolute(path, error).parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename().string();
+    if (name.starts_with(prefix) && fnmatch(pattern.c_str(), &name[prefix.size()], 0) == 0) {
+      unlink(entry->path().c_str());
+    }
+  }
 }
 
 }  // namespace
@@ -63,6 +79,8 @@ Result<void> record_mount_point(const DaemonConfig& config) {
   while (!is_mount_point(path)) path = path.parent_path();
   // The root file system is always mounted.
   if (!path.has_relative_path() && !fs::exists(config.mount_file, ignored_error)) return {};
+  remove_temporary_files(config.mount_file);
+  remove_temporary_files(config.data_directory / kStartIdFileName);
   std::random_device random;
   const std::string start_id = fmt::format("{:08x}{:08x}\n", random(), random());
   // In this order, a crash or a full disk cannot make an earlier copy pass check_mount_point.
