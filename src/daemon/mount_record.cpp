@@ -20,8 +20,8 @@ constexpr const char* kStartIdFileName = "start_id";
 
 // A bind mount within one file system, as systemd's sandbox makes them, does not count.
 bool is_mount_point(const fs::path& path) {
-  struct stat status {};
-  struct stat parent_status {};
+  struct stat status{};
+  struct stat parent_status{};
   return !path.has_relative_path() || (stat(path.c_str(), &status) == 0 &&
                                        stat(path.parent_path().c_str(), &parent_status) == 0 &&
                                        status.st_dev != parent_status.st_dev);
