@@ -1,20 +1,24 @@
-"""Runs that stall instead of failing."""
+"""Runs that wait for a slot, or stall instead of failing."""
+
+import time
 
 import pytest
-from harness import poll_until
+from harness import poll_until, wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
+    TINY_JOB,
     assert_promise,
+    assert_run_completes,
     known_issue,
     submit_to_node,
 )
 
 
 @pytest.fixture
-def cluster(start_cluster, model_directory, model_environment):
+def crashing_cluster(start_cluster, model_directory, model_environment):
     compile_slab_plugin(model_directory, "abort();")
     return start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
 
@@ -37,10 +41,51 @@ def assert_wide_runs_fail(cluster, large_node_indexes):
 
 
 @known_issue("hang-5")
-def test_crashing_wide_runs_fail_on_the_only_live_large_node(cluster):
-    assert_wide_runs_fail(cluster, large_node_indexes=(1, 2))
+def test_crashing_wide_runs_fail_on_the_only_live_large_node(crashing_cluster):
+    assert_wide_runs_fail(crashing_cluster, large_node_indexes=(1, 2))
 
 
 @known_issue("hang-5", is_race=True)
-def test_crashing_wide_runs_fail_while_a_large_node_is_down(cluster):
-    assert_wide_runs_fail(cluster, large_node_indexes=(0, 1, 2))
+def test_crashing_wide_runs_fail_while_a_large_node_is_down(crashing_cluster):
+    assert_wide_runs_fail(crashing_cluster, large_node_indexes=(0, 1, 2))
+
+
+@known_issue("hang-17")
+def test_tiny_run_does_not_wait_for_a_slice_that_samples_output(start_cluster):
+    """That slice has no parts, and takes 60 s."""
+    cluster = start_cluster(3)
+    job = {
+        "steps": 200,
+        "slices": 1,
+        "model": {"grid": [24, 24, 4]},
+        "output": {"means": "month"},
+        "cost": {"mode": "sleep", "step_cost_us": 900000},
+    }
+    gang_run_id = submit_to_node(cluster, 0, job, "gang")
+    wait_until(lambda: cluster.get_status(gang_run_id).get("gang_size") == 3)
+    time.sleep(5)  # A task that has just started is restarted at once.
+    assert_run_completes(cluster, submit_to_node(cluster, 0, TINY_JOB))
+
+
+@known_issue("hang-34", is_race=True)
+def test_hedge_of_a_long_first_task_preempts_no_healthy_gang(start_cluster):
+    """Each gang fills one node for 200 s. Without a timing, its task is late after 60 s."""
+    cluster = start_cluster(2, "--solve-slots", 2)
+    job = {
+        "steps": 200,
+        "slices": 1,
+        "max_gang_size": 2,
+        "model": {"grid": [24, 24, 4]},
+        "output": {"means": "month"},
+        "cost": {"mode": "sleep", "step_cost_us": 2e6},
+    }
+    run_ids = []
+
+    def are_gangs_complete():
+        return all(cluster.get_status(run_id).get("gang_size") == 2 for run_id in run_ids)
+
+    for index in range(2):
+        run_ids.append(submit_to_node(cluster, 0, job, f"run-{index}"))
+        wait_until(are_gangs_complete)
+    is_preempted = poll_until(lambda: not are_gangs_complete(), timeout_s=80)
+    assert_promise(not is_preempted, "a healthy gang has lost its task")
