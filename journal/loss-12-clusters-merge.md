@@ -41,7 +41,7 @@ The same tests left four forms. `tests/test_cluster_identity.py` and `tests/test
 |---|---|---|
 | A directory without its `cluster` row joined any cluster. | It joins only a cluster whose roster has one of the disk IDs in its intact rows. | None. |
 | An empty node joined a foreign seed. | Every node keeps the identity and some members in `CONFIG.members`. With an empty disk, it joins another cluster only once those have answered, or if none of them is its seed any more. | To abandon a cluster with absent members, delete that file on every host. |
-| A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster knows a later start of it and has none of its seeds. | Up to 3 s at that start. An old disk at a new address needs a member among its seeds. |
+| A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster knows a later start of any member and has none of its seeds. | Up to 3 s at that start. A moved node that has missed a start needs a member among its seeds. |
 | A start without the mount retired the intact disk. | `CONFIG.mount` names the mount point, and a node does not start while that is not one, unless its directory has the random ID of its last start. | To go on without a lost file system, delete that file. Two small files are written at each start. |
 
 An independent test of these fixes, run by a model, found four defects. `tests/test_data_directories.py` has a test of each.
@@ -54,6 +54,15 @@ An independent test of these fixes, run by a model, found four defects. `tests/t
 - The retired directories could then still not be restored together, since gossip had told some of them of the others' retirement before their own.
   Rumors and table pulls now name the recipient's retired disks, and it stops before it merges anything.
 
+The next independent test, run by a model, found four more.
+
+- The backup of a node that had been down since joined its original, because only a later start of that node counted. That of any member now does.
+  When `cluster up` replaces the port of a founder that is its own only seed, it adds the other seeds.
+- On a full disk, the start ID was not written, so data that was then moved off the mount was refused. The write now draws on the space reserve.
+  If that is exhausted too, the refusal remains, and names the file to delete. A start also removes the temporary files of an interrupted one.
+- The runbook's recovery discarded later runs, and failed for directories that were retired one at a time. It now archives all present directories
+  before it erases any, reads such directories one at a time, and returns to the archives. `tests/test_backup.py` runs its text.
+
 **What has no fix.**
 
 - Part of a backup runs while the whole original is stopped, and then the original of an absent node starts. The backup's nodes
@@ -62,5 +71,7 @@ An independent test of these fixes, run by a model, found four defects. `tests/t
 - A host that has never been a member joins the seed that its configuration names, foreign or not. It has nothing to compare, and no data.
 - A start with an empty directory on a mounted file system, as after a wrong `data_directory`, equals the replacement of the disk, and retires the
   intact directory. The attempt to reuse it lost data, as above.
+- Directories that were retired at different times cannot start together: the later ones have stored the retirement of the earlier ones, and ignoring
+  that is the reuse that lost data. A run that needs files of several of them cannot be fetched.
 
-`tests/known_issues/test_cluster_identity.py` shows all three. A backup of a node whose original has not started since is a moved node, and joins.
+`tests/known_issues/test_cluster_identity.py` shows all four.

@@ -55,5 +55,8 @@ An independent test, run by a model, found that each node outside `api_urls`, re
 No alias is assumed any more, so a client with tunnels or other host names must first delete the lost nodes' URLs. A removed node's URL counts as
 unknown too, since its host may have joined under a new name, except in a directory of `cluster up`, which reuses no URL.
 
+The next independent test, run by a model, found that a URL which answered with 401 or 503 counted as known, although it had sent no roster. It now
+counts like a silent one (`test_error_response_outside_the_roster_prevents_removal_without_a_quorum`).
+
 If the client knows no later member either, node and client see exactly what the last survivor of a cluster that never grew sees, and its
 removal must succeed. Only refusing every join while a member is absent would exclude that, and a dead node could then not be replaced.

@@ -1,9 +1,12 @@
 """Runs the backup and restore commands of docs/operations.md on a local cluster."""
 
+import functools
 import os
 import re
+import shutil
 import subprocess
 
+import pytest
 from harness import BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S
 from known_issues.support import HEARTBEAT_OPTIONS, complete_on_node
 
@@ -31,22 +34,27 @@ run_from_private_home() (
 """
 
 
-def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
+def read_runbook_scripts(heading):
     runbook = (REPOSITORY / "docs/operations.md").read_text()
-    section = runbook.split("\n## Backup and restore\n")[1].split("\n## ")[0]
-    backup_script, *restore_scripts = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    section = runbook.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+
+def run_runbook_script(cluster, working_directory, script):
     variables = {
         "PATH": f"{BINARY_DIRECTORY}:{os.environ['PATH']}",
         "CLUSTER": str(cluster.directory),
     }
+    command = ["bash", "-euc", MOCKS + script]
+    subprocess.run(
+        command, cwd=working_directory, env=os.environ | variables, check=True, timeout=TIMEOUT_S
+    )
 
-    def run_script(script):
-        command = ["bash", "-euc", MOCKS + script]
-        subprocess.run(
-            command, cwd=tmp_path, env=os.environ | variables, check=True, timeout=TIMEOUT_S
-        )
 
+def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
+    backup_script, *restore_scripts = read_runbook_scripts("Backup and restore")
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_script = functools.partial(run_runbook_script, cluster, tmp_path)
     deleted_id = complete_on_node(cluster, 0)
     recovery_directory = cluster.get_data_directory(0) / "lost+found"
     recovery_directory.mkdir(mode=0)
@@ -64,3 +72,35 @@ def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
     assert cluster.read_json("verify", deleted_id, "--serial")["verified"]
     assert later_id not in cluster.run("list").stdout
     assert complete_on_node(cluster, 1, request_id="later") == later_id
+
+
+@pytest.mark.parametrize("retired_index", [0, 2], ids=["retired_first", "retired_last"])
+def test_documented_recovery_serves_a_retired_directory_and_keeps_later_runs(
+    start_cluster, tmp_path, retired_index
+):
+    definition, recovery_script, return_script = read_runbook_scripts("Reading retired directories")
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    archive_directory = tmp_path / "archives"
+    (archive_directory / "retired").mkdir(parents=True)
+    cluster.exit_stack.callback(shutil.rmtree, archive_directory)
+
+    def run_script(script):
+        # An operator's shell continues after a failed command.
+        run_runbook_script(cluster, archive_directory, "set +e\n" + definition + script)
+
+    run_id = complete_on_node(cluster, retired_index)
+    for index in range(3):
+        cluster.kill_node(index)
+        cluster.get_data_directory(index).rename(archive_directory / f"node-{index}")
+        cluster.start_nodes()
+        later_id = complete_on_node(cluster, index, request_id=f"later-{index}")
+    cluster.run("delete", run_id)  # Now only the retired directories hold it.
+    name = f"node-{retired_index}"
+    run_script(f"tar -C {name} -c . > retired/{name}.tar")
+    run_script(recovery_script)
+    cluster.wait_for_state(run_id, "complete")
+    assert cluster.read_json("verify", run_id)["verified"]
+    with pytest.raises(subprocess.CalledProcessError):
+        run_script(recovery_script)  # It must not overwrite the only copy of the later runs.
+    run_script(return_script)
+    assert cluster.read_json("verify", later_id)["verified"]

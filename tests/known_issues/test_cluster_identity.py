@@ -56,16 +56,43 @@ def test_backup_that_runs_in_part_does_not_join_its_restarted_original(start_clu
 def test_intact_disk_is_usable_after_start_with_an_empty_directory(start_cluster):
     """A start with an empty directory counts as the replacement of the disk."""
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    cluster.kill_node(2)
-    cluster.configure_node(2, data_directory="empty")
-    cluster.start_nodes()
-    complete_on_node(cluster, 2)
-    cluster.kill_node(2)
-    cluster.configure_node(2, data_directory="data")
-    process = cluster.start_node(2)
+    run_ids = [complete_on_node(cluster, 0)]
+    deleted_id = complete_on_node(cluster, 0, request_id="deleted")
+    for request_id, directory in [("a", "empty"), ("b", "data"), ("c", "empty")]:
+        cluster.kill_node(2)
+        cluster.configure_node(2, data_directory=directory)
+        process = cluster.start_node(2)
+        if request_id != "a":
+            assert_promise(
+                not has_exited(process, 2 * RECOVERY_TIMEOUT_S),
+                cluster.read_log(2).splitlines()[-1],
+            )
+        cluster.wait_until_connected()
+        if request_id == "a":
+            cluster.run("delete", deleted_id)
+        run_ids.append(complete_on_node(cluster, 2, request_id=request_id))
+        for run_id in run_ids:
+            assert cluster.make_client(2).read_json("verify", run_id)["verified"]
+        assert deleted_id not in cluster.make_client(2).run("list").stdout
+
+
+@known_issue("loss-12")
+def test_directories_that_were_retired_at_different_times_start_together(start_cluster):
+    """The directory of node-1 has stored the retirement of that of node-0."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    for index in range(3):
+        cluster.kill_node(index)
+        cluster.configure_node(index, data_directory="empty")
+        cluster.start_nodes()
+    cluster.stop_nodes()
+    for index in range(3):
+        cluster.configure_node(index, data_directory="data")
+    processes = [cluster.start_node(index) for index in range(3)]
     assert_promise(
-        not has_exited(process, 2 * RECOVERY_TIMEOUT_S), cluster.read_log(2).splitlines()[-1]
+        not has_exited(processes[0], 2 * RECOVERY_TIMEOUT_S), cluster.read_log(0).splitlines()[-1]
     )
+    assert cluster.read_json("verify", run_id)["verified"]
 
 
 @known_issue("loss-12")
