@@ -14,7 +14,8 @@
 namespace parareal {
 namespace {
 
-// A node takes no new work below the space that its runs need, and takes it again at twice that.
+// A node takes no new work below this many states of free space, and takes it again at twice that.
+constexpr int64_t kReservedStateCount = 4;
 constexpr int64_t kMinReservedBytes = 64 << 10;
 
 }  // namespace
@@ -119,13 +120,13 @@ struct Node::Components {
   void update_disk_full() {
     const bool was_full = context.membership.get_self().process().is_disk_full();
     // A full node gets no work, so the runs that it has no space for leave its cache.
-    std::erase_if(required_bytes_by_run_id, [&](const auto& entry) {
+    std::erase_if(state_sizes_by_run_id, [&](const auto& entry) {
       return !was_full || !context.catalog.get_active_run_ids().contains(entry.first);
     });
-    required_bytes_by_run_id.merge(runs.get_required_disk_bytes());
+    state_sizes_by_run_id.merge(runs.get_state_sizes());
     int64_t reserved_bytes = kMinReservedBytes;
-    for (const auto& [run_id, size_bytes] : required_bytes_by_run_id) {
-      reserved_bytes = std::max(reserved_bytes, size_bytes);
+    for (const auto& [run_id, size_bytes] : state_sizes_by_run_id) {
+      reserved_bytes = std::max(reserved_bytes, kReservedStateCount * size_bytes);
     }
     const int64_t free_bytes = context.runtime.get_environment().get_free_disk_bytes();
     context.membership.set_disk_full(free_bytes < (was_full ? 2 : 1) * reserved_bytes);
@@ -162,7 +163,7 @@ struct Node::Components {
   ClientService clients;
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
-  std::map<std::string, int64_t> required_bytes_by_run_id;
+  std::map<std::string, int64_t> state_sizes_by_run_id;
 };
 
 Node::Node(NodeConfig config, const StoredState& stored_state, Environment& environment)

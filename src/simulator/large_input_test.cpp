@@ -12,20 +12,21 @@
 namespace parareal::simulator {
 namespace {
 
-// Each part has 16 MB.
-pb::Job make_job_with_parts(ReferenceSet& references, int part_count) {
-  constexpr int64_t kValueCount = 2'000'000;
+// Each part has `value_count` doubles, by default 16 MB.
+pb::Job make_job_with_parts(ReferenceSet& references, int part_count,
+                            int64_t value_count = 2'000'000,
+                            Duration solve_duration = std::chrono::seconds(1)) {
   pb::Problem problem = make_test_problem({});
   InProcessRun run = *run_in_process(get_test_model(), problem);
   for (int index = 0; index < part_count; ++index) {
     pb::ModelInput& input = *problem.mutable_model()->add_inputs();
     input.set_name(format_part_name("forcing", index));
-    input.add_shape(kValueCount);
-    input.mutable_blob()->set_digest(compute_digest(input.name()));
-    input.mutable_blob()->set_size_bytes(kValueCount * sizeof(double));
+    input.add_shape(value_count);
+    input.mutable_blob()->set_digest(
+        compute_digest(fmt::format("{}/{}", input.name(), value_count)));
+    input.mutable_blob()->set_size_bytes(value_count * sizeof(double));
   }
-  return make_job(references.add_reference(problem, std::move(run)).get_problem(),
-                  std::chrono::seconds(1));
+  return make_job(references.add_reference(problem, std::move(run)).get_problem(), solve_duration);
 }
 
 TEST(LargeInputTest, FirstSubmissionCreatesTheRunOverAGigabitNetwork) {
@@ -70,14 +71,8 @@ class NearlyFullHolderTest : public testing::Test {
   }
   void TearDown() override { EXPECT_EQ(cluster_.get_loop().get_violation().value_or(""), ""); }
 
-  void submit_run(const std::string& request_id = "large") {
-    EXPECT_EQ(
-        cluster_.execute_request(cluster_.get_node("n0"), make_submit_request(request_id, job_))
-            .error_message(),
-        "");
-  }
   void store_ended_run() {
-    submit_run();
+    submit_job("large", job_);
     cluster_.execute_request(make_cancel_request(compute_run_id("large")));
     run_for_minute();
   }
@@ -91,14 +86,28 @@ class NearlyFullHolderTest : public testing::Test {
   }
   void expect_spare_node_to_copy_input(bool is_lost_node_removed) {
     store_ended_run();
-    SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n2"});
+    expect_copy_after_node_loss(cluster_.add_node({.failure_domain = "n2"}), is_lost_node_removed);
+  }
+  void expect_copy_after_node_loss(SimulatedNode& spare_node, bool is_lost_node_removed) {
     run_for_minute();
     cluster_.get_node("n1").crash(CrashKind::kPowerLoss);
     run_for_minute();
     if (is_lost_node_removed) cluster_.execute_request(make_removal_request({"n1"}));
     run_for_minute();
     EXPECT_TRUE(
-        spare_node.get_disk().has_durable_blob(job_.problem().model().inputs(0).blob().digest()));
+        spare_node.get_disk().has_durable_blob(job_.problem().model().inputs(0).blob().digest()))
+        << "the spare node lacks the input";
+  }
+  void submit_job(const std::string& request_id, const pb::Job& job) {
+    EXPECT_EQ(
+        cluster_.execute_request(cluster_.get_node("n0"), make_submit_request(request_id, job))
+            .error_message(),
+        "");
+  }
+  void expect_completion(const std::string& request_id, Duration timeout) {
+    EXPECT_EQ(cluster_.wait_for_outcome(compute_run_id(request_id), timeout).run().state(),
+              pb::RUN_STATE_COMPLETE)
+        << "request_id=" << request_id;
   }
 
   ReferenceSet references_;
@@ -106,14 +115,65 @@ class NearlyFullHolderTest : public testing::Test {
   SimulatedCluster cluster_{references_, {}};
 };
 
-TEST_F(NearlyFullHolderTest, SlicesLeaveTheNode) {
-  for (const char* request_id : {"first", "second", "third"}) {
-    submit_run(request_id);
-    EXPECT_EQ(cluster_.wait_for_outcome(compute_run_id(request_id), std::chrono::seconds(50))
-                  .run()
-                  .state(),
-              pb::RUN_STATE_COMPLETE);
+TEST_F(NearlyFullHolderTest, RunsCompleteIfEachInputIsMissingOnAnotherNode) {
+  submit_job("first", make_job_with_parts(references_, 1, 1'500'000, std::chrono::seconds(30)));
+  cluster_.get_node("n1").get_disk().set_free_bytes(2 << 20);
+  submit_job("second", make_job_with_parts(references_, 1, 500'000, std::chrono::seconds(30)));
+  // The timeout includes the stall timeouts of DISABLED_SlicesLeaveTheNode.
+  expect_completion("first", std::chrono::hours(1));
+  expect_completion("second", std::chrono::hours(1));
+}
+
+TEST_F(NearlyFullHolderTest, MissingInputBlocksNoRepairOrSubmissionOfOtherRuns) {
+  const pb::Job job_without_inputs = make_job_with_parts(references_, 0);
+  submit_job("stored", job_without_inputs);
+  expect_completion("stored", std::chrono::minutes(1));
+  submit_job("large", make_job(job_.problem(), std::chrono::hours(1)));
+  cluster_.get_loop().run_for(std::chrono::seconds(5));
+  cluster_.get_node("n1").crash(CrashKind::kPowerLoss);
+  run_for_minute();
+
+  const pb::ClientResponse response =
+      cluster_.execute_request(make_get_request(compute_run_id("stored")));
+  ASSERT_GT(response.run().slices_size(), 0);
+  for (const auto& slice : response.run().slices()) {
+    for (const char* name : {"n0", "n2"}) {
+      EXPECT_TRUE(cluster_.get_node(name).get_disk().has_durable_blob(
+          slice.certificate().output().digest()))
+          << "name=" << name;
+    }
   }
+  submit_job("next", job_without_inputs);
+  expect_completion("next", std::chrono::minutes(1));
+}
+
+// tests/known_issues/test_input_storage.py runs the disabled tests, and expects them to fail.
+TEST_F(NearlyFullHolderTest, DISABLED_SlicesLeaveTheNode) {
+  for (const char* request_id : {"first", "second", "third"}) {
+    submit_job(request_id, job_);
+    cluster_.get_loop().run_for(std::chrono::seconds(50));
+    EXPECT_EQ(cluster_.execute_request(make_get_request(compute_run_id(request_id))).run().state(),
+              pb::RUN_STATE_COMPLETE)
+        << "the run is incomplete after 50 s";
+  }
+}
+
+TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesTheInput) {
+  store_ended_run();
+  expect_copy_after_node_loss(cluster_.add_node({.failure_domain = "n0"}),
+                              /*is_lost_node_removed=*/true);
+}
+
+TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeCopiesTheInputOnceItHasSpace) {
+  store_ended_run();
+  SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n2"});
+  run_for_minute();
+  spare_node.crash(CrashKind::kProcess);
+  spare_node.get_disk().set_free_bytes(12 << 20);
+  spare_node.start();
+  run_for_minute();
+  spare_node.get_disk().set_free_bytes(22 << 20);
+  expect_copy_after_node_loss(spare_node, /*is_lost_node_removed=*/true);
 }
 
 TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputAfterARemoval) {

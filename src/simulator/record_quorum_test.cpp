@@ -399,6 +399,24 @@ TEST_F(RecordQuorumTest, AbandonedCreationWithARetiredHolderBlocksNoList) {
   EXPECT_FALSE(list.has_cluster());
 }
 
+// tests/known_issues/test_run_lists.py runs this test, and expects it to fail.
+TEST_F(RecordQuorumTest, DISABLED_AbandonedCreationBlocksNoListAfterGrowth) {
+  form_cluster(3, 3);
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value();
+  });
+  ASSERT_TRUE(is_retryable(submit_run(0)));
+  cluster_.get_network().set_filter({});
+  for (int count = 0; count < 4; ++count) cluster_.add_node();
+  run_for(60s);
+  ASSERT_FALSE(list_runs(0).has_cluster());
+  crash_nodes({1, 2});
+  run_for(60s);
+  const pb::ClientResponse list = list_runs(0);
+  ASSERT_EQ(list.error_message(), "");
+  EXPECT_FALSE(list.has_cluster()) << "the list awaits absent nodes";
+}
+
 TEST_F(RecordQuorumTest, HalfOfTheNodesListTheRunsThatTheyServe) {
   form_cluster(6, 6);
   scenario_.submit_job();

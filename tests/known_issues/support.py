@@ -3,10 +3,11 @@
 import contextlib
 import os
 import signal
+import subprocess
 
 import faults
 import pytest
-from harness import poll_until, wait_until
+from harness import BUILD_DIRECTORY, poll_until, wait_until
 from model_builders import compile_slab_plugin
 
 HEARTBEAT_INTERVAL_S = 0.25
@@ -37,6 +38,22 @@ def known_issue(issue_id, is_race=False):
 def assert_promise(is_kept, observation):
     if not is_kept:
         raise BrokenPromiseError(observation)
+
+
+def run_disabled_simulator_test(test_filter, failure_message=""):
+    """The promise that one C++ test passes. Failures without `failure_message` are errors."""
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter={test_filter}"]
+    process = subprocess.run(
+        [BUILD_DIRECTORY / "test_bin/simulator_test", *options],
+        capture_output=True,
+        text=True,
+        timeout=120,
+        check=False,
+    )
+    assert "1 test from 1 test suite ran" in process.stdout, process.stdout + process.stderr
+    for failure in process.stdout.split(": Failure\n")[1:]:
+        assert failure_message in failure, process.stdout
+    assert_promise(process.returncode == 0, process.stdout)
 
 
 def send_until_acknowledged(cluster, node_index, method, path, body=None):

@@ -14,7 +14,6 @@ namespace {
 // A slice's log is kept until this many slices from it on are saved. If the frontier and its
 // predecessor fail together, the slice before them can then still supply its messages.
 constexpr int kRetirementDistance = 3;
-constexpr int64_t kReservedStateCount = 4;
 constexpr Intervals kRunCacheTime{600};
 // The time that a bypass saves. If the late node is alive, each of its slices wastes up to a solve.
 constexpr Intervals kMaxBypassSolveTime{kFailureTimeout.count - 1.5};
@@ -305,20 +304,10 @@ bool RunDirectory::has_record(const std::string& run_id) const {
   return record_reader_(make_envelope(run_id), reply);
 }
 
-std::map<std::string, int64_t> RunDirectory::get_required_disk_bytes() const {
+std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {
   std::map<std::string, int64_t> sizes_bytes;
   for (const auto& [run_id, run] : runs_) {
-    if (!run->definition_) continue;
-    int64_t& size_bytes = sizes_bytes[run_id] =
-        kReservedStateCount * run->get_problem().state_size_bytes();
-    if (context_.catalog.has_ended(run_id)) continue;
-    for (const pb::ModelInput& input : run->get_problem().model().inputs()) {
-      const pb::Blob& blob = input.blob();
-      const bool is_needed =
-          !is_later_part(input.name()) || run->part_request_times_.contains(blob.digest());
-      if (is_needed && !blobs_.contains(blob.digest()))
-        size_bytes = std::max<int64_t>(size_bytes, blob.size_bytes());
-    }
+    if (run->definition_) sizes_bytes[run_id] = run->get_problem().state_size_bytes();
   }
   return sizes_bytes;
 }

@@ -126,9 +126,9 @@ class RunDirectory {
   void set_record_reader(RecordReader reader) { record_reader_ = std::move(reader); }
   // Whether this node has a decided version of the run's record.
   bool has_record(const std::string& run_id) const;
-  // The free space that each cached run needs, by run ID: a few states, or its largest missing
-  // input.
-  std::map<std::string, int64_t> get_required_disk_bytes() const;
+  // The largest state of any cached run.
+  // Of the cached runs, in bytes, by run ID.
+  std::map<std::string, int64_t> get_state_sizes() const;
 
   // Fetches a later part of a split input from its run's holders, and keeps it with the run.
   void request_part(const Digest& digest);
