@@ -59,9 +59,26 @@ copies that could not be stored, and a slice waited 8 minutes for its input.
 **Cause.** Every rule looked only at `is_disk_full`, which covered only states. A draining holder's copy also counted as lasting.
 
 **Fix.** A holder updates the free space in its roster entry when that decides whether a missing input fits, and the rules for holders
-read it. A node is full while it cannot store an input that an active run needs there. For a missing copy, a holder is added
+read it. For a missing copy, a holder is added
 even if a dead one then makes the majority depend on it.
 
-**Cost.** Such a node takes no other work until that run ends or it has more space.
+**Undone.** The node also counted as full, which deadlocked other runs. The slice therefore still waits:
+[hang-35](hang-35-input-does-not-fit.md).
 
 **Tests.** `NearlyFullHolderTest`.
+
+## Open: one copy beside a spare node with space
+
+**Found by** an independent test of the last fix, run by a model. One more disk failure loses the input.
+
+**Failed attempt.** That fix, the preference for spare nodes by their published free space, misses two cases:
+
+- The spare node is in the failure domain of the only copy. `choose_group` keeps one holder in each of the two domains, so the full
+  one stays.
+- The spare node's free space grew from 21 to 40 MiB, for an input of 28 MiB. Only holders compare their space with an input; other nodes
+  publish it once it has doubled.
+
+**Not tried,** for lack of time to test them: an unbalanced group while an input needs a copy, and the free space of the load
+samples instead of the roster's.
+
+**Tests.** `tests/known_issues/test_input_storage.py`.

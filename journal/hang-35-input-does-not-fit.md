@@ -1,0 +1,27 @@
+# hang-35: a slice waits on a node that cannot store its input
+
+**Found by** an independent test of run records, run by a model. It is open, and 8fb0f03 has it too.
+
+**Symptom.** One of three nodes had 15 MiB free and owned a slice of a run with a 29 MB input. The run took 481 s instead of a few,
+since only the stall timeout moved the slice.
+
+**Cause.** `is_disk_full` covers only states, so the node stays eligible, and requests and refuses the input repeatedly.
+
+## Failed attempt
+
+1bc0e1d set `is_disk_full` while an active run's missing input did not fit. That flag applies to every run. An independent test of
+the change, run by a model, found three regressions:
+
+- Two runs each made another of three nodes full. No slice could get its second copy, so neither run ended: a deadlock without any fault.
+- After a node's failure, such a full node repaired no copy of other runs, and the cluster refused jobs without inputs.
+- The partial file of a slow transfer made a node full until the run ended, although it stored the input.
+
+These are worse than the delay, so that part was undone. The commit's rules for record holders apply to one run each, and
+remain ([loss-7](loss-7-full-holder-blocks-repair.md)).
+
+**Not chosen.** Comparing the published free space with the run's inputs in `can_solve`. The roster does not show which inputs a node
+stores, so this would also exclude nodes that have just stored the input, possibly all of them. The node itself must decline
+that run's slices, which was not built.
+
+**Tests.** `tests/known_issues/test_input_storage.py` shows the delay. `NearlyFullHolderTest.RunsCompleteIfEachInputIsMissingOnAnotherNode`
+and `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` fail with the undone mechanism.
