@@ -128,7 +128,7 @@ paths:
       summary: Uploads a model input of little-endian float64 values.
       description: >
         Requires Content-Length. The node keeps the blob for 10 minutes; send the job that refers to
-        it to the same node. Deleting that job's run ends the 10 minutes.
+        it to the same node.
       requestBody:
         required: true
         content: { application/octet-stream: {} }

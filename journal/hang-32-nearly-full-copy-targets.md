@@ -31,3 +31,6 @@ per second.
 
 **Open.** A transfer of over 9 s is still repeated on further nodes, and those copies stay (promise-7). A transfer of 20
 heartbeat intervals left 4 or 5 copies.
+
+A further independent test, run by a model, found that `fetch` still waits if its `api_urls` name only nearly full nodes and another node recomputes
+the state: the client never reads the holders again. No fix has been tried. `tests/known_issues/test_nearly_full_fetch.py` shows it.

@@ -38,3 +38,11 @@ file predates its process. The file stays for 10 more minutes, for a retry. Ever
   a pin may also be one whose pin was lost, so it is kept until the records have been checked. No fix was attempted.
 
 `tests/known_issues/test_blob_retention.py` shows all four.
+
+## Uploads on several nodes
+
+An independent test of these fixes, run by a model, filled the disks by repeating plan, submit and delete: only the submitting node consumed its upload.
+A run's pin now consumes it on any node (`tests/test_upload_retention.py`).
+
+Open: a node cannot tell a second client's upload from the first one's repetition, so the deletion of the first client's run removes both. Keeping
+every upload for 10 minutes was tried, and filled the disks.

@@ -86,3 +86,14 @@ def test_blobs_of_deleted_run_leave_the_disks_despite_restarts(start_cluster):
         cluster.start_nodes()
         poll_until(is_removed, 16 * HEARTBEAT_INTERVAL_S)
     assert_promise(is_removed(), "the output is still stored 48 intervals after its deletion")
+
+
+@known_issue("promise-7")
+def test_upload_outlives_the_deleted_run_of_another_client(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    upload_job_input(cluster, 0)
+    cluster.run("delete", complete_on_node(cluster, 0, job))
+    poll_until(lambda: not faults.find_copies(cluster, digest), 60)
+    response = cluster.post_job(job | {"steps": 80})
+    assert_promise(response.status == 200, response)

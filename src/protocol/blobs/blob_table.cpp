@@ -102,6 +102,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   pins_by_run_id_[run_id].insert(digest);
   unpinned_digests_.erase(digest);
   blobs_.at(digest).expiry_time = kDistantPast;
+  consume_upload(run_id, digest);  // A plan uploads the inputs to several nodes.
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
   pb::StoredPin pin;
   pin.set_run_id(run_id);

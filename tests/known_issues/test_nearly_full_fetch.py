@@ -1,0 +1,45 @@
+"""Downloads through nodes that have no space for a state."""
+
+import re
+import shutil
+import time
+
+import faults
+import pytest
+
+from .support import (
+    HEARTBEAT_OPTIONS,
+    RECOVERY_TIMEOUT_S,
+    TINY_JOB,
+    assert_promise,
+    complete_on_node,
+    has_exited,
+    kill_nodes,
+    known_issue,
+    start_command,
+)
+
+
+@known_issue("hang-32", is_race=True)
+def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_path):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, *range(5))
+    run_id = complete_on_node(
+        cluster, 0, TINY_JOB | {"slices": 1, "model": {"grid": [128, 64, 32]}}
+    )
+    digest = cluster.list_slices(run_id)[0]["sha256"]
+    time.sleep(2 * RECOVERY_TIMEOUT_S)  # Unsaved blobs expire, which frees space.
+    holder_indexes = faults.find_copies(cluster, digest)
+    full_indexes = [index for index in range(5) if index not in holder_indexes][:-1]
+    if len(holder_indexes) != 2:
+        pytest.skip(f"{holder_indexes=}; expected two, whose loss leaves a majority")
+    for index in full_indexes:
+        metrics = cluster.send_request(index, "GET", "/metrics").body.decode()
+        usable_bytes = float(re.search(r"\nparareal_free_disk_bytes (\S+)", metrics)[1])
+        reserved_bytes = shutil.disk_usage(cluster.get_data_directory(index)).free - usable_bytes
+        # A state has 2 MiB.
+        faults.fill_disk(cluster, index, free_mib=round(reserved_bytes / faults.MIB) + 1)
+    kill_nodes(cluster, *holder_indexes)
+    arguments = ("fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw")
+    with start_command(cluster.make_client(*full_indexes), *arguments) as process:
+        assert_promise(has_exited(process, 2 * RECOVERY_TIMEOUT_S), "fetch still waits")
