@@ -3,6 +3,14 @@
 import pytest
 from harness import Client, read_state
 from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from symbol_conflicts import (
+    UNBOUND_FORMS,
+    compile_plugin_with_library,
+    compile_unbound_form,
+    compute_first_value,
+)
+
+DOCUMENTED_LINKER_OPTION = "-Wl,-Bsymbolic,--exclude-libs,libstdc++.a"
 
 
 @pytest.mark.parametrize("call", ["step()", "steps[0]()", "(local_step = step)()"])
@@ -31,7 +39,7 @@ def evaluate_in_plugin(model_environment, model_directory, make_job, tmp_path):
     return evaluate_expression
 
 
-@pytest.mark.parametrize("variable", ["double step", "double gamma", "double y0", "int daylight"])
+@pytest.mark.parametrize("variable", ["double step", "double gamma", "double y0"])
 def test_libc_does_not_replace_variable_of_plugin(evaluate_in_plugin, variable):
     assert evaluate_in_plugin(f"{variable} = 7;", variable.split()[1]) == 7
 
@@ -74,3 +82,47 @@ static volatile double value;
 __attribute__((constructor)) static void copy_value(void) { value = y0; }
 """
     assert evaluate_in_plugin(header, "value", ["-Wl,-Bsymbolic"]) == 7
+
+
+@pytest.fixture
+def evaluate_in_library(model_environment, model_directory, make_job, tmp_path):
+    def evaluate_body(header, body, options=()):
+        compile_plugin_with_library(model_directory, tmp_path, header, body, options)
+        return compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+
+    return evaluate_body
+
+
+@pytest.mark.parametrize(
+    ("name", "definition"),
+    [
+        ("daylight", "double hours = 7; double daylight = hours;"),
+        ("timezone", "int hours = 7; int timezone = hours;"),
+        ("daylight", "int daylight = 1; int hours = daylight = 7;"),
+    ],
+)
+def test_dynamically_initialized_variable_keeps_its_value(evaluate_in_library, name, definition):
+    assert evaluate_in_library(definition, f"return {name};") == 7
+
+
+@pytest.mark.parametrize("options", [[], [DOCUMENTED_LINKER_OPTION]])
+def test_static_libstdcxx_parses_number(evaluate_in_library, options):
+    header = "#include <iostream>\n#include <sstream>"
+    body = 'double value = 1; std::istringstream("7") >> value; return value;'
+    assert evaluate_in_library(header, body, ["-O2", "-static-libstdc++", *options]) == 7
+
+
+def test_plugin_with_allocator_uses_strdup_of_libc(evaluate_in_plugin):
+    header = """
+void* malloc(size_t size_bytes) { return NULL; }
+char* strdup(const char* text) { return NULL; }
+"""
+    assert evaluate_in_plugin(header, 'strdup("7") != NULL', ["-fno-builtin"]) == 1
+
+
+@pytest.mark.parametrize("form", UNBOUND_FORMS)
+def test_documented_linker_option_covers_unbound_form(
+    model_environment, model_directory, make_job, tmp_path, form
+):
+    compile_unbound_form(model_directory, tmp_path, form, [DOCUMENTED_LINKER_OPTION])
+    assert compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path) == 7

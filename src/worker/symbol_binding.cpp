@@ -24,7 +24,7 @@ namespace {
 bool is_allocation_function(std::string_view name) {
   constexpr std::array kNames = {"aligned_alloc",  "calloc",  "free",         "malloc", "memalign",
                                  "posix_memalign", "realloc", "reallocarray", "valloc"};
-  return std::ranges::count(kNames, name) > 0 || name.starts_with("_Zn") || name.starts_with("_Zd");
+  return std::ranges::count(kNames, name) > 0;
 }
 
 Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const char* library_path) {
@@ -53,22 +53,19 @@ bool is_process_symbol(const char* name, const void* address) {
                                 address == dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5"));
 }
 
-// Empty for a function.
-std::span<const char> get_variable_bytes(const void* address) {
+// Code is read-only, so no initializer has stored a value at such an `address`. It may have in a
+// variable of glibc, or in the state of another library, such as libstdc++.
+bool is_glibc_function(const void* address) {
+  // glibc resolves `time` into the vDSO.
+  constexpr std::array kLibraryNames = {"/libc.so.6", "/libm.so.6", "linux-vdso.so.1"};
   Dl_info info;
   void* entry = nullptr;
-  dladdr1(address, &info, &entry, RTLD_DL_SYMENT);
+  if (dladdr1(address, &info, &entry, RTLD_DL_SYMENT) == 0) return false;
+  // The implementation of an indirect function has no dynamic symbol.
   const auto* symbol = static_cast<const Elf64_Sym*>(entry);
-  if (symbol == nullptr || ELF64_ST_TYPE(symbol->st_info) != STT_OBJECT) return {};
-  return {static_cast<const char*>(address), symbol->st_size};
-}
-
-// A definition without a value, such as `char** environ;`, may stand for the process's variable. An
-// initializer may also have stored its value there.
-bool is_shared_variable(const void* own_address, const void* process_address) {
-  const size_t size_bytes = get_variable_bytes(process_address).size();
-  return size_bytes > 0 &&
-         std::ranges::equal(get_variable_bytes(own_address), std::vector<char>(size_bytes));
+  if (symbol != nullptr && ELF64_ST_TYPE(symbol->st_info) != STT_FUNC) return false;
+  const std::string_view path = info.dli_fname;
+  return std::ranges::any_of(kLibraryNames, [&](const char* name) { return path.ends_with(name); });
 }
 
 Result<void> bind_references(const link_map* map, std::span<const link_map* const> libraries) {
@@ -98,12 +95,12 @@ Result<void> bind_references(const link_map* map, std::span<const link_map* cons
       Elf64_Addr slot_value = 0;
       std::memcpy(&slot_value, std::bit_cast<const void*>(slot_address), sizeof(slot_value));
       const auto* bound_address = std::bit_cast<const void*>(slot_value - relocation.r_addend);
-      if (!is_process_symbol(name, bound_address)) continue;
+      if (!is_process_symbol(name, bound_address) || !is_glibc_function(bound_address)) continue;
       const void* own_address = nullptr;
       for (const link_map* library : libraries) {
         if (own_address == nullptr) own_address = find_definition(library, name);
       }
-      if (own_address == nullptr || is_shared_variable(own_address, bound_address)) continue;
+      if (own_address == nullptr) continue;
       RETURN_IF_ERROR(write_address(
           slot_address, std::bit_cast<Elf64_Addr>(own_address) + relocation.r_addend, map->l_name));
     }
@@ -117,11 +114,11 @@ Result<void> bind_own_symbols(void* plugin) {
   link_map* map = nullptr;
   if (dlinfo(plugin, RTLD_DI_LINKMAP, static_cast<void*>(&map)) != 0)
     return make_error(ErrorCode::kInvalidArgument, "cannot inspect the model: {}", dlerror());
-  std::vector<const link_map*> libraries{map};
-  for (const link_map* library = map->l_next; library != nullptr; library = library->l_next) {
+  std::vector<const link_map*> libraries;
+  for (const link_map* library = map; library != nullptr; library = library->l_next) {
+    if (library != map && is_platform_file(library->l_name)) continue;
     // An allocator's other functions, such as its strdup, do not match libc's free.
-    if (!is_platform_file(library->l_name) && find_definition(library, "malloc") == nullptr)
-      libraries.push_back(library);
+    if (find_definition(library, "malloc") == nullptr) libraries.push_back(library);
   }
   for (const link_map* library : libraries) RETURN_IF_ERROR(bind_references(library, libraries));
   return {};

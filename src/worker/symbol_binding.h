@@ -1,4 +1,4 @@
-// Gives the symbols of a plug-in and its libraries precedence over those of the process.
+// Gives the symbols of a plug-in and its libraries precedence over the functions of glibc.
 #pragma once
 
 #include "common/result.h"
@@ -6,7 +6,7 @@
 namespace parareal {
 
 // Redirects references to the functions and variables that `plugin`, the latest result of dlopen,
-// and its libraries define, if the process has others of those names, such as libc's `step`. Their
+// and its libraries define, if they resolved to a function of libc or libm, such as `step`. Their
 // initializers have already run. RTLD_DEEPBIND would also bypass the executable's copies of
 // `environ` and `stdout`, and any preloaded allocator.
 Result<void> bind_own_symbols(void* plugin);
