@@ -269,6 +269,23 @@ TEST(CreationFaultTest, VoterThatCatchesUpBeforeOthersAcceptDoesNotRecreateTheRu
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// Three of seven nodes answer a list, so the other four must not acknowledge a creation.
+TEST(CreationFaultTest, MinorityListOmitsNoRunThatTheMajorityAcknowledged) {
+  Scenario scenario({.node_count = 7, .solve_duration = 1min});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_loop().run_for(10s);
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return (message.source_index < 4) == (message.destination_index < 4);
+  });
+  scenario.get_loop().run_for(20s);
+  const pb::ClientResponse submission = cluster.execute_request(
+      scenario.get_node(0), make_submit_request(kRequestId, scenario.get_job()));
+  const pb::ClientResponse listing = cluster.execute_request(scenario.get_node(4), make_list_request());
+  EXPECT_EQ(listing.error_message(), "");
+  EXPECT_TRUE(is_retryable(submission));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(CreationFaultTest, HolderWithAnOldDiskDoesNotDecideASecondValue) {
   const std::vector<int> holders = find_holder_indexes(5);
   Scenario scenario({.node_count = 5, .solve_duration = 1min});

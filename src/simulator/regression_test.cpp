@@ -82,6 +82,36 @@ TEST(RegressionTest, DrainEndsAlthoughBothCopiesOfAStartStateAreCorrupt) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RegressionTest, CorruptCopiesOnDrainingNodesAreUnlistedBeforeTheirReplay) {
+  Scenario scenario;
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  const pb::SavedSlice slice = scenario.wait_until_complete().slices().at(0);
+  ASSERT_EQ(slice.start_state_copies_size(), 2);
+  scenario.get_loop().run_for(1min);
+  // A replay would replace the copies, even if no node verified them.
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).copy_request().may_replay();
+  });
+  for (const pb::NodeReference& copy : slice.start_state_copies()) {
+    cluster.get_node(copy.name())
+        .get_disk()
+        .corrupt_blob(slice.certificate().start_state().digest());
+    cluster.execute_request(make_mode_request(copy.name(), pb::NODE_MODE_DRAINING));
+  }
+  scenario.get_loop().run_for(1min);
+  const pb::RunStatus status = scenario.get_status();
+  for (const pb::NodeReference& copy : status.slices(0).start_state_copies()) {
+    for (const pb::NodeReference& corrupt_copy : slice.start_state_copies()) {
+      EXPECT_NE(copy.name(), corrupt_copy.name());
+    }
+  }
+  cluster.get_network().set_filter(nullptr);
+  scenario.get_loop().run_for(5min);
+  EXPECT_EQ(scenario.get_status().slices(0).start_state_copies_size(), 2);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RegressionTest, NodesThatHaveNotJoinedDoNotFormAClusterByRestarting) {
   Scenario scenario({.node_count = 3});
   scenario.submit_job();
