@@ -345,3 +345,7 @@ three can answer no client, so "one of the two sides gets an error" held even wh
 holders, but adding them changed nothing: the holder's merge of the others' votes masks that bug there.
 `RefusedVoteDoesNotMakeAHolderWithAnOldDiskCaughtUp` detects it. Relays masked no planted bug;
 `read-without-write-back` is detected at seed 1,436.
+
+**Masked planted bugs.** Two of 62 later survived their tests. `large-odd-group-needs-only-a-majority` is still a bug, since three of seven nodes
+answer a list: `MinorityListOmitsNoRunThatTheMajorityAcknowledged` detects it. `CorruptCopiesOnDrainingNodesAreUnlistedBeforeTheirReplay` blocks
+the replay, and so detects `draining-node-keeps-a-missing-copy`.

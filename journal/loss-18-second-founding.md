@@ -40,3 +40,9 @@ The simulator's founder starts as that of `cluster up` does, so every test keeps
 **Every seed's member list.** The argument assumed that only the first seed has a `.members` file. Every node now has one, and an
 empty seed tells the founder while its own former members have not answered. The case that remains needs all seeds to lose both their
 disks and those files. `test_member_list_of_any_seed_prevents_a_second_founding` shows it.
+
+**A late member list.** `test_old_disk_of_sole_survivor_waits_for_later_members` failed once on a loaded machine. In a repetition, the old disk
+served clients alone, because the node had stopped before it wrote its list: the write waited for a tick, and then for the transfer thread,
+which has a low priority. A node now stores the list when it joins and when it learns of its first peer. If it has joined before and the file
+names no present member, it writes on the event loop, which costs one file replacement there. Other writes stay asynchronous, so a crash can lose
+the list of a first join, or a later addition. `test_sole_survivor_lists_later_members_although_transfer_thread_starves` shows the fix.

@@ -1,5 +1,6 @@
 """Drains and removals during partitions, and after the loss of most nodes."""
 
+import re
 import resource
 import socket
 
@@ -13,6 +14,7 @@ from known_issues.support import (
     get_member,
     kill_nodes,
 )
+from model_builders import compile_library
 from outdated_roster import grow_without_first_node
 
 
@@ -121,6 +123,36 @@ def test_old_disk_of_sole_survivor_waits_for_later_members(start_cluster):
         lambda: cluster.send_request(1, "GET", f"/v1/runs/{run_id}").status != 503,
         4 * HEARTBEAT_INTERVAL_S,
     )
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_sole_survivor_lists_later_members_although_transfer_thread_starves(
+    start_cluster, tmp_path, is_killed
+):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    cluster.make_client(1).run("cluster", "remove", "node-0")
+    cluster.stop_nodes()
+    snapshot_directory = faults.snapshot_disk(cluster, 1)
+    # The transfer thread calls nice() before it runs its first handler.
+    source = """#include <sys/syscall.h>
+        #include <unistd.h>
+        int nice(int increment) {
+          if (syscall(SYS_gettid) != getpid()) sleep(3);
+          return increment;
+        }"""
+    compile_library(tmp_path / "slow_nice.so", source)
+    cluster.start_node(1, {"LD_PRELOAD": tmp_path / "slow_nice.so"})
+    cluster.start_nodes("--nodes", 4, *HEARTBEAT_OPTIONS)
+    if is_killed:
+        cluster.kill_node(1)
+    cluster.stop_nodes()
+    faults.restore_disk(cluster, 1, snapshot_directory)
+    log_size = len(cluster.read_log(1))
+    cluster.start_node(1)
+    pattern = "former members|joined the cluster"
+    match = wait_until(lambda: re.search(pattern, cluster.read_log(1)[log_size:]))
+    assert match[0] == "former members"
+    assert cluster.send_request(1, "GET", "/v1/runs").status == 503
 
 
 def test_node_with_failed_disk_answers_mode_change(start_cluster):

@@ -280,7 +280,8 @@ TEST(CreationFaultTest, MinorityListOmitsNoRunThatTheMajorityAcknowledged) {
   scenario.get_loop().run_for(20s);
   const pb::ClientResponse submission = cluster.execute_request(
       scenario.get_node(0), make_submit_request(kRequestId, scenario.get_job()));
-  const pb::ClientResponse listing = cluster.execute_request(scenario.get_node(4), make_list_request());
+  const pb::ClientResponse listing =
+      cluster.execute_request(scenario.get_node(4), make_list_request());
   EXPECT_EQ(listing.error_message(), "");
   EXPECT_TRUE(is_retryable(submission));
   EXPECT_EQ(scenario.get_violation(), "");

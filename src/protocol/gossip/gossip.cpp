@@ -405,6 +405,7 @@ void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
   for (const pb::Member& member : rumors.members()) {
     merge_member(message.sender(), member, should_spread);
   }
+  if (stored_member_list_.addresses.empty()) store_member_list();
   for (const pb::RunSummary& summary : rumors.runs()) {
     context_.catalog.merge(summary, should_spread);
   }
@@ -414,6 +415,7 @@ void Gossip::become_ready() {
   if (std::exchange(context_.is_ready, true)) return;
   ready_at_ = context_.runtime.get_time();
   identity_.found_cluster();
+  store_member_list();
   context_.runtime.write_log(LogLevel::kInfo, "joined the cluster: member_count={}",
                              context_.membership.get_roster().size());
   pb::StoredJoin join;
