@@ -80,3 +80,6 @@ a gang's loss leaves such a wait. Removing it needs gang members that can be sus
 - The claims are greedy. Of three priorities with overlapping pools, the highest can claim a slot that the second needs
   in place of one that only the lowest can use.
 - A slot limit applies to each gang, so several gangs together can exceed it.
+
+An independent test, run by a model, measured the cost against 8fb0f03: a gang of 3 beside one tiny run every 10 s took 227 s instead of 141 s, and nine
+staggered runs took 138 s instead of 125 s. As in 8fb0f03, a tiny run waited 30 s beside three runs of a plug-in without tiles.

@@ -75,3 +75,6 @@ The next independent test, run by a model, found four more.
   that is the reuse that lost data. A run that needs files of several of them cannot be fetched.
 
 `tests/known_issues/test_cluster_identity.py` shows all four.
+
+An independent test of the check for copies, run by a model, found that it refused a local node whose port `cluster up` had replaced, if its other
+seeds were removed. That command now adds the usual seeds to any node that it moves (`test_port_is_replaced_although_the_other_seeds_were_removed`).

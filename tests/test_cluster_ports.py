@@ -62,3 +62,15 @@ def test_node_that_was_started_by_hand_keeps_its_ports(start_cluster):
         wait_until(lambda: is_listening(ports[1]["api_port"]))
         cluster.start_nodes()
         assert read_ports(cluster) == ports
+
+
+def test_port_is_replaced_although_the_other_seeds_were_removed(start_cluster, make_job):
+    cluster = start_cluster(2)
+    cluster.start_nodes("--nodes", 4)
+    run_id = cluster.complete_run(make_job())
+    cluster.run("cluster", "drain", "node-0")
+    cluster.run("cluster", "remove", "node-0")
+    cluster.stop_nodes()
+    with socket.create_server(("127.0.0.1", read_ports(cluster)[1]["port"])):
+        cluster.run("cluster", "up", "--directory", cluster.directory)
+    cluster.run("wait", run_id)

@@ -99,9 +99,8 @@ std::vector<std::string> ClusterDirectory::list_seed_addresses() const {
   return seed_addresses;
 }
 
-Result<void> ClusterDirectory::restore_founder_seeds(
-    const std::vector<std::string>& old_addresses) const {
-  const std::string old_line = "\n" + format_toml({{"seed_addresses", old_addresses}});
+Result<void> ClusterDirectory::restore_founder_seeds() const {
+  const std::string old_line = "\n" + format_toml({{"seed_addresses", std::vector<std::string>()}});
   const fs::path path = nodes_[0].get_config_path();
   Result<std::string> text = read_file(path, kMaxFileSizeBytes);
   RETURN_IF_ERROR(text);
@@ -110,6 +109,20 @@ Result<void> ClusterDirectory::restore_founder_seeds(
   text->replace(index, old_line.size(),
                 "\n" + format_toml({{"seed_addresses", list_seed_addresses()}}));
   return replace_file(path, *text);
+}
+
+Result<void> ClusterDirectory::extend_seeds(const LocalNode& node) const {
+  Result<std::string> text = read_file(node.get_config_path(), kMaxFileSizeBytes);
+  RETURN_IF_ERROR(text);
+  std::smatch seeds;  // Up to the end of the last one.
+  if (!std::regex_search(*text, seeds, std::regex(R"(\nseed_addresses = \[[^\]#]*")"))) return {};
+  std::string additions;
+  for (const std::string& address : list_seed_addresses()) {
+    if (seeds.str().find(address + '"') == std::string::npos)
+      additions += fmt::format(", {:?}", address);
+  }
+  return replace_file(node.get_config_path(),
+                      text->insert(seeds.position() + seeds.length(), additions));
 }
 
 Result<void> ClusterDirectory::write_node_config(int node_index, const NodeSettings& settings,
@@ -164,7 +177,8 @@ Result<int> ClusterDirectory::replace_port(int port) {
     if (new_text != *text) RETURN_IF_ERROR(replace_file(node.get_config_path(), new_text));
   }
   // Without another member among its seeds, a node at a new address counts as a copy.
-  if (nodes_[0].port == new_port) RETURN_IF_ERROR(restore_founder_seeds({nodes_[0].get_address()}));
+  if (const auto node = std::ranges::find(nodes_, new_port, &LocalNode::port); node != nodes_.end())
+    RETURN_IF_ERROR(extend_seeds(*node));
   RETURN_IF_ERROR(write_manifest());
   RETURN_IF_ERROR(write_api_urls());
   return new_port;

@@ -59,8 +59,8 @@ class ClusterDirectory {
   // Gives the node that has `port` a free one instead, in every file of the cluster.
   Result<int> replace_port(int port);
 
-  // Gives node 0 the usual seeds if it still has `old_addresses`; `is_founding` leaves none.
-  Result<void> restore_founder_seeds(const std::vector<std::string>& old_addresses = {}) const;
+  // Gives node 0 the usual seeds if it has none, as after `is_founding`.
+  Result<void> restore_founder_seeds() const;
 
   // With `is_founding`, the node has no seed, so it founds a cluster at once.
   Result<void> write_node_config(int node_index, const NodeSettings& settings,
@@ -72,6 +72,7 @@ class ClusterDirectory {
 
   std::vector<std::string> list_seed_addresses() const;
   Result<void> write_manifest() const;
+  Result<void> extend_seeds(const LocalNode& node) const;
   Result<void> write_api_urls() const;
   Result<void> allocate_nodes(int node_count);
 
