@@ -1,5 +1,7 @@
 """The child processes and temporary files of a constructor do not fail its model's runs."""
 
+import os
+
 import pytest
 from model_builders import SLAB_JOB, compile_slab_plugin
 from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
@@ -110,3 +112,21 @@ def test_added_file_that_an_awaited_child_reads_fails_the_run(start_paused_run, 
     run.cluster.stop_nodes()
     (model_directory / "flux.txt").write_text("100")
     run.assert_failure("flux.txt was added")
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_renamed_input_fails_the_run(start_paused_run, model_directory, is_link):
+    init_body = (
+        '[path] = DIRECTORY.glob("*.txt")'
+        '; self.flux = np.loadtxt(path) * (1 if path.stem == "flux" else -1)'
+    )
+    write_flux_model(model_directory, init_body=init_body)
+    path = model_directory / "flux.txt"
+    if is_link:
+        path.symlink_to("flux.dat")
+        os.utime(path, (0, 0), follow_symlinks=False)
+    path.write_text("1")
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    path.rename(model_directory / "sink.txt")
+    run.assert_failure("sink.txt was added")

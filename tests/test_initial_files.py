@@ -139,3 +139,41 @@ def test_error_of_continuation_names_a_usable_data_digest(
     status = cluster.wait_for_state(cluster.submit(make_job(**job)), "failed")
     [digest] = set(re.findall(r"submit it with \W+(\w+)", status["error"]["message"]))
     cluster.complete_run(make_job(**job | {"model": job["model"] | {"data_files_digest": digest}}))
+
+
+@pytest.mark.parametrize("new_path", ["flux.txt.bak", "flux_archive/flux.txt"])
+def test_continuation_fails_if_a_data_file_was_renamed(
+    start_cluster, model_directory, model_environment, make_job, new_path
+):
+    write_model(model_directory, 'list(map(np.loadtxt, DIRECTORY.glob("flux.txt")))')
+    (model_directory / "flux.txt").write_text("1")
+    (model_directory / "flux_archive").mkdir()
+    cluster = start_cluster(2, environment=model_environment)
+    job = SLAB_JOB | {"continue_from": cluster.complete_run(make_job(**SLAB_JOB))}
+    (model_directory / "flux.txt").rename(model_directory / new_path)
+    process = cluster.run("run", make_job(**job), exit_code=None)
+    assert process.returncode != 0 and "was edited" in process.stdout + process.stderr
+
+
+@pytest.mark.parametrize(
+    "path_expression",
+    [
+        'DIRECTORY / "data" / "initial.txt"',
+        'os.path.join(DIRECTORY, "data", "initial.txt")',
+        'f"{DIRECTORY}/data/initial.txt"',
+        "DIRECTORY / initial_path",
+    ],
+)
+def test_continuation_finds_an_initial_file_that_the_source_or_job_names(
+    start_cluster, model_directory, model_environment, make_job, path_expression
+):
+    init_body = (
+        'initial_path = config.get_text("initial_path", "")'
+        f'; config.get_input("initial_state") is None and np.loadtxt({path_expression})'
+    )
+    write_slab_python_model(model_directory, init_body=init_body)
+    (model_directory / "data").mkdir()
+    (model_directory / "data/initial.txt").write_text("1 1")
+    cluster = start_cluster(2, environment=model_environment)
+    job = SLAB_JOB | {"model": SLAB_JOB["model"] | {"initial_path": "data/initial.txt"}}
+    cluster.complete_run(make_job(**job, continue_from=cluster.complete_run(make_job(**job))))

@@ -32,7 +32,14 @@ bool is_same_cache(const File& first, const File& second) {
 }
 
 std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
-                                               const pb::ModelFingerprint& other) {
+                                               const pb::ModelFingerprint& other,
+                                               const std::set<uint64_t>& link_path_hashes) {
+  // A link in a temporary run directory has a random path. Any other path may select a file's role.
+  const auto is_same_link_target = [&](const File& first, const File& second) {
+    return first.content_hash() == second.content_hash() &&
+           (link_path_hashes.contains(first.path_hash()) ||
+            link_path_hashes.contains(second.path_hash()));
+  };
   const auto has_written = [](const pb::ModelFingerprint& writer, const File& cache) {
     return std::ranges::any_of(writer.data_files(), [&](const File& file) {
       return file.is_written() && is_same_cache(file, cache);
@@ -44,14 +51,16 @@ std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
     return std::nullopt;
   const std::vector<File> own_inputs = list_exclusive_inputs(own, other);
   const bool has_other_content = std::ranges::any_of(other_inputs, [&](const File& file) {
-    return std::ranges::count(own_inputs, file.content_hash(), &File::content_hash) == 0;
+    return std::ranges::none_of(own_inputs, [&](const File& own_file) {
+      return is_same_link_target(file, own_file) ||
+             (is_same_cache(file, own_file) && file.content_hash() == own_file.content_hash());
+    });
   });
   for (const File& file : own_inputs) {
     // An input with is_unread is optional, so it counts only if `other` has a substitute.
     if (file.is_unread() && !has_other_content) continue;
-    // A link in a temporary run directory has a random path.
     const auto is_copy = [&](const File& other_file) {
-      return is_same_cache(file, other_file) || file.content_hash() == other_file.content_hash();
+      return is_same_cache(file, other_file) || is_same_link_target(file, other_file);
     };
     if (!file.is_solver_output() && !has_written(other, file) &&
         std::ranges::none_of(other_inputs, is_copy)) {
@@ -64,12 +73,14 @@ std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
 }  // namespace
 
 std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& actual,
-                                                 const pb::ModelFingerprint& expected) {
-  if (const auto path_hash = find_unexplained_input(actual, expected)) return path_hash;
+                                                 const pb::ModelFingerprint& expected,
+                                                 const std::set<uint64_t>& link_path_hashes) {
+  if (const auto path_hash = find_unexplained_input(actual, expected, link_path_hashes))
+    return path_hash;
   // A solver's cache has unknown sources.
   if (std::ranges::any_of(list_exclusive_inputs(actual, expected), &File::is_solver_output))
     return std::nullopt;
-  return find_unexplained_input(expected, actual);
+  return find_unexplained_input(expected, actual, link_path_hashes);
 }
 
 }  // namespace parareal

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "scheme/scheme.pb.h"
 
@@ -9,7 +10,9 @@ namespace parareal {
 
 // Returns the path_hash of a file that only one of the constructors has found, unless a cache,
 // a copy or a child process explains that. Files of `actual` come first.
+// `link_path_hashes` has the files that `actual` read through symbolic links that it created.
 std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& actual,
-                                                 const pb::ModelFingerprint& expected);
+                                                 const pb::ModelFingerprint& expected,
+                                                 const std::set<uint64_t>& link_path_hashes);
 
 }  // namespace parareal

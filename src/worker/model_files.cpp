@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <ranges>
 
@@ -17,6 +19,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileSizeBytes = size_t{2} << 30;
+
+const std::time_t kProcessStartTime = std::time(nullptr);
+
+// Whether a component of `path` is a symbolic link that is newer than this process. A rename keeps
+// a link's st_mtime.
+bool has_new_link(const fs::path& path) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode) &&
+      status.st_mtime >= kProcessStartTime) {
+    return true;
+  }
+  return path.has_relative_path() && has_new_link(path.parent_path());
+}
 
 Result<Digest> compute_file_digest(const fs::path& path) {
   const Result<std::string> content = read_file(path, kMaxFileSizeBytes);
@@ -194,6 +209,7 @@ Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access,
   file.is_read = access.is_read || access.is_loaded;
   file.is_written = access.is_written || access.is_created;
   file.has_lost_content = access.has_lost_content;
+  file.is_linked = has_new_link(path);
   // A generator may run only if its output is missing, and a running child may read at any time.
   file.is_optional = !file.is_written && !access.is_opened_by_interpreter && !access.is_loaded &&
                      (has_created_files || access.is_opened_by_running_child);
@@ -392,7 +408,12 @@ Result<void> ModelFiles::compare_contents(const pb::ModelFingerprint& expected) 
 
 Result<void> ModelFiles::check_fingerprint(const pb::ModelFingerprint& expected) const {
   RETURN_IF_ERROR(compare_contents(expected));
-  const auto path_hash = find_unmatched_data_file(compute_fingerprint(), expected);
+  std::set<uint64_t> link_path_hashes;
+  for (const auto& [path, file] : files_) {
+    if (file.is_linked) link_path_hashes.insert(compute_path_hash(path, file));
+  }
+  const auto path_hash =
+      find_unmatched_data_file(compute_fingerprint(), expected, link_path_hashes);
   if (!path_hash) return {};
   for (const auto& [path, file] : files_) {
     if (compute_path_hash(path, file) == path_hash)

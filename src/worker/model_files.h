@@ -71,6 +71,7 @@ class ModelFiles {
     bool is_written = false;
     bool has_lost_content = false;  // As in FileAccess.
     bool is_optional = false;       // An equal constructor need not read it.
+    bool is_linked = false;         // Its path has a symbolic link that is newer than this process.
     FileOrigin origin{};
     // Of an installed library.
     std::string library_name{};

@@ -10,6 +10,7 @@ import json
 import math
 import operator
 import os
+import re
 import select
 import signal
 import socket
@@ -106,6 +107,7 @@ class Config:
         self.tolerance = tolerance
         self.slots_per_solve = max(slots_per_solve, 1)
         self.has_read_initial_state = False
+        self.text_values: list[str] = []
         self.shapes: dict[str, tuple[int, ...]] = {}
         self.fields: list[dict[str, object]] = []
         self.coordinate_values: list[float] = []
@@ -134,7 +136,8 @@ class Config:
         return bool(self._call_getter("get_boolean", key, int(default))[0])
 
     def get_text(self, key: str, default: str) -> str:
-        return str(self._call_getter("get_text", key, str(default))[0])
+        self.text_values.append(str(self._call_getter("get_text", key, str(default))[0]))
+        return self.text_values[-1]
 
     def find_data_digest(self) -> str | None:
         text = self._call_getter("get_text", DATA_DIGEST_KEY)[0]
@@ -262,6 +265,16 @@ def combine_digests(digests: Mapping[Path, bytes]) -> str:
     return hashlib.sha256(b"".join(digests[path] for path in sorted(digests))).hexdigest()
 
 
+def has_path_literal(source: bytes, relative_path: Path, directory: Path) -> bool:
+    """Matches "data/a.nc", "data" / "a.nc", f"{base}/data/a.nc" and the absolute path."""
+    if os.fsencode(relative_path.name) not in source:
+        return False
+    prefix = rb"""(["'](\.?/)?|}/|%b/)""" % re.escape(os.fsencode(directory))
+    separator = rb"""(/|["']\s*[/,]\s*["'])"""
+    parts = [re.escape(os.fsencode(part)) for part in relative_path.parts]
+    return re.search(prefix + separator.join(parts) + rb"""["']""", source) is not None
+
+
 def is_local_path(path: Path, directory: Path) -> bool:
     # The directory may also hold a Python installation or a virtual environment.
     return path.is_relative_to(directory) and not any(
@@ -381,18 +394,21 @@ class ModelImporter:
         finally:
             self._opened_paths = None
 
-    def list_candidate_paths(self, opened_paths: set[Path]) -> list[Path]:
-        """Other files that a constructor might read. Those that the sources name come first."""
+    def list_candidate_paths(self, opened_paths: set[Path], text_values: list[str]) -> list[Path]:
+        """Unread files that the sources or `text_values` name. Others may be renamed inputs."""
+        job_paths = {self._directory / text for text in text_values}
         source = b"".join(text for path, text in self.contents.items() if path.suffix == ".py")
         entries = []
         for path in itertools.islice(self._directory.rglob("*"), MAX_SEARCHED_ENTRY_COUNT):
             with contextlib.suppress(OSError):
                 is_known = path in opened_paths or path in self.contents
-                if not is_known and is_local_path(path, self._directory) and path.is_file():
-                    is_named = os.fsencode(path.stem) in source
-                    entries.append((not is_named, path.stat().st_size, path))
+                if is_known or not is_local_path(path, self._directory) or not path.is_file():
+                    continue
+                relative_path = path.relative_to(self._directory)
+                if path in job_paths or has_path_literal(source, relative_path, self._directory):
+                    entries.append((path.stat().st_size, path))
         paths, total_size_bytes = [], 0
-        for _, size_bytes, path in sorted(entries)[:MAX_CANDIDATE_COUNT]:
+        for size_bytes, path in sorted(entries)[:MAX_CANDIDATE_COUNT]:
             if (total_size_bytes := total_size_bytes + size_bytes) <= MAX_CANDIDATES_SIZE_BYTES:
                 paths.append(path)
         return paths
@@ -553,7 +569,11 @@ def find_data_conflict(config: Config, paths: set[Path], importer: ModelImporter
     if digest == expected_digest:
         return ""
     # A continuation inherits a digest that may also cover the files of the first initial state.
-    candidates = importer.list_candidate_paths(paths) if config.has_read_initial_state else []
+    candidates = (
+        importer.list_candidate_paths(paths, config.text_values)
+        if config.has_read_initial_state
+        else []
+    )
     for skipped_count in range(1, MAX_SKIPPED_FILE_COUNT + 1):
         for skipped_paths in itertools.combinations(candidates, skipped_count):
             with contextlib.suppress(OSError):

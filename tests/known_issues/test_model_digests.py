@@ -1,8 +1,9 @@
 """Changes that a model's digest and a job's fingerprint miss."""
 
 import numpy as np
+import pytest
 from model_builders import SLAB_JOB, write_slab_python_model
-from paused_run import PausedRun, write_flux_model
+from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
 
 from .support import RECOVERY_TIMEOUT_S, assert_promise, known_issue
 
@@ -67,3 +68,147 @@ def test_added_input_of_a_child_that_creates_files_fails_the_run(
     (model_directory / "flux.txt").write_text("100")
     _, values = run.finish_run()
     assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+@known_issue("promise-29")
+def test_continuation_finds_an_initial_file_with_a_computed_name(
+    start_cluster, model_environment, model_directory, make_job
+):
+    init_body = 'if config.get_input("initial_state") is None: np.loadtxt(*DIRECTORY.glob("*.txt"))'
+    write_slab_python_model(model_directory, init_body=init_body)
+    (model_directory / "initial.txt").write_text("1 1")
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    process = cluster.run("run", make_job(**SLAB_JOB, continue_from=first_id), exit_code=None)
+    assert_promise(process.returncode == 0, process.stdout + process.stderr)
+
+
+@known_issue("wrong-10")
+def test_continuation_fails_if_an_input_was_renamed_to_a_path_in_the_source(
+    start_cluster, model_environment, model_directory, make_job
+):
+    init_body = 'config.get_input("initial_state"); list(map(np.loadtxt, DIRECTORY.glob("*.txt")))'
+    write_slab_python_model(model_directory, init_body=init_body, header='BACKUP_PATH = "flux.bak"')
+    (model_directory / "flux.txt").write_text("1")
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    (model_directory / "flux.txt").rename(model_directory / "flux.bak")
+    process = cluster.run("run", make_job(**SLAB_JOB, continue_from=first_id), exit_code=None)
+    assert_promise(process.returncode != 0, "the continuation completed without flux.txt")
+
+
+@known_issue("wrong-10")
+def test_edited_input_of_an_unreaped_child_fails_the_run(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    init_body = (
+        'self.reader = subprocess.Popen("exec cat <>flux.txt", shell=True, cwd=DIRECTORY,'
+        " stdout=subprocess.PIPE); self.flux = float(self.reader.stdout.read())"
+    )
+    write_flux_model(model_directory, init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").write_text("100")
+    _, values = run.finish_run()
+    assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+LINKED_INPUT_HEADER = """
+import tempfile
+
+def read_linked_flux(create_link):
+    [path] = DIRECTORY.glob("*.txt")
+    link_path = pathlib.Path(tempfile.mkdtemp(dir=DIRECTORY), path.name)
+    create_link(path, link_path)
+    return float(subprocess.check_output(["cat", link_path])) * (1 if path.stem == "flux" else -1)
+"""
+
+
+@known_issue("wrong-10")
+def test_renamed_input_that_the_constructor_links_fails_the_run(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    init_body = "self.flux = read_linked_flux(os.symlink)"
+    write_flux_model(model_directory, header=LINKED_INPUT_HEADER, init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").rename(model_directory / "sink.txt")
+    _, values = run.finish_run()
+    assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
+
+
+@known_issue("wrong-10")
+def test_constructor_may_read_a_hard_link_in_a_random_directory(
+    start_cluster, model_environment, model_directory, make_job
+):
+    init_body = "read_linked_flux(os.link)"
+    write_slab_python_model(model_directory, header=LINKED_INPUT_HEADER, init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
+    process = cluster.run("run", make_job(**SLAB_JOB), exit_code=None)
+    assert_promise(process.returncode == 0, process.stdout + process.stderr)
+
+
+@known_issue("wrong-8")
+@pytest.mark.parametrize("initial_name", [".gitkeep", "river.txt"])
+def test_node_that_missed_an_update_of_running_nodes_accepts_no_job(
+    start_cluster, model_environment, model_directory, tmp_path, initial_name
+):
+    other_directory = tmp_path / "other-models"
+    for directory in (model_directory, other_directory):
+        write_slab_python_model(directory)
+        (directory / "slab.d").mkdir()
+        (directory / "slab.d" / initial_name).touch()
+    cluster = start_cluster(3, environment=model_environment)
+    cluster.kill_node(2)
+    cluster.configure_node(2, model_directory=str(other_directory))
+    cluster.start_nodes()
+    cluster.wait_until_connected()
+    (model_directory / "slab.d/river.txt").write_text("1")
+    status, _ = cluster.post_job(SLAB_JOB, node_index=2)
+    assert_promise(status >= 400, "the outdated node accepted the job")
+
+
+@known_issue("wrong-10")
+def test_copy_of_a_cache_may_predate_an_unrelated_edit_of_the_source(
+    start_cluster, model_environment, model_directory, make_job, tmp_path
+):
+    init_body = (
+        'path = DIRECTORY / "cache.txt"; np.loadtxt(DIRECTORY / "flux.txt")'
+        "; path.exists() or path.write_text(str(time.time())); path.read_text()"
+    )
+    write_slab_python_model(model_directory, init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    cluster = start_cluster(2, environment=model_environment)
+    cluster.complete_run(make_job(**SLAB_JOB))
+    cluster.stop_nodes()
+    (model_directory / "cache.txt").rename(tmp_path / "cache.txt")
+    write_flux_model(model_directory, "1", init_body=init_body)
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (tmp_path / "cache.txt").rename(model_directory / "cache.txt")
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
+
+
+@known_issue("wrong-10")
+def test_initial_file_may_change_if_the_solver_rejects_constant_states(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    members = """
+    def __init__(self, config):
+        config.add_variable("heat", {"x": 64})
+
+    def get_initial_state(self):
+        return {"heat": np.arange(64) + np.loadtxt(DIRECTORY / "initial.txt")}
+"""
+    flux = "1 / float(min(np.diff(heat)))"
+    write_flux_model(model_directory, flux, first_step_index=0, members=members)
+    (model_directory / "initial.txt").write_text("0")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "initial.txt").write_text("5")
+    message, _ = run.finish_run()
+    assert_promise(not message, message)
