@@ -6,8 +6,8 @@ continuation was refused for `data_files_digest`, or failed because another, unc
 **Cause.** A continuation inherits the digest of all files that the first run's constructor opened.
 
 **Fix.** If the digest differs and the constructor got an initial state, the adapter searches the model directory for up to four
-further files with which the digest matches. That proves all of the first run's files unchanged. It tries 32 files of at most 2 GiB in
-total, first those that the sources name.
+further files with which the digest matches. It tries 32 files of at most 2 GiB in total. The digest covers no paths, so it tries only
+files whose path is a string literal of the sources or a text key of the job: any other may be a renamed input (wrong-10).
 
 **Rejected.** Dropping the inherited digest, because it detects an edit between two runs. A second call of the constructor, without the
 initial state, was reverted: an independent test, run by a model, showed that it aborted a wrapped Fortran module
@@ -15,7 +15,8 @@ initial state, was reverted: an independent test, run by a model, showed that it
 
 **Cost.** Each process of such a continuation hashes those files.
 
-**Open.** The continuation fails if the search does, as after the initial file was replaced or deleted. One digest cannot distinguish that
+**Open.** The continuation fails if the search does, as after the initial file was replaced or deleted, or if its name is computed
+(`test_continuation_finds_an_initial_file_with_a_computed_name`). One digest cannot distinguish that
 from a change of another file. The error names the value of `model.data_files_digest` with which the job runs.
 
 **Test.** `test_continuation_need_not_read_the_initial_file`.

@@ -121,7 +121,7 @@ An independent test, run by a model, found five models that ran in 8fb0f03 and n
 
 | Form | Fix |
 |---|---|
-| A program read its inputs through links in a random run directory. | Two files that only one constructor each has read match if their contents do. |
+| A program read its inputs through links in a random run directory. | Two files that only one constructor each has read match if their contents do, and the worker read its file through a new symbolic link. |
 | A mesh generator ran only if the mesh was missing. | If a constructor creates files, an input of only its child processes is optional: the other constructor may lack it, but may not have other bytes or a substitute. Its entry has `is_unread` without `is_written`. |
 | A pool's initializer raced with the return of `__init__`. | The input of a child that is still running is optional too. |
 | A persistent Fortran solver opened its log for update. | A file that a running child has opened for update is not covered. |
@@ -131,3 +131,22 @@ An independent test, run by a model, found five models that ran in 8fb0f03 and n
 One node's trace does not distinguish these from the valid forms.
 
 **Tests.** `tests/test_constructor_processes.py`, and `test_added_input_of_a_child_that_creates_files_fails_the_run` for the open part.
+
+## Renamed inputs
+
+An independent test of the two preceding fixes, run by a model, found that both accepted equal contents under any path.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| `flux_1.txt` became `sink_1.txt` during a run, which completed with both signs of the flux. | Another path matches only through a symbolic link that is newer than the worker. | `test_renamed_input_fails_the_run` |
+| `flux_2.txt` became `flux_2.txt.bak`, and a continuation completed without it. The search of promise-29 took it for a skipped initial file. | The search tries only paths that the sources or the job name. | `test_continuation_fails_if_a_data_file_was_renamed` |
+
+**Cost.** A run fails if `__init__` reads a hard link at a random path in the model directory, or a symbolic link there on a file server whose clock
+is behind. A continuation fails if it skips an initial file with a computed name (promise-29).
+
+**Open.** `tests/known_issues/test_model_digests.py` has a test of each form.
+
+- A renamed input to which the model creates a link, and an input that is renamed to a named path before a continuation. The fingerprint
+  stores no link's target, and the inherited digest no path.
+- A child that has exited but was not reaped counts as running, so a file that it opened for update is not covered. No fix was attempted:
+  its exit races with the return of `__init__`, so a check of its state could give equal constructors different fingerprints.
