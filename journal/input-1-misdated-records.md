@@ -40,5 +40,5 @@ xarray's means with `keep_attrs=True` stay misdated. Their file equals a valid f
 ## Instants read as means
 
 An independent test of the clients, run by a model, found records of `cdo inttime`, `selhour` and `selday` moved by half their spacing, like
-means. A test of the fix added `select`, `splithour` and strides, also those of `ncks`. These operators in the history now make a stamp ambiguous if a rule would move it. Cost: a later mean of such records that has no bounds needs
+means. A test of the fix added `select`, `splithour` and strides, also those of `ncks`, and a further one added lists of indexes and excluded a stride of 1. These operators in the history now make a stamp ambiguous if a rule would move it. Cost: a later mean of such records that has no bounds needs
 `time_stamp` too. `test_records_that_cdo_sampled_need_time_stamp` shows it.

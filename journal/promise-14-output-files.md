@@ -10,7 +10,7 @@
 | A step index had `axis = "T"`, for which CF requires a unit of time. | The attribute was unconditional. | It needs a step duration. |
 
 An independent test of these fixes, run by a model, found that a long solve now outlived SIGHUP, so an alarm ends it after 2 s. It also mixed two
-series in an existing directory, which was checked only at the start. Each commit now checks it under a lock.
+series in an existing directory, which was checked only at the start. Each commit now checks it under a lock. A further test blocked that lock with `flock`, so the wait ends after 5 s.
 
 That alarm, like a second SIGINT, leaves the temporary file.
 

@@ -1,6 +1,8 @@
 """Commands that receive a signal, or whose output directory appears while they solve."""
 
 import contextlib
+import fcntl
+import os
 import signal
 
 import pytest
@@ -114,3 +116,13 @@ def test_model_that_dies_leaves_no_temporary_output(
     assert [
         path for path in output_directory.rglob("*") if path.is_file() or path not in options
     ] == []
+
+
+def test_lock_of_the_caller_does_not_block_raw_output(client, make_job, tmp_path):
+    descriptor = os.open(tmp_path, os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        client.run("serial", make_job(), "--step", 1, "--raw", tmp_path)
+    finally:
+        os.close(descriptor)
+    assert len(list(tmp_path.glob("*.f64"))) == 1

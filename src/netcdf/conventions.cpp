@@ -161,12 +161,16 @@ bool has_cdo_mean_of_spacing(const Variable& variable, double spacing_days) {
 bool has_sampling_of_spacing(const Variable& variable, double spacing_days) {
   static const std::regex kInterpolation(R"(\bintn?time,)");
   static const std::regex kHoursOrStride(
-      R"(\b(selhour,|seltime,|splithour)|,hour=|timestep[,=]\d+/-?\d+/\d|)"
-      R"(-d ?\w{0,16}time\w{0,16},[^ ,]{0,32},[^ ,]{0,32},\d)");
+      R"(\b(selhour,|seltime,|splithour)|,hour=|timestep[,=]\d+/-?\d+/(?!1\b)\d|)"
+      R"(-d ?\w{0,16}time\w{0,16},[^ ,]{0,32},[^ ,]{0,32},(?!1\b)\d)");
   static const std::regex kDays(R"(\b(selday,|splitday)|,(day|dom)=)");
   const std::string history = join_histories(variable);
+  static const std::regex kIndexList(R"(timestep[,=](\d{1,9}),(\d{1,9}))");
+  const bool has_index_gap = std::any_of(
+      std::sregex_iterator(history.begin(), history.end(), kIndexList), std::sregex_iterator(),
+      [](const std::smatch& indexes) { return std::stoi(indexes[2]) > std::stoi(indexes[1]) + 1; });
   return std::regex_search(history, kInterpolation) ||
-         (spacing_days > 0.99 && std::regex_search(history, kHoursOrStride)) ||
+         (spacing_days > 0.99 && (has_index_gap || std::regex_search(history, kHoursOrStride))) ||
          (spacing_days > 27 && std::regex_search(history, kDays));
 }
 

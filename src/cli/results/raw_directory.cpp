@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <vector>
 
+#include "cli/support/interrupt.h"
+#include "cli/support/stopwatch.h"
 #include "cli/support/uncached_file.h"
 #include "common/atomic_file.h"
 #include "common/file.h"
@@ -21,6 +23,7 @@ namespace fs = std::filesystem;
 static_assert(std::endian::native == std::endian::little);
 
 constexpr const char* kPartialLabelFileName = "PARTIAL";
+constexpr double kLockTimeoutS = 5;
 
 bool is_slice_file(const fs::path& path) {
   return path.filename().native().starts_with("slice_") && path.extension() == ".f64";
@@ -92,10 +95,14 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
   }
   const fs::path label_path = path_ / kPartialLabelFileName;
   const std::vector<fs::path> files(fs::directory_iterator(staging_path_), {});
-  // Concurrent commands commit in turn, except on a file system without locks on directories.
+  // Concurrent commands commit in turn. The wait is limited, since the caller may hold the lock.
   const Result<FileDescriptor> directory = open_file(path_, O_RDONLY | O_DIRECTORY);
   RETURN_IF_ERROR(directory);
-  flock(directory->get(), LOCK_EX);
+  const Stopwatch wait_time;
+  while (flock(directory->get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         wait_time.get_elapsed_s() < kLockTimeoutS) {
+    RETURN_IF_ERROR(sleep_interruptibly(std::chrono::milliseconds(10)));
+  }
   std::set<std::string> file_names;
   for (const fs::path& file : files) file_names.insert(file.filename());
   RETURN_IF_ERROR(check_no_other_states(path_, file_names, is_single_step_));
