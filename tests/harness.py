@@ -101,10 +101,15 @@ def parse_node_indexes(node_names):
 
 
 def is_process_running(pid):
-    try:
-        return Path(f"/proc/{pid}/cmdline").read_bytes() != b""
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+    """After SIGKILL, a thread can complete a system call although the main thread has exited."""
+    thread_ids = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        thread_ids = os.listdir(f"/proc/{pid}/task")
+    for thread_id in thread_ids:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if Path(f"/proc/{pid}/task/{thread_id}/cmdline").read_bytes():
+                return True
+    return False
 
 
 @contextlib.contextmanager
