@@ -27,17 +27,34 @@ file predates its process. The file stays for 10 more minutes, for a retry. Ever
 
 **Tests.** `InputRetentionTest`.
 
+## Replaced copies of slices stayed
+
+**Cause.** A repair lists a new copy, but only a run's deletion removed the old one's pin.
+
+**Fix.** `CopyReleaser` follows [these rules](../docs/internals/run-record.md#replaced-copies). Of all completed releases of a blob, consider
+the one that sent its verification requests last. Each replier confirmed its copy after that, which aborted any release that it had begun.
+Two domains therefore keep their pins, whatever the record says.
+
+**Cost.** After a start, a node reads the record of each run for which it has an unconfirmed pin. A release reads two or more files on other nodes.
+A resume without a restart has the node's listed copies verified again. Surplus copies no longer add redundancy.
+
+**Not chosen.** Renewing the boot ID for any surplus copy: it would read a whole disk to free one file, and its repairs can create the next surplus copy.
+
+**Tests.** `tests/test_copy_release.py`, `CopyReleaseTest`, and the simulator's check of each released pin.
+
 ## Open
 
 - Inputs stay if the submitting node crashes, if it fails in the second phase, or if a holder restarts before the abort or
   misses it. Repeating the request ID and deleting that run frees them.
 - A refused input stays if a holder restarts and the submission is refused again within about 30 s: that holder cannot tell
   the file from a copy whose pin was lost, so the new pin is not revocable. No fix was attempted.
-- Replaced copies of slices stay until their run is deleted. No fix was attempted.
+- The inputs on a former record holder stay until their run is deleted. Holders report them without a copy request, so the argument
+  for slices does not cover them, and they cannot be recomputed. No fix was attempted.
+- A copy that was replaced during a pause or a partition stays listed, and on disk, until its node restarts or is drained.
 - Each restart resets the retention of a deleted run's blobs: 14, 43 and 134 intervals for 0, 1 and 4 restarts. After a start, a blob without
   a pin may also be one whose pin was lost, so it is kept until the records have been checked. No fix was attempted.
 
-`tests/known_issues/test_blob_retention.py` shows all four.
+`tests/known_issues/test_blob_retention.py` shows all five.
 
 ## Uploads on several nodes
 

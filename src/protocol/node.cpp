@@ -3,6 +3,7 @@
 #include "common/limits.h"
 #include "common/run_id.h"
 #include "protocol/client/client_service.h"
+#include "protocol/client/copy_releaser.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
@@ -87,6 +88,7 @@ struct Node::Components {
     self_tester.handle_tick();
     slices.handle_tick();
     records.handle_tick();
+    releaser.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
     if (pause > Duration(0)) last_sweep_time = runtime.get_time();
     if (runtime.restart_if_elapsed(last_sweep_time, {2 * kRetryPeriod.count})) sweep();
@@ -98,7 +100,7 @@ struct Node::Components {
     gangs.remove_abandoned_requests();
     loads.record_unreachable_names(context.messenger.list_relayed_peers());
     blobs.remove_expired_blobs();
-    if (blobs.take_pin_loss()) context.membership.renew_boot_id();
+    if (blobs.take_pin_loss()) blobs.revoke_confirmations();
     update_disk_full();
   }
 
@@ -161,6 +163,7 @@ struct Node::Components {
   RosterHandover handover;
   RunLister lister;
   ClientService clients;
+  CopyReleaser releaser{context, blobs};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
   std::map<std::string, int64_t> state_sizes_by_run_id;

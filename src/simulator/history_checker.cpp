@@ -24,6 +24,17 @@ bool is_lost_record(const pb::RunStatus& status) {
   return status.state() == pb::RUN_STATE_FAILED && status.problem_digest().empty();
 }
 
+// False for an input of a submission that lost the race for the run's request ID.
+bool has_blob(const HistoryChecker::RunHistory& run, const Digest& digest) {
+  for (const pb::Certificate& certificate : run.reference->get_certificates()) {
+    for (const BlobRole role : list_blob_roles(certificate)) {
+      if (get_blob(certificate, role).digest() == digest) return true;
+    }
+  }
+  return std::ranges::any_of(run.reference->get_problem().model().inputs(),
+                             [&](const auto& input) { return input.blob().digest() == digest; });
+}
+
 }  // namespace
 
 void HistoryChecker::add_disk(const std::string& node_name, const std::string& failure_domain,
@@ -236,6 +247,25 @@ void HistoryChecker::check_blob_removal(const Digest& digest) {
     const auto& [run_id, slice_index] = entry->second;
     check_copies(run_id, slice_index, digest);
   }
+}
+
+// Unlike check_copies, this covers start states and inputs, and counts no file without a pin.
+void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredPin& pin) {
+  const auto run = runs_.find(pin.run_id());
+  if (run == runs_.end() || !run->second.knowledge.is_known || run->second.may_be_deleted ||
+      may_be_lost(pin.run_id()) || !has_blob(run->second, pin.digest())) {
+    return;
+  }
+  std::set<std::string_view> failure_domains;
+  for (const auto& [node_name, entry] : disks_) {
+    if ((entry.disk->has_durable_blob(pin.digest()) && entry.disk->has_metadata_key(key)) ||
+        entry.disk->get_destroyed_copy_count(pin.digest()) > 0) {
+      failure_domains.insert(entry.failure_domain);
+    }
+  }
+  loop_.require(failure_domains.size() >= kRequiredCopyCount,
+                "guarantee 2: a release leaves blob {} of run {} pinned in {} domains",
+                ShortDigest{pin.digest()}, pin.run_id(), failure_domains.size());
 }
 
 // Only a fault may leave a saved output with fewer than two fsynced copies.

@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "protocol/state.pb.h"
 #include "simulator/event_loop.h"
 #include "simulator/reference_run.h"
 #include "simulator/simulated_disk.h"
@@ -63,6 +64,8 @@ class HistoryChecker {
                       const pb::ClientResponse& response);
   // A node has removed an fsynced blob of its own accord.
   void check_blob_removal(const Digest& digest);
+  // A node has erased the metadata row `key`, which pinned an intact blob.
+  void check_pin_release(const std::string& key, const pb::StoredPin& pin);
 
   const std::map<std::string, RunHistory>& get_runs() const { return runs_; }
   // Whether any submitted job has this input.

@@ -1,5 +1,7 @@
 #include "simulator/simulated_disk.h"
 
+#include <ranges>
+
 #include "protocol/blobs/blob_table.h"
 
 namespace parareal::simulator {
@@ -18,6 +20,14 @@ const StoredBlob* SimulatedDisk::find_blob(const Digest& digest) const {
 bool SimulatedDisk::has_durable_blob(const Digest& digest) const {
   const StoredBlob* blob = find_blob(digest);
   return blob != nullptr && blob->is_synced && !blob->is_corrupt;
+}
+
+bool SimulatedDisk::has_metadata_key(const std::string& key) const {
+  bool has_key = image_.metadata.contains(key);
+  for (const MetadataWrite& write : std::views::join(queued_batches_)) {
+    if (write.key == key) has_key = write.value.has_value();
+  }
+  return has_key;
 }
 
 int SimulatedDisk::get_destroyed_copy_count(const Digest& digest) const {

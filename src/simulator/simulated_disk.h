@@ -33,6 +33,8 @@ class SimulatedDisk {
   // Returns nullptr if the blob is absent. It may be corrupt.
   const StoredBlob* find_blob(const Digest& digest) const;
   bool has_durable_blob(const Digest& digest) const;
+  // Whether the metadata has the key once the queued batches are committed.
+  bool has_metadata_key(const std::string& key) const;
   // How many fsynced copies of the blob faults have destroyed on this disk.
   int get_destroyed_copy_count(const Digest& digest) const;
 

@@ -1,4 +1,5 @@
 // The blob and metadata operations of a SimulatedNode.
+#include "protocol/blobs/blob_table.h"
 #include "simulator/simulated_node.h"
 
 namespace parareal::simulator {
@@ -12,12 +13,20 @@ Duration SimulatedNode::draw_sync_duration() {
 }
 
 void SimulatedNode::write_metadata(uint64_t batch_id, std::vector<MetadataWrite> writes) {
+  std::map<std::string, pb::StoredPin> erased_pins;
   for (const MetadataWrite& write : writes) {
+    if (const auto& rows = disk_.get_image().metadata;
+        !write.value && write.key.starts_with(kPinKeyPrefix) && rows.contains(write.key)) {
+      erased_pins[write.key].ParseFromString(rows.at(write.key));
+    }
     loop_.require(!write.value || write.value->size() <= kMaxMessageSizeBytes,
                   "environment: metadata value exceeds {} bytes", kMaxMessageSizeBytes);
   }
   loop_.log("{} writes metadata batch {} with {} keys", get_name(), batch_id, writes.size());
   disk_.queue_metadata(std::move(writes));
+  for (const auto& [key, pin] : erased_pins) {
+    if (disk_.has_durable_blob(pin.digest())) context_.checker.check_pin_release(key, pin);
+  }
   queued_batch_ids_.push_back(batch_id);
   if (queued_batch_ids_.size() == 1) schedule_metadata_commit();
 }

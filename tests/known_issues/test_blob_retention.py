@@ -54,23 +54,6 @@ def test_inputs_that_are_refused_again_after_a_restart_leave_the_disks(start_clu
 
 
 @known_issue("promise-7")
-def test_copies_that_drains_replace_leave_the_disks(start_cluster):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1})
-    (event,) = cluster.get_accepted_events(run_id)
-    cluster.run("cluster", "drain", event["holders"][0])
-    cluster.run("cluster", "resume", event["holders"][0])
-
-    def count_copies():
-        return len(faults.find_copies(cluster, event["sha256"]))
-
-    assert_promise(
-        poll_until(lambda: count_copies() == 2, 2 * RECOVERY_TIMEOUT_S),
-        f"copy_count={count_copies()}",
-    )
-
-
-@known_issue("promise-7")
 def test_blobs_of_deleted_run_leave_the_disks_despite_restarts(start_cluster):
     """Without a restart they expire after 10 intervals. Each restart retains them for 40."""
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
@@ -97,3 +80,33 @@ def test_upload_outlives_the_deleted_run_of_another_client(start_cluster):
     poll_until(lambda: not faults.find_copies(cluster, digest), 60)
     response = cluster.post_job(job | {"steps": 80})
     assert_promise(response.status == 200, response)
+
+
+@known_issue("promise-7")
+def test_copy_that_was_replaced_during_a_pause_leaves_the_disk(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0, TINY_JOB | {"slices": 1})
+    (event,) = cluster.get_accepted_events(run_id)
+    node_index = int(event["holders"][0].removeprefix("node-"))
+
+    def count_copies():
+        return len(faults.find_copies(cluster, event["sha256"]))
+
+    cluster.signal_node(node_index, signal.SIGSTOP)
+    wait_until(lambda: count_copies() > 2)
+    cluster.signal_node(node_index, signal.SIGCONT)
+    is_removed = poll_until(lambda: count_copies() == 2, 2 * RECOVERY_TIMEOUT_S)
+    assert_promise(is_removed, f"copy_count={count_copies()}")
+
+
+@known_issue("promise-7")
+def test_input_leaves_the_disk_of_a_former_record_holder(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    job, digest = upload_job_input(cluster, 0)
+    complete_on_node(cluster, 0, job)
+    wait_until(lambda: 1 in faults.find_copies(cluster, digest))
+    cluster.run("cluster", "drain", "node-1")
+    is_removed = poll_until(
+        lambda: 1 not in faults.find_copies(cluster, digest), RECOVERY_TIMEOUT_S
+    )
+    assert_promise(is_removed, "node-1 still stores the input")

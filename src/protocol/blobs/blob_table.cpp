@@ -1,6 +1,7 @@
 #include "protocol/blobs/blob_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -27,6 +28,7 @@ BlobTable::BlobTable(NodeContext& context, const StoredState& stored_state) : co
       context.metadata.erase(get_pin_key(pin.run_id(), pin.digest()));
     }
   }
+  unconfirmed_pins_ = pins_by_run_id_;
   recovered_digests_ = unpinned_digests_;
   // A power loss may have torn any of them. Verifying all now finds those together, and not each
   // only after the one that is computed from it.
@@ -98,6 +100,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   if (context_.catalog.is_deleted(run_id)) return;
   CHECK(contains(digest), "run_id={} pins the absent blob sha256={}", run_id, format_hex(digest));
   record_pin_requester(run_id, digest, submission_id);
+  erase_unconfirmed_pin(run_id, digest);
   if (!blobs_.at(digest).pinning_run_ids.insert(run_id).second) return;
   pins_by_run_id_[run_id].insert(digest);
   unpinned_digests_.erase(digest);
@@ -139,6 +142,44 @@ void BlobTable::release_submission_pins(const std::string& run_id, uint64_t subm
   std::erase_if(pins->second, [](const auto& entry) { return entry.second.empty(); });
   if (pins->second.empty()) submission_pins_.erase(pins);
   if (pins_by_run_id_[run_id].empty()) pins_by_run_id_.erase(run_id);
+}
+
+bool BlobTable::is_unconfirmed(const std::string& run_id, const Digest& digest) const {
+  const auto pins = unconfirmed_pins_.find(run_id);
+  return pins != unconfirmed_pins_.end() && pins->second.contains(digest);
+}
+
+bool BlobTable::has_unconfirmed_pins(const std::string& run_id) const {
+  const auto pins = unconfirmed_pins_.find(run_id);
+  return pins != unconfirmed_pins_.end() && !pins->second.empty();
+}
+
+std::vector<std::string> BlobTable::list_pinning_run_ids() const {
+  const auto run_ids = std::views::keys(pins_by_run_id_);
+  return {run_ids.begin(), run_ids.end()};
+}
+
+bool BlobTable::confirm_pin(const std::string& run_id, const Digest& digest) {
+  erase_unconfirmed_pin(run_id, digest);
+  return is_pinned(run_id, digest);
+}
+
+void BlobTable::revoke_confirmations() {
+  context_.membership.renew_boot_id();
+  unconfirmed_pins_ = pins_by_run_id_;
+}
+
+bool BlobTable::release_unconfirmed_pin(const std::string& run_id, const Digest& digest) {
+  if (!is_pinned(run_id, digest) || !is_unconfirmed(run_id, digest)) return false;
+  unpin(run_id, digest);
+  return true;
+}
+
+void BlobTable::erase_unconfirmed_pin(const std::string& run_id, const Digest& digest) {
+  const auto pins = unconfirmed_pins_.find(run_id);
+  if (pins == unconfirmed_pins_.end()) return;
+  pins->second.erase(digest);
+  if (pins->second.empty()) unconfirmed_pins_.erase(pins);
 }
 
 void BlobTable::watch(const Digest& digest, DeferredCall& call) {
@@ -260,6 +301,7 @@ void BlobTable::remove_expired_blobs() {
 void BlobTable::unpin(const std::string& run_id, const Digest& digest) {
   context_.metadata.erase(get_pin_key(run_id, digest));
   pins_by_run_id_[run_id].erase(digest);
+  erase_unconfirmed_pin(run_id, digest);
   if (const auto pins = suspended_pins_.find(digest);
       pins != suspended_pins_.end() && pins->second.erase(run_id) > 0 && pins->second.empty()) {
     suspended_pins_.erase(pins);

@@ -39,11 +39,24 @@ class BlobTable {
   void expire_verification(const Digest& digest);
   // Whether the file was read since this function first saw the latest drain of any node.
   bool is_verified_since_drain(const Digest& digest, const pb::Member& draining_member);
-  // Keeps a present blob until the run is deleted. Durable with the metadata written so far.
+  // Keeps a present blob until the run is deleted or the pin is released. Durable with the metadata
+  // written so far.
   void pin(const std::string& run_id, const Digest& digest, uint64_t submission_id = 0);
   // Revokes each `pin` with this nonzero ID. A blob is unpinned once all its calls are revoked,
   // unless the pin predates this process or the catalog has the run. It stays for kUploadLifetime.
   void release_submission_pins(const std::string& run_id, uint64_t submission_id);
+
+  // A pin is unconfirmed if it predates the node's boot ID, and neither `pin` nor `confirm_pin` was
+  // called for it since. No record then counts it as a copy.
+  bool is_unconfirmed(const std::string& run_id, const Digest& digest) const;
+  bool has_unconfirmed_pins(const std::string& run_id) const;
+  std::vector<std::string> list_pinning_run_ids() const;
+  // Returns is_pinned. Call it in the event that reports the copy to another node.
+  bool confirm_pin(const std::string& run_id, const Digest& digest);
+  // Renews the boot ID, which makes every pin unconfirmed.
+  void revoke_confirmations();
+  // Returns false, and does nothing, unless the blob is pinned and the pin is unconfirmed.
+  bool release_unconfirmed_pin(const std::string& run_id, const Digest& digest);
 
   // Calls `call` once, after the blob is next added, synced or lost, or `notify` is called for it.
   void watch(const Digest& digest, DeferredCall& call);
@@ -83,6 +96,7 @@ class BlobTable {
   void touch_uploads();
   void resume_pins(const Digest& digest);
   void unpin(const std::string& run_id, const Digest& digest);
+  void erase_unconfirmed_pin(const std::string& run_id, const Digest& digest);
   void unpin_run(const std::string& run_id);
 
   NodeContext& context_;
@@ -91,6 +105,7 @@ class BlobTable {
   std::set<Digest> unpinned_digests_;
   std::map<Digest, Upload> uploads_;
   std::map<std::string, std::set<Digest>> pins_by_run_id_;
+  std::map<std::string, std::set<Digest>> unconfirmed_pins_;  // By run ID.
   // By run ID and digest, for each pin that only submissions have requested: all their IDs.
   std::map<std::string, std::map<Digest, std::set<uint64_t>>> submission_pins_;
   // The pinning run IDs of each unreadable blob, until it is durable again.
