@@ -14,4 +14,6 @@ stream whole and in fragments, and sends each frame again with compression. It d
 - a race in `restart_first_nodes` of `tests/test_failover.py`. The client exits after 1 s if no node listens, which failed 4 of 25 runs.
   The helper now waits for one node's API, and 25 of 25 pass.
 
-**Still open.** The simulator omits queued continuations.
+**Queued continuations.** The simulator omitted them. A quarter of its runs now get one, and `SimulatedStarter` sends the requests of the daemon's
+`ContinuationStarter`. Of the first 120 seeds, 59 queue a run and 40 start one. They found no bug in 1,500 seeds. Validation, refusals and
+inherited error bounds are left to the end-to-end tests.

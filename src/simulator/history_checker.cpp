@@ -24,6 +24,10 @@ bool is_lost_record(const pb::RunStatus& status) {
   return status.state() == pb::RUN_STATE_FAILED && status.problem_digest().empty();
 }
 
+bool has_problem(const pb::RunStatus& status, const ReferenceRun* reference) {
+  return reference != nullptr && status.problem_digest() == reference->get_problem_digest();
+}
+
 // False for an input of a submission that lost the race for the run's request ID.
 bool has_blob(const HistoryChecker::RunHistory& run, const Digest& digest) {
   for (const pb::Certificate& certificate : run.reference->get_certificates()) {
@@ -67,8 +71,16 @@ KnowledgeSnapshot HistoryChecker::record_request(const pb::ClientRequest& reques
     run.serialized_jobs.insert(request.submit().job().SerializeAsString());
     const double retention_days = request.submit().job().retention_days();
     run.may_be_deleted |= retention_days > 0 && retention_days < kLongRetentionDays;
-    for (const pb::ModelInput& input : reference->get_problem().model().inputs()) {
-      input_digests_.insert(input.blob().digest());
+    if (request.submit().job().awaits_predecessor() && run.provisional_reference == nullptr) {
+      run.predecessor_run_id = request.submit().job().predecessor_run_id();
+      run.provisional_reference = reference;
+      run.started_reference = references_.find_started_reference(reference->get_problem());
+      if (run.started_reference != nullptr) run.candidates.push_back(run.started_reference);
+    }
+    for (const ReferenceRun* candidate : run.candidates) {
+      for (const pb::ModelInput& input : candidate->get_problem().model().inputs()) {
+        input_digests_.insert(input.blob().digest());
+      }
     }
   }
   run.may_be_cancelled |= request.has_cancel_run() || request.has_delete_run();
@@ -102,7 +114,8 @@ void HistoryChecker::check_response(const pb::ClientRequest& request,
   if (loop_.get_violation() || is_lost_record(status)) return;
   if (request.has_submit()) {
     const ReferenceRun& submitted = references_.get_reference(request.submit().job().problem());
-    loop_.require(status.problem_digest() == submitted.get_problem_digest(),
+    const ReferenceRun* started = references_.find_started_reference(submitted.get_problem());
+    loop_.require(has_problem(status, &submitted) || has_problem(status, started),
                   "guarantee 6: run {} acknowledges a submission of another problem", run_id);
   }
   loop_.require(!request.has_cancel_run() || status.state() != pb::RUN_STATE_RUNNING,
@@ -152,9 +165,21 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
                   status.run_id());
     return;
   }
+  const RunKnowledge earlier = get_knowledge(snapshot, status.run_id());
+  const bool is_provisional = has_problem(status, run.provisional_reference);
+  loop_.require(status.is_queued() == (is_provisional && status.state() == pb::RUN_STATE_RUNNING),
+                "answer: run {} has is_queued={} with is_provisional={}", status.run_id(),
+                status.is_queued(), is_provisional);
+  if (is_provisional && run.knowledge.has_left_queue && !may_be_lost(status.run_id())) {
+    // Only an answer that was overtaken may still show the provisional problem.
+    loop_.require(status.is_queued() && !earlier.has_left_queue,
+                  "guarantee 6: started run {} has its provisional problem again", status.run_id());
+    return;
+  }
   if (!check_identity(status, run)) return;
+  run.knowledge.has_left_queue = run.reference == run.started_reference;
   check_outcome(status, run);
-  check_progress(status, get_knowledge(snapshot, status.run_id()), run);
+  check_progress(status, earlier, run);
 }
 
 bool HistoryChecker::check_identity(const pb::RunStatus& status, RunHistory& run) {
@@ -165,7 +190,9 @@ bool HistoryChecker::check_identity(const pb::RunStatus& status, RunHistory& run
     return false;
   }
   if (run.reference != *candidate) {
-    loop_.require(run.reference == nullptr || may_be_lost(status.run_id()),
+    const bool is_start =
+        run.reference == run.provisional_reference && *candidate == run.started_reference;
+    loop_.require(run.reference == nullptr || is_start || may_be_lost(status.run_id()),
                   "guarantee 6: run {} has changed its problem", status.run_id());
     run.reference = *candidate;
     run.knowledge.accepted_count = 0;
@@ -174,6 +201,17 @@ bool HistoryChecker::check_identity(const pb::RunStatus& status, RunHistory& run
                        "guarantee 5: run {} reports accepted_count={}, but only {} can accept",
                        status.run_id(), status.accepted_count(),
                        run.reference->get_certificates().size());
+}
+
+bool HistoryChecker::has_predecessor_cause(const pb::RunStatus& status,
+                                           const RunHistory& run) const {
+  if (run.reference != run.provisional_reference) return false;
+  const RunHistory& predecessor = runs_.at(run.predecessor_run_id);
+  const pb::RunState state = predecessor.knowledge.state;
+  const std::string& code = status.failure().code();
+  return (code == "predecessor_deleted" && predecessor.may_be_deleted) ||
+         (code == "predecessor_cancelled" && state == pb::RUN_STATE_CANCELLED) ||
+         (code == "predecessor_failed" && state == pb::RUN_STATE_FAILED);
 }
 
 void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory& run) {
@@ -187,7 +225,7 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
   loop_.require(run.reference->has_failure() || may_be_lost(status.run_id()) ||
-                    run.has_split_mismatch ||
+                    run.has_split_mismatch || has_predecessor_cause(status, run) ||
                     (run.worker_death_count >= kMinFatalWorkerDeathCount &&
                      run.worker_death_node_indexes.size() > 1),
                 "guarantee 6: run {} failed without cause: {}: {}", status.run_id(),

@@ -20,6 +20,7 @@ inline constexpr double kLongRetentionDays = 30;
 struct RunKnowledge {
   bool is_known = false;
   bool is_deleted = false;
+  bool has_left_queue = false;  // A queued run has replaced its provisional problem.
   int accepted_count = 0;
   pb::RunState state = pb::RUN_STATE_RUNNING;
 };
@@ -35,6 +36,10 @@ class HistoryChecker {
     // One entry for each distinct problem that was submitted with the run's request ID.
     std::vector<const ReferenceRun*> candidates;
     const ReferenceRun* reference = nullptr;  // The candidate that clients have seen.
+    // Of the queued job among the submitted ones. The second stays null if it can never start.
+    const ReferenceRun* provisional_reference = nullptr;
+    const ReferenceRun* started_reference = nullptr;
+    std::string predecessor_run_id;
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool has_split_mismatch = false;
@@ -83,6 +88,7 @@ class HistoryChecker {
   void check_absence(const std::string& run_id, const RunKnowledge& earlier);
   void check_status(const pb::RunStatus& status, const KnowledgeSnapshot& snapshot);
   bool check_identity(const pb::RunStatus& status, RunHistory& run);
+  bool has_predecessor_cause(const pb::RunStatus& status, const RunHistory& run) const;
   void check_outcome(const pb::RunStatus& status, const RunHistory& run);
   void check_progress(const pb::RunStatus& status, const RunKnowledge& earlier, RunHistory& run);
   void check_slices(const pb::RunStatus& status, int first_slice_index);

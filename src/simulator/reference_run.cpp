@@ -37,6 +37,17 @@ const ReferenceRun& ReferenceSet::get_reference(const pb::Problem& problem) cons
   return entry->second;
 }
 
+void ReferenceSet::add_continuation(const pb::Problem& provisional_problem,
+                                    const pb::Problem& started_problem) {
+  started_problems_[provisional_problem.SerializeAsString()] = started_problem.SerializeAsString();
+}
+
+const ReferenceRun* ReferenceSet::find_started_reference(
+    const pb::Problem& provisional_problem) const {
+  const auto entry = started_problems_.find(provisional_problem.SerializeAsString());
+  return entry == started_problems_.end() ? nullptr : &references_.at(entry->second);
+}
+
 std::vector<std::string> ReferenceSet::get_model_ids() const {
   std::set<std::string> model_ids;
   for (const auto& [key, reference] : references_) {

@@ -18,6 +18,7 @@ class ReferenceRun {
   const Digest& get_problem_digest() const { return problem_digest_; }
   // Of the slices that accept: all of them, unless the run fails.
   const std::vector<pb::Certificate>& get_certificates() const { return run_.certificates; }
+  const InProcessRun& get_run() const { return run_; }
   bool has_failure() const { return run_.failure.has_value(); }
   // Returns nullptr for a task that is not part of the iteration.
   const pb::TaskResult* find_task_result(const pb::Task& task) const;
@@ -37,11 +38,16 @@ class ReferenceSet {
   }
   // `problem` was added.
   const ReferenceRun& get_reference(const pb::Problem& problem) const;
+  // Both problems were added. A queued run of the first starts with the second.
+  void add_continuation(const pb::Problem& provisional_problem, const pb::Problem& started_problem);
+  // Returns nullptr unless add_continuation was called with `provisional_problem`.
+  const ReferenceRun* find_started_reference(const pb::Problem& provisional_problem) const;
   // The distinct values of get_model_id.
   std::vector<std::string> get_model_ids() const;
 
  private:
-  std::map<std::string, ReferenceRun> references_;  // By serialized problem.
+  std::map<std::string, ReferenceRun> references_;       // By serialized problem.
+  std::map<std::string, std::string> started_problems_;  // By provisional problem, both serialized.
 };
 
 }  // namespace parareal::simulator

@@ -72,6 +72,7 @@ void SimulatedCluster::wait_until_formed() {
 void SimulatedCluster::send_request(SimulatedNode& node, const pb::ClientRequest& request,
                                     ResponseHandler on_response) {
   if (loop_.is_logging()) loop_.log("client -> {} {}", node.get_name(), format_message(request));
+  if (request.submit().job().awaits_predecessor() && starters_.empty()) poll_start_requests();
   const auto handler = std::make_shared<ResponseHandler>(std::move(on_response));
   loop_.schedule(kClientTimeout * options_.heartbeat_interval, [handler] {
     if (*handler) std::exchange(*handler, nullptr)(make_unavailable_response("timeout"));
@@ -87,6 +88,13 @@ void SimulatedCluster::send_request(SimulatedNode& node, const pb::ClientRequest
     if (answer_observer_ && response.error_code() == 0) answer_observer_();
     if (*handler) std::exchange(*handler, nullptr)(response);
   });
+}
+
+void SimulatedCluster::poll_start_requests() {
+  while (starters_.size() < nodes_.size())
+    starters_.emplace_back(context_, nodes_[starters_.size()]);
+  for (SimulatedStarter& starter : starters_) starter.poll_start_requests();
+  loop_.schedule(options_.heartbeat_interval / 4, [this] { poll_start_requests(); });
 }
 
 void SimulatedCluster::retry_request(const pb::ClientRequest& request,

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "simulator/simulated_node.h"
+#include "simulator/simulated_starter.h"
 
 namespace parareal::simulator {
 
@@ -71,6 +72,8 @@ class SimulatedCluster {
   // Calls `send`, and runs the loop until it has called its handler.
   pb::ClientResponse await_response(const pb::ClientRequest& request,
                                     const std::function<void(ResponseHandler)>& send);
+  // Repeats from the first submission of a queued run on.
+  void poll_start_requests();
 
   ClusterOptions options_;
   EventLoop loop_;
@@ -80,6 +83,7 @@ class SimulatedCluster {
   std::vector<std::string> model_ids_;
   Action answer_observer_;
   std::deque<SimulatedNode> nodes_;
+  std::deque<SimulatedStarter> starters_;  // By node index.
 };
 
 }  // namespace parareal::simulator

@@ -94,6 +94,32 @@ InProcessRun run_and_compare_with_serial(const pb::Problem& problem) {
   return *run_in_process(get_test_model(), problem, {}, options);
 }
 
+pb::Problem add_initial_state(pb::Problem problem, const pb::Blob& state) {
+  pb::ModelInput& input = *problem.mutable_model()->add_inputs();
+  input.set_name(kInitialStateInputName);
+  input.add_shape(state.size_bytes() / int64_t{sizeof(double)});
+  *input.mutable_blob() = state;
+  return problem;
+}
+
+// Returns the provisional problem, which has no task results. The started one has the results of
+// `problem`, and the predecessor's final state as an input that the cluster has to replicate.
+const pb::Problem& add_continuation(ReferenceSet& references, const ReferenceRun& predecessor,
+                                    const pb::Problem& problem) {
+  pb::Blob placeholder;
+  placeholder.set_digest(predecessor.get_problem_digest());
+  placeholder.set_size_bytes(sizeof(double));
+  const pb::Problem& provisional_problem =
+      references.add_reference(add_initial_state(problem, placeholder), {}).get_problem();
+  if (!predecessor.has_failure()) {
+    const pb::Problem started_problem =
+        add_initial_state(problem, predecessor.get_certificates().back().output());
+    references.add_reference(started_problem, references.get_reference(problem).get_run());
+    references.add_continuation(provisional_problem, started_problem);
+  }
+  return provisional_problem;
+}
+
 }  // namespace
 
 const pb::Problem& add_test_problem(ReferenceSet& references, const TestProblemOptions& options,
@@ -146,6 +172,11 @@ const ProblemCatalog& get_problem_catalog() {
       const int max_tile_count = catalog.problems.size() % 2 == 0 ? 0 : 8;
       catalog.problems.push_back(
           &add_test_problem(catalog.references, options, random.draw_boolean(0.3), max_tile_count));
+    }
+    for (const pb::Problem* problem : catalog.problems) {
+      const ReferenceRun& predecessor = catalog.references.get_reference(*problem);
+      catalog.continuations[predecessor.get_problem_digest()] = &add_continuation(
+          catalog.references, predecessor, *random.draw_element(catalog.problems));
     }
     return catalog;
   }();

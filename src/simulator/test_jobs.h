@@ -22,6 +22,8 @@ pb::Job make_job(const pb::Problem& problem, Duration solve_duration);
 struct ProblemCatalog {
   ReferenceSet references;
   std::vector<const pb::Problem*> problems;
+  // The provisional problem of a queued continuation, by the digest of its predecessor's problem.
+  std::map<Digest, const pb::Problem*> continuations;
 };
 
 const ProblemCatalog& get_problem_catalog();

@@ -11,7 +11,9 @@ using namespace std::chrono_literals;
 void Workload::start(Duration duration, Duration max_serial_time) {
   max_serial_time_ = max_serial_time;
   end_time_ = loop_.get_time() + duration;
-  for (int64_t count = random_.draw_integer(1, 3); count > 0; --count) schedule_run(duration);
+  for (int64_t count = random_.draw_integer(1, 3); count > 0; --count) {
+    schedule_run(duration, draw_job());
+  }
   // A read starts a record's catch-up and repair, which must also happen without one.
   if (random_.draw_boolean(0.8)) schedule_read(random_.draw_skewed_duration(2s, 4));
 }
@@ -25,11 +27,10 @@ void Workload::build_history(int64_t run_count) {
   wait_for_outcomes(cluster_, /*timeout_scale=*/1);
 }
 
-pb::Job Workload::draw_job() {
+pb::Job Workload::draw_job(const pb::Problem& problem) {
   static constexpr std::array kPriorities{pb::PRIORITY_LOW, pb::PRIORITY_NORMAL,
                                           pb::PRIORITY_NORMAL, pb::PRIORITY_URGENT};
   constexpr double kDayS = 86400;
-  const pb::Problem& problem = *random_.draw_element(catalog_.problems);
   pb::Job job =
       make_job(problem, random_.draw_skewed_duration(max_serial_time_, 6) / problem.slice_count());
   job.set_priority(random_.draw_element(kPriorities));
@@ -40,21 +41,21 @@ pb::Job Workload::draw_job() {
 }
 
 void Workload::schedule_mutation(Duration delay, const pb::ClientRequest& request,
-                                 Action on_answered) {
+                                 ResponseHandler on_answered) {
   ++pending_count_;
   loop_.schedule(delay, [this, request, on_answered = std::move(on_answered)] {
-    cluster_.retry_request(request, [this, on_answered](const pb::ClientResponse& /*response*/) {
+    cluster_.retry_request(request, [this, on_answered](const pb::ClientResponse& response) {
       --pending_count_;
-      if (on_answered) on_answered();
+      if (on_answered) on_answered(response);
     });
   });
 }
 
-void Workload::schedule_run(Duration duration) {
+void Workload::schedule_run(Duration duration, const pb::Job& job) {
   const std::string request_id = fmt::format("request-{}", submission_count_++);
-  const pb::ClientRequest submission = make_submit_request(request_id, draw_job());
+  const pb::ClientRequest submission = make_submit_request(request_id, job);
   const Duration submission_delay = random_.draw_skewed_duration(duration * 3 / 4, 5);
-  schedule_mutation(submission_delay, submission, [=, this] {
+  schedule_mutation(submission_delay, submission, [=, this](const pb::ClientResponse& response) {
     const std::string run_id = compute_run_id(request_id);
     const auto draw_delay = [&] { return random_.draw_skewed_duration(duration / 2, 5); };
     if (random_.draw_boolean(0.15)) {
@@ -64,6 +65,7 @@ void Workload::schedule_run(Duration duration) {
       schedule_mutation(draw_delay(), make_delete_request(run_id), nullptr);
     }
     if (random_.draw_boolean(0.2)) schedule_mutation(draw_delay(), submission, nullptr);
+    if (random_.draw_boolean(0.25)) schedule_continuation(duration / 2, response.run());
   });
   // A second client races for the request ID, with the same job or another.
   if (random_.draw_boolean(0.2)) {
@@ -72,6 +74,16 @@ void Workload::schedule_run(Duration duration) {
         random_.draw_boolean(0.5) ? submission : make_submit_request(request_id, draw_job()),
         nullptr);
   }
+}
+
+void Workload::schedule_continuation(Duration duration, const pb::RunStatus& predecessor) {
+  const auto problem = catalog_.continuations.find(predecessor.problem_digest());
+  if (problem == catalog_.continuations.end()) return;  // The submission was refused.
+  pb::Job job = draw_job(*problem->second);
+  job.set_predecessor_run_id(predecessor.run_id());
+  job.set_awaits_predecessor(true);
+  job.set_inherited_error_bound(0);
+  schedule_run(duration, job);
 }
 
 void Workload::schedule_read(Duration max_gap) {

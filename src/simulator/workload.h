@@ -1,4 +1,5 @@
-// Random clients. They submit, poll, list, fetch, cancel and delete, on any node at any time.
+// Random clients. They submit, continue, poll, list, fetch, cancel and delete, on any node at any
+// time.
 #pragma once
 
 #include "simulator/simulated_cluster.h"
@@ -23,10 +24,13 @@ class Workload {
   int get_pending_count() const { return pending_count_; }
 
  private:
-  pb::Job draw_job();
+  pb::Job draw_job() { return draw_job(*random_.draw_element(catalog_.problems)); }
+  pb::Job draw_job(const pb::Problem& problem);
   // Retries `request` from `delay` on, and then calls `on_answered` if it is set.
-  void schedule_mutation(Duration delay, const pb::ClientRequest& request, Action on_answered);
-  void schedule_run(Duration duration);
+  void schedule_mutation(Duration delay, const pb::ClientRequest& request,
+                         ResponseHandler on_answered);
+  void schedule_run(Duration duration, const pb::Job& job);
+  void schedule_continuation(Duration duration, const pb::RunStatus& predecessor);
   void schedule_read(Duration max_gap);
   pb::ClientRequest draw_read_request();
 
