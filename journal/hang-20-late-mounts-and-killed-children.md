@@ -36,3 +36,8 @@ every refusal by `create` is now local, and so is a failure of `create` or the p
 
 Still open: a file that only later steps read, and a constructor that silently reads fewer files. The first looks like a job that
 exceeds its forcing, and the second like an edit; both should fail at once.
+
+**A regression.** The case of a Latin-1 error message showed that a compiled plug-in's lasting refusal now stalled its run for 600 intervals.
+A refusal is local only if it names a missing file or is a Python constructor's exception
+(`test_refusal_that_names_no_missing_file_fails_the_run_after_a_restart`). The cost: as in 8fb0f03, a late mount fails the run of a compiled
+plug-in whose message lacks `strerror(ENOENT)`.

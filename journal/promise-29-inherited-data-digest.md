@@ -20,3 +20,7 @@ initial state, was reverted: an independent test, run by a model, showed that it
 from a change of another file. The error names the value of `model.data_files_digest` with which the job runs.
 
 **Test.** `test_continuation_need_not_read_the_initial_file`.
+
+**Why the deleted file has no fix with this digest.** A skipped initial file that was deleted, and a forcing file that was deleted from a globbed
+directory, give the same inherited digest and the same opened files. The first must run and the second must fail. Telling them apart needs
+the first run to record what its constructor reads with an `initial_state`, which no run stores.

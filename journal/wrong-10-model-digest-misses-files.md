@@ -148,5 +148,13 @@ is behind. A continuation fails if it skips an initial file with a computed name
 
 - A renamed input to which the model creates a link, and an input that is renamed to a named path before a continuation. The fingerprint
   stores no link's target, and the inherited digest no path.
-- A child that has exited but was not reaped counts as running, so a file that it opened for update is not covered. No fix was attempted:
-  its exit races with the return of `__init__`, so a check of its state could give equal constructors different fingerprints.
+
+## Unreaped children
+
+An independent test, run by a model, edited the input of a Fortran child whose output `__init__` read without reaping it. The run mixed both
+versions: `kill(pid, 0)` succeeds for a zombie, so the file counted as a persistent child's log. The worker now reads the child's state, and
+waits up to 250 ms for its exit. The file is optional, so equal constructors match whenever their children exit.
+
+**Cost.** 250 ms per constructor whose persistent child has opened an existing file for update.
+
+**Test.** `test_edited_input_of_an_unreaped_child_fails_the_run`.

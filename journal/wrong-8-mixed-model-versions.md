@@ -56,14 +56,13 @@ every value differed by 100. A fill value of 1e20 made the tolerance 1e11, and a
 samples with its probe. The tolerance now follows the median of the distinct magnitudes, and the first probe returns the samples
 (`test_perturbation_compares_the_sampled_values`).
 
-## Open: updates of running nodes, and variables of small magnitude
+## Updates of running nodes, and variables of small magnitude
 
-An independent test of the comparisons, run by a model, found both. No fix was attempted.
+An independent test of the comparisons, run by a model, found both.
 
-- Four of five running nodes got new files in `NAME.d/`, and jobs completed with the fifth node's. An empty fingerprint is compared only after
-  a node has advertised a new model ID. That takes up to 60 heartbeat intervals after a mount on an empty directory, and otherwise a restart.
-  Comparing always would start workers on half of the nodes for every submission.
-  Test: `test_node_that_missed_an_update_of_running_nodes_accepts_no_job`. The form with an empty directory depends on timing and has none.
-- A perturbed job started from a client's ozone that was 100 times the nodes'. All variables share one absolute tolerance, which the pressure
-  and temperature set. Without it, rounding differences near 0 would refuse valid jobs; a fix needs a tolerance per variable.
+- Four of five running nodes got new files in `NAME.d/`, and jobs completed with the fifth node's. An empty fingerprint was compared only after
+  a node had advertised a new model ID. Now every plug-in's job is compared. **Cost:** each submission loads the model on half of the nodes.
+  Test: `test_node_that_missed_an_update_of_running_nodes_accepts_no_job`.
+- A perturbed job started from a client's ozone that was 100 times the nodes', because all variables shared one absolute tolerance. Each now
+  has its own. **Cost:** a variable whose samples are mostly rounding noise is refused if the client's mathematical library rounds differently.
   Test: `test_outdated_variable_of_small_magnitude_is_refused`.

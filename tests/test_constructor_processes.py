@@ -130,3 +130,18 @@ def test_renamed_input_fails_the_run(start_paused_run, model_directory, is_link)
     run.cluster.stop_nodes()
     path.rename(model_directory / "sink.txt")
     run.assert_failure("sink.txt was added")
+
+
+def test_edited_input_of_an_unreaped_child_fails_the_run(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    init_body = (
+        'self.reader = subprocess.Popen("exec cat <>flux.txt", shell=True, cwd=DIRECTORY,'
+        " stdout=subprocess.PIPE); self.flux = float(self.reader.stdout.read())"
+    )
+    write_flux_model(model_directory, init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    run = PausedRun(start_cluster, model_environment, tmp_path)
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").write_text("100")
+    run.assert_failure("flux.txt was edited")

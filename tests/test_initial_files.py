@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness import Client, read_state
-from model_builders import SLAB_JOB, write_slab_python_model
+from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 from paused_run import PausedRun, write_flux_model
 
 INITIAL_STATE_MEMBER = """
@@ -177,3 +177,44 @@ def test_continuation_finds_an_initial_file_that_the_source_or_job_names(
     cluster = start_cluster(2, environment=model_environment)
     job = SLAB_JOB | {"model": SLAB_JOB["model"] | {"initial_path": "data/initial.txt"}}
     cluster.complete_run(make_job(**job, continue_from=cluster.complete_run(make_job(**job))))
+
+
+def test_outdated_variable_of_small_magnitude_is_refused(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    members = """
+    def __init__(self, config):
+        config.add_variable("heat", {"x": 64})
+        config.add_variable("ozone", {"x": 64})
+
+    def get_initial_state(self):
+        ozone = np.full(64, np.loadtxt(DIRECTORY / "ozone.txt"))
+        return {"heat": np.linspace(1e5, 2e5, 64), "ozone": ozone}
+"""
+    write_slab_python_model(model_directory, members=members)
+    (model_directory / "ozone.txt").write_text("1e-9")
+    cluster = start_cluster(2, environment=model_environment)
+    client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
+    (client_directory / "ozone.txt").write_text("1e-7")
+    client = Client(
+        cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
+    )
+    job_path = make_job(
+        **SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": {"heat": 0.1}}}
+    )
+    assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
+    (client_directory / "ozone.txt").write_text("1.000000000001e-9")
+    client.run("submit", job_path)
+
+
+def test_queued_run_is_verified_without_its_initial_state(
+    start_cluster, model_directory, model_environment, make_job
+):
+    create_body = (
+        'if (config->first_step_index > 0 && !config->get_input(config, "initial_state")) return 1;'
+    )
+    compile_slab_plugin(model_directory, create_body=create_body)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.submit_by_http(SLAB_JOB | {"cost": {"step_cost_us": 5e6, "mode": "sleep"}})
+    run_id = cluster.submit(make_job(**SLAB_JOB, continue_from=first_id))
+    assert "verified: 0 slices" in cluster.run("verify", run_id, "--partial").stdout

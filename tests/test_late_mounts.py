@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from model_builders import SLAB_JOB, compile_slab_plugin
 from paused_run import PausedRun, write_flux_model
 
 MOUNT_DELAY_S = 40
@@ -45,3 +46,20 @@ def test_run_survives_late_mount_of_data_subdirectory(
     time.sleep(7)  # Twice the delay after which a run without its model ID fails.
     path.touch()
     run.assert_completion()
+
+
+def test_refusal_that_names_no_missing_file_fails_the_run_after_a_restart(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    path = tmp_path / "expired"
+    create_body = (
+        f'if (access("{path}", F_OK) == 0)'
+        ' { config->report_error(config, "the license has expired"); return 1; }'
+    )
+    compile_slab_plugin(model_directory, create_body=create_body)
+    cluster = start_cluster(2, environment=model_environment)
+    run_id = cluster.submit_by_http(SLAB_JOB | {"cost": {"step_cost_us": 5e6, "mode": "sleep"}})
+    cluster.stop_nodes()
+    path.touch()
+    cluster.start_nodes()
+    assert "license has expired" in cluster.wait_for_state(run_id, "failed")["error"]["message"]

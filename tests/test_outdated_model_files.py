@@ -160,3 +160,22 @@ def test_tie_is_not_final_while_a_node_is_down(start_with_model_copies, model_di
     for node_index in (0, 2):
         status, body = cluster.post_job(SLAB_JOB, node_index=node_index)
         assert status == 503 and "1 of 2 compared nodes" in str(body), body
+
+
+@pytest.mark.parametrize("initial_name", [".gitkeep", "river.txt"])
+def test_node_that_missed_an_update_of_running_nodes_accepts_no_job(
+    start_cluster, model_environment, model_directory, tmp_path, initial_name
+):
+    other_directory = tmp_path / "other-models"
+    for directory in (model_directory, other_directory):
+        write_slab_python_model(directory)
+        (directory / "slab.d").mkdir()
+        (directory / "slab.d" / initial_name).touch()
+    cluster = start_cluster(3, environment=model_environment)
+    cluster.kill_node(2)
+    cluster.configure_node(2, model_directory=str(other_directory))
+    cluster.start_nodes()
+    cluster.wait_until_connected()
+    (model_directory / "slab.d/river.txt").write_text("1")
+    status, body = cluster.post_job(SLAB_JOB, node_index=2)
+    assert status == 503 and "other model files" in str(body), body

@@ -10,6 +10,7 @@
 #include "api/node_client.h"
 #include "job/job_conditions.h"
 #include "scheme/model/model_instance.h"
+#include "scheme/problem/state_variables.h"
 
 namespace parareal::api {
 namespace {
@@ -110,21 +111,38 @@ bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFinge
   });
 }
 
-// Covers a file that the model reads after `create`. Two hosts' mathematical libraries may differ
-// in the last bits.
-bool has_other_state_samples(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
-  if (left.state_samples().empty() || right.state_samples().empty()) return false;
+// Compares the samples of one variable. Two hosts' mathematical libraries may differ in the last
+// bits.
+bool are_samples_close(std::span<const double> left, std::span<const double> right) {
   // The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
   std::set<double> magnitudes;
-  for (const double value : right.state_samples()) {
+  for (const double value : right) {
     if (std::isfinite(value)) magnitudes.insert(std::abs(value));
   }
   const double median_magnitude =
       magnitudes.empty() ? 0 : *std::next(magnitudes.begin(), (std::ssize(magnitudes) - 1) / 2);
-  return !std::ranges::equal(
-      left.state_samples(), right.state_samples(), [&](double value, double other) {
-        return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * median_magnitude;
-      });
+  return std::ranges::equal(left, right, [&](double value, double other) {
+    return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * median_magnitude;
+  });
+}
+
+// Covers a file that the model reads after `create`.
+bool has_other_state_samples(const pb::ModelFingerprint& expected, const CompletedProblem& actual) {
+  const auto& actual_samples = actual.state_description.fingerprint().state_samples();
+  std::span<const double> left(expected.state_samples().data(), expected.state_samples_size());
+  std::span<const double> right(actual_samples.data(), actual_samples.size());
+  if (left.empty() || right.empty()) return false;
+  if (left.size() != right.size()) return true;
+  const std::vector<VariableSpan> variables = list_variable_spans(
+      actual.problem, actual.problem.state_size_bytes() / int64_t{sizeof(double)});
+  for (const VariableSpan& variable : variables) {
+    const size_t sample_count = std::min<size_t>(
+        count_state_samples(variable.value_count, std::ssize(variables)), left.size());
+    if (!are_samples_close(left.first(sample_count), right.first(sample_count))) return true;
+    left = left.subspan(sample_count);
+    right = right.subspan(sample_count);
+  }
+  return !are_samples_close(left, right);
 }
 
 // Clears the expected_data_files of `job`, which outlives `callback`, if they match. A model may
@@ -142,7 +160,7 @@ void check_files_and_complete(Backend& backend, pb::Job& job,
         if (!result && result.error().code != ErrorCode::kInvalidArgument) return callback(result);
         const pb::ModelFingerprint& expected = job.expected_data_files();
         if (result && !has_edited_data_file(expected, result->state_description.fingerprint()) &&
-            !has_other_state_samples(expected, result->state_description.fingerprint())) {
+            !has_other_state_samples(expected, *result)) {
           job.clear_expected_data_files();
         }
         complete_job_problem(backend, job, callback);

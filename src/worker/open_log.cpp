@@ -7,8 +7,11 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <csignal>
+#include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "common/check.h"
 #include "worker/open_tracer.h"
@@ -17,9 +20,32 @@ namespace parareal {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+// A child's output ends shortly before its exit, so a constructor may return in between.
+constexpr std::chrono::milliseconds kChildExitTimeout{250};
+
+// Unlike kill(process_id, 0), counts a zombie as exited.
+bool has_exited(pid_t process_id) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), status);
+  const size_t name_end = status.rfind(')');
+  return (name_end != std::string::npos && status.substr(name_end, 3) == ") Z") ||
+         kill(process_id, 0) != 0;
+}
+
+// Returns false if the process still runs at `deadline`.
+bool wait_for_exit(pid_t process_id, Clock::time_point deadline) {
+  while (!has_exited(process_id)) {
+    if (Clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return true;
+}
 
 void add_access(const fs::path& path, int flags, pid_t child_process_id,
-                const std::string& write_stamp, FileAccesses& accesses) {
+                const std::string& write_stamp, Clock::time_point exit_deadline,
+                FileAccesses& accesses) {
   if (path.parent_path().filename() == "__pycache__") {
     // The bytecode stands for its source, which Python then does not open.
     const std::string name = path.filename();
@@ -34,7 +60,11 @@ void add_access(const fs::path& path, int flags, pid_t child_process_id,
   const bool is_write = is_created || (flags & (O_WRONLY | O_APPEND)) != 0;
   const bool is_running_child = child_process_id > 0 && kill(child_process_id, 0) == 0;
   // Fortran opens logs as well as inputs for update, and a running child may write them later.
-  if (!is_write && (flags & O_RDWR) != 0 && is_running_child) return;
+  // An unreaped child's input stays optional, so equal constructors match whenever it exits.
+  if (!is_write && (flags & O_RDWR) != 0 && is_running_child &&
+      !wait_for_exit(child_process_id, exit_deadline)) {
+    return;
+  }
   FileAccess& access = accesses.try_emplace(path, write_stamp).first->second;
   access.is_opened_by_interpreter |= child_process_id == 0;
   access.is_opened_by_running_child |= is_running_child;
@@ -64,6 +94,7 @@ FileAccesses OpenLog::stop_tracing() const {
   std::istringstream stream(std::move(text));
   const auto read_field = [&](std::string& field) { return !!std::getline(stream, field, '\0'); };
   FileAccesses accesses;
+  const Clock::time_point exit_deadline = Clock::now() + kChildExitTimeout;
   for (std::array<std::string, 4> fields; std::ranges::all_of(fields, read_field);) {
     const auto& [numbers, write_stamp, base_directory, path] = fields;
     int flags = 0;
@@ -73,7 +104,7 @@ FileAccesses OpenLog::stop_tracing() const {
     for (const fs::path& part : fs::path(base_directory) / path) {
       if (part != ".") full_path /= part;
     }
-    add_access(full_path, flags, child_process_id, write_stamp, accesses);
+    add_access(full_path, flags, child_process_id, write_stamp, exit_deadline, accesses);
   }
   return accesses;
 }

@@ -12,13 +12,13 @@
 
 #include "common/file.h"
 #include "scheme/problem/problem.h"
+#include "scheme/problem/state_variables.h"
 #include "worker/python_model.h"
 
 namespace parareal {
 namespace {
 
 constexpr int64_t kMaxProbeStepCount = 3;
-constexpr int64_t kStateSampleCount = 32;
 
 // The read calls of this thread before this function's own one, plus the page faults of the ended
 // child processes. Empty if the kernel does not count the former.
@@ -60,7 +60,7 @@ Result<std::vector<int64_t>> SolverProbe::list_sample_extents() {
   for (const ModelField& variable : std::span(*fields).first(variable_count)) {
     const int64_t value_count = std::accumulate(variable.shape.begin(), variable.shape.end(),
                                                 int64_t{1}, std::multiplies<>());
-    const int64_t count = std::clamp<int64_t>(kStateSampleCount / variable_count, 1, value_count);
+    const int64_t count = count_state_samples(value_count, variable_count);
     for (int64_t index = 0; index < count; ++index)
       extents.push_back((value_count + index) / count);
   }

@@ -31,9 +31,13 @@ TaskFailure classify_error(const Error& error) {
 }
 
 // Validation has created the model and probed its solver, so a later failure of these has a cause
-// on the host. A constructor's error need not name a file, as after listing an empty directory.
+// on the host.
 bool may_lack_mount(const Error& error, const WorkerProcess& worker) {
-  if (error.code == ErrorCode::kInvalidArgument) return true;
+  // A Python constructor's exception need not name a file, as after listing an empty directory.
+  if (error.code == ErrorCode::kInvalidArgument &&
+      error.message.find(".model.py:") != std::string::npos) {
+    return true;
+  }
   // A running worker reports the failure of a solve as a result, and that of a probe as an error.
   return (worker.is_running() || worker.is_creating_or_probing()) &&
          (error.message.find("FileNotFoundError") != std::string::npos ||

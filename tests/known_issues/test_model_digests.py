@@ -1,7 +1,6 @@
 """Changes that a model's digest and a job's fingerprint miss."""
 
 import numpy as np
-import pytest
 from model_builders import SLAB_JOB, write_slab_python_model
 from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
 
@@ -97,23 +96,6 @@ def test_continuation_fails_if_an_input_was_renamed_to_a_path_in_the_source(
     assert_promise(process.returncode != 0, "the continuation completed without flux.txt")
 
 
-@known_issue("wrong-10")
-def test_edited_input_of_an_unreaped_child_fails_the_run(
-    start_cluster, model_environment, model_directory, tmp_path
-):
-    init_body = (
-        'self.reader = subprocess.Popen("exec cat <>flux.txt", shell=True, cwd=DIRECTORY,'
-        " stdout=subprocess.PIPE); self.flux = float(self.reader.stdout.read())"
-    )
-    write_flux_model(model_directory, init_body=init_body)
-    (model_directory / "flux.txt").write_text("1")
-    run = PausedRun(start_cluster, model_environment, tmp_path)
-    run.cluster.stop_nodes()
-    (model_directory / "flux.txt").write_text("100")
-    _, values = run.finish_run()
-    assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
-
-
 LINKED_INPUT_HEADER = """
 import tempfile
 
@@ -149,26 +131,6 @@ def test_constructor_may_read_a_hard_link_in_a_random_directory(
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
     process = cluster.run("run", make_job(**SLAB_JOB), exit_code=None)
     assert_promise(process.returncode == 0, process.stdout + process.stderr)
-
-
-@known_issue("wrong-8")
-@pytest.mark.parametrize("initial_name", [".gitkeep", "river.txt"])
-def test_node_that_missed_an_update_of_running_nodes_accepts_no_job(
-    start_cluster, model_environment, model_directory, tmp_path, initial_name
-):
-    other_directory = tmp_path / "other-models"
-    for directory in (model_directory, other_directory):
-        write_slab_python_model(directory)
-        (directory / "slab.d").mkdir()
-        (directory / "slab.d" / initial_name).touch()
-    cluster = start_cluster(3, environment=model_environment)
-    cluster.kill_node(2)
-    cluster.configure_node(2, model_directory=str(other_directory))
-    cluster.start_nodes()
-    cluster.wait_until_connected()
-    (model_directory / "slab.d/river.txt").write_text("1")
-    status, _ = cluster.post_job(SLAB_JOB, node_index=2)
-    assert_promise(status >= 400, "the outdated node accepted the job")
 
 
 @known_issue("wrong-10")

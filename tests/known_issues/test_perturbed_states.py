@@ -32,31 +32,3 @@ def test_one_outdated_initial_value_is_refused(
     )
     process = client.run("submit", job_path, exit_code=None)
     assert_promise(process.returncode != 0, "the member starts from the client's file")
-
-
-@known_issue("wrong-8")
-def test_outdated_variable_of_small_magnitude_is_refused(
-    start_cluster, model_directory, model_environment, make_job, tmp_path
-):
-    members = """
-    def __init__(self, config):
-        config.add_variable("heat", {"x": 64})
-        config.add_variable("ozone", {"x": 64})
-
-    def get_initial_state(self):
-        ozone = np.full(64, np.loadtxt(DIRECTORY / "ozone.txt"))
-        return {"heat": np.linspace(1e5, 2e5, 64), "ozone": ozone}
-"""
-    write_slab_python_model(model_directory, members=members)
-    (model_directory / "ozone.txt").write_text("1e-9")
-    cluster = start_cluster(2, environment=model_environment)
-    client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
-    (client_directory / "ozone.txt").write_text("1e-7")
-    client = Client(
-        cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
-    )
-    job_path = make_job(
-        **SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": {"heat": 0.1}}}
-    )
-    process = client.run("submit", job_path, exit_code=None)
-    assert_promise(process.returncode != 0, "the member starts from the client's ozone.txt")

@@ -156,11 +156,18 @@ Result<double> compare_with_serial(const SavedResult& result, const SliceStates&
 }  // namespace
 
 Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOptions& options) {
+  const pb::Problem& problem = result.get_job().get_problem();
+  const int slice_count = static_cast<int>(result.get_slices().size());
+  nlohmann::json report{{"slice_count", slice_count},
+                        {"partial", result.is_partial()},
+                        {"tolerance", problem.tolerance()},
+                        {"error_bound", 0.0}};
+  // A queued run has no slices, and no initial state, which `create` may require.
+  if (result.get_job().job.awaits_predecessor()) return report;
   const int thread_count = result.get_thread_count(options.recomputes_outputs);
   if (options.recomputes_outputs) RETURN_IF_ERROR(result.start_solvers(thread_count));
   RETURN_IF_ERROR(result.download_all_inputs());
   RETURN_IF_ERROR(result.load_model());
-  const pb::Problem& problem = result.get_job().get_problem();
   std::vector<double> serial_state(result.get_model()->get_info().value_count);
   RETURN_IF_ERROR(result.get_model()->write_initial_state(serial_state));
   CertificateChainChecker checker(problem, serial_state);
@@ -172,7 +179,6 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
     return emit(*std::move(slice));
   };
 
-  const int slice_count = static_cast<int>(result.get_slices().size());
   ProgressBars progress;
   double error_bound = 0;
   std::vector<double> true_errors;
@@ -191,10 +197,7 @@ Result<nlohmann::json> verify_result(SavedResult& result, const VerificationOpti
   };
   RETURN_IF_ERROR(Pipeline::run(slice_count, thread_count, produce, consume));
 
-  nlohmann::json report{{"slice_count", slice_count},
-                        {"partial", result.is_partial()},
-                        {"tolerance", problem.tolerance()},
-                        {"error_bound", error_bound}};
+  report["error_bound"] = error_bound;
   if (const double inherited_bound = result.get_job().job.inherited_error_bound();
       inherited_bound > 0 && slice_count > 0) {
     report["own_error_bound"] = error_bound;

@@ -13,19 +13,6 @@ namespace {
 
 constexpr Intervals kComparisonTimeout{40};
 
-// Whether a node lists the problem's model ID, but has found other files since, as after a mount.
-// They may have been temporary, so only a comparison shows which files it has now.
-bool is_model_id_superseded(const Membership& membership, const pb::Problem& problem) {
-  const std::string required_id = get_model_id(problem);
-  const auto has_name = [&](const std::string& model_id) {
-    return has_model_name(model_id, problem.model().name());
-  };
-  return std::ranges::any_of(membership.get_roster(), [&](const pb::Member* member) {
-    return has_model(*member, required_id) &&
-           *std::ranges::find_if(member->process().models(), has_name) != required_id;
-  });
-}
-
 // Each request starts a worker that hashes the files. So a minimal majority is asked first, and the
 // other nodes only after a delay or a reply that confirms nothing.
 class Comparison : public std::enable_shared_from_this<Comparison> {
@@ -148,8 +135,9 @@ void serve_model_comparisons(NodeContext& context) {
 void compare_model_files(NodeContext& context, const pb::Problem& problem,
                          const pb::ModelFingerprint& fingerprint,
                          std::function<void(const Result<void>&)> handler) {
+  // An advertised model ID may predate a mount or an edit, so an empty fingerprint is compared too.
   if (fingerprint.programs().empty() && fingerprint.data_files().empty() &&
-      !is_model_id_superseded(context.membership, problem)) {
+      problem.model().coarse_version().find(kFileDigestPrefix) == std::string::npos) {
     return handler({});
   }
   std::make_shared<Comparison>(context, problem, fingerprint, std::move(handler))->start_requests();
