@@ -20,3 +20,14 @@ smaller states, so it caps the reported space for 60 s after a failure.
 **Open.** An independent test, run by a model, set `RLIMIT_FSIZE` above four states but below a slice's diagnostics. The node does not count as full, and
 keeps its slices until the stall timeout: 17 s instead of 0.6 s, at a heartbeat of 250 ms. Reporting no space instead would also stop the smaller runs that need
 this node. A fix needs placement by a run's largest file, which was not attempted. `tests/known_issues/test_single_node_faults.py` shows it.
+
+## A failing rename or directory fsync
+
+**Found by** a reading of the code, by a model. With either call failing on one of three nodes, the test below failed after over 60 s.
+
+**Cause.** A failed `rename` was not recorded, and the measurement made neither call, so the node kept reporting free space.
+
+**Fix.** The failure is recorded, and the measurement after a failure also renames its file and syncs the directory.
+**Cost.** These two calls per second while the fault lasts.
+
+**Test.** `test_node_over_its_quota_gets_no_work_until_writes_succeed`, with `rename` and `directory_fsync`.

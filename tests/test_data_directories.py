@@ -20,7 +20,7 @@ from known_issues.support import (
 from model_builders import compile_library
 
 EXIT_TIMEOUT_S = 30
-# While FLAG_PATH exists, FAILING_CALL fails with EDQUOT for the files in blobs/.
+# While FLAG_PATH exists, FAILING_CALL fails with EDQUOT for blobs/ or its files.
 QUOTA_SOURCE = """
 #include <errno.h>
 #include <stdio.h>
@@ -28,18 +28,26 @@ QUOTA_SOURCE = """
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static int should_fail_path(const char* call_name, const char* path) {
+  const char* suffix = strstr(path, "/blobs");
+  if (strcmp(call_name, FAILING_CALL) != 0 || !suffix || access(FLAG_PATH, F_OK) != 0 ||
+      (strcmp(suffix, "/blobs") == 0) != (strcmp(call_name, "directory_fsync") == 0)) return 0;
+  errno = EDQUOT;
+  return 1;
+}
 static int should_fail(const char* call_name, int descriptor) {
   char link_path[64], path[4096] = {0};
   snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
-  if (strcmp(call_name, FAILING_CALL) != 0 || readlink(link_path, path, sizeof path - 1) < 0 ||
-      !strstr(path, "/blobs/") || access(FLAG_PATH, F_OK) != 0) return 0;
-  errno = EDQUOT;
-  return 1;
+  return readlink(link_path, path, sizeof path - 1) >= 0 && should_fail_path(call_name, path);
+}
+int rename(const char* source, const char* target) {
+  return should_fail_path("rename", target) ? -1 : syscall(SYS_rename, source, target);
 }
 ssize_t write(int descriptor, const void* bytes, size_t size) {
   return should_fail("write", descriptor) ? -1 : syscall(SYS_write, descriptor, bytes, size);
 }
 int fsync(int descriptor) {
+  if (should_fail("directory_fsync", descriptor)) return -1;
   return should_fail("fsync", descriptor) ? -1 : syscall(SYS_fsync, descriptor);
 }
 """
@@ -225,7 +233,7 @@ def test_node_whose_file_size_limit_is_below_the_state_size_gets_no_work(start_c
     complete_on_node(cluster, 0, request_id="small")
 
 
-@pytest.mark.parametrize("call_name", ["write", "fsync"])
+@pytest.mark.parametrize("call_name", ["write", "fsync", "rename", "directory_fsync"])
 def test_node_over_its_quota_gets_no_work_until_writes_succeed(start_cluster, tmp_path, call_name):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     flag_path, library_path = tmp_path / "is_over_quota", tmp_path / "quota.so"

@@ -173,7 +173,10 @@ Result<void> BlobStore::install_file(const BlobFile& temporary_file, bool must_s
       std::rename(temporary_file.path.c_str(), get_path(temporary_file.digest).c_str()) != 0) {
     outcome = make_errno_error("rename", temporary_file.path);
   }
-  if (!outcome) unlink(temporary_file.path.c_str());
+  if (!outcome) {
+    unlink(temporary_file.path.c_str());
+    record_write_failure(temporary_file.size_bytes);
+  }
   return outcome;
 }
 

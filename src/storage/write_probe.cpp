@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <vector>
 
 #include "storage/blob_file.h"
@@ -16,17 +17,23 @@ namespace {
 // RLIMIT_FSIZE is permanent but admits smaller blobs, so it counts only after a recent failure.
 constexpr std::chrono::seconds kSizeLimitLifetime{60};
 
-// Returns errno, or 0 on success.
+// Makes each system call that stores a blob. Returns errno, or 0 on success.
 int write_zeros(const std::filesystem::path& path, int64_t size_bytes) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (file.get() < 0) return errno;
-  unlink(path.c_str());
+  const std::string renamed_path = path.string() + "-renamed";
+  const int rename_error_number = std::rename(path.c_str(), renamed_path.c_str()) == 0 ? 0 : errno;
+  unlink(rename_error_number == 0 ? renamed_path.c_str() : path.c_str());
+  if (rename_error_number != 0) return rename_error_number;
   const std::vector<std::byte> chunk(kBlobChunkSizeBytes);
   for (; size_bytes > 0; size_bytes -= std::ssize(chunk)) {
     const size_t byte_count = std::min<size_t>(size_bytes, chunk.size());
     if (!write_exactly(file.get(), std::span(chunk).first(byte_count))) return errno;
   }
-  return fsync(file.get()) == 0 ? 0 : errno;
+  if (fsync(file.get()) != 0) return errno;
+  const std::filesystem::path directory_path = path.parent_path();
+  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return directory.get() >= 0 && fsync(directory.get()) == 0 ? 0 : errno;
 }
 
 // Returns errno, or 0 on success. Unlike write_zeros, it leaves an idle directory unchanged.
