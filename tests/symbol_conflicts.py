@@ -5,8 +5,8 @@ import subprocess
 from harness import Client, read_state
 from model_builders import compile_slab_plugin
 
-# Maps each form that the worker does not rebind to its definitions and the body of `get_value`.
-UNBOUND_FORMS = {
+# Maps each form of conflict to its definitions and the body of `get_value`.
+CONFLICT_FORMS = {
     "initialized_variable": ("int daylight = 7;", "return daylight;"),
     "inline_variable": ("inline double step = 7;", "return step;"),
     "thread_local_variable": ("__thread double step = 7;", "return step;"),
@@ -15,6 +15,18 @@ UNBOUND_FORMS = {
         "return gamma(height);",
     ),
     "name_of_zlib_function": ("double compress = 7;", "return compress;"),
+    "call_in_initializer": (
+        'extern "C" double gamma(double) { return 7; } double height = 10, value = gamma(height);',
+        "return value;",
+    ),
+    "variable_without_value": (
+        'extern "C" { int putenv(const char*); void tzset(); } int daylight;',
+        'daylight = 7; putenv("TZ=CET-1"); tzset(); return daylight;',
+    ),
+    "indirect_function": (
+        'extern "C" [[gnu::target_clones("avx2", "default")]] double step() { return 7; }',
+        "return step();",
+    ),
     "library_in_cache": ("double step = 7;", "return step;"),
     "library_with_allocator": (
         'extern "C" void* malloc(unsigned long) { return nullptr; } double step = 7;',
@@ -41,9 +53,9 @@ def compile_plugin_with_library(model_directory, library_directory, header, body
     )
 
 
-def compile_unbound_form(model_directory, parent_directory, form, options=()):
+def compile_conflict_form(model_directory, parent_directory, form, options=()):
     library_directory = parent_directory / (".cache" if form == "library_in_cache" else "lib")
-    compile_plugin_with_library(model_directory, library_directory, *UNBOUND_FORMS[form], options)
+    compile_plugin_with_library(model_directory, library_directory, *CONFLICT_FORMS[form], options)
 
 
 def compute_first_value(environment, job_path, working_directory):

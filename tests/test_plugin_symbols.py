@@ -4,9 +4,9 @@ import pytest
 from harness import Client, read_state
 from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 from symbol_conflicts import (
-    UNBOUND_FORMS,
+    CONFLICT_FORMS,
+    compile_conflict_form,
     compile_plugin_with_library,
-    compile_unbound_form,
     compute_first_value,
 )
 
@@ -120,9 +120,36 @@ char* strdup(const char* text) { return NULL; }
     assert evaluate_in_plugin(header, 'strdup("7") != NULL', ["-fno-builtin"]) == 1
 
 
-@pytest.mark.parametrize("form", UNBOUND_FORMS)
-def test_documented_linker_option_covers_unbound_form(
-    model_environment, model_directory, make_job, tmp_path, form
+@pytest.mark.parametrize("options", [[], [DOCUMENTED_LINKER_OPTION]])
+@pytest.mark.parametrize("form", CONFLICT_FORMS)
+def test_process_replaces_no_symbol_of_linked_library(
+    model_environment, model_directory, make_job, tmp_path, form, options
 ):
-    compile_unbound_form(model_directory, tmp_path, form, [DOCUMENTED_LINKER_OPTION])
+    compile_conflict_form(model_directory, tmp_path, form, options)
     assert compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path) == 7
+
+
+def test_library_without_libm_calls_function_with_name_of_variable(evaluate_in_plugin, tmp_path):
+    source = "double j0(double); double get_value(double x) { return 6 * j0(x); }"
+    compile_library(library_path := tmp_path / "libocean.so", source)
+    header = "double j0 = 1, get_value(double);"
+    assert evaluate_in_plugin(header, "j0 + get_value(0)", ["-xnone", library_path]) == 7
+
+
+def test_preloaded_library_replaces_function(
+    model_environment, model_directory, make_job, tmp_path
+):
+    compile_library(library_path := tmp_path / "libfast.so", "int solve(void) { return 7; }")
+    compile_slab_plugin(model_directory, "state[0] = solve();", header="int solve() { return 1; }")
+    environment = model_environment | {"LD_PRELOAD": str(library_path)}
+    assert compute_first_value(environment, make_job(**SLAB_JOB), tmp_path) == 7
+
+
+@pytest.mark.parametrize("option", ["-ftls-model=initial-exec", "-mtls-dialect=gnu2"])
+def test_conflict_of_static_thread_local_variable_is_refused(
+    model_environment, model_directory, make_job, tmp_path, option
+):
+    compile_conflict_form(model_directory, tmp_path, "thread_local_variable", [option])
+    arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
+    process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=2)
+    assert 'the thread-local variable "step"' in process.stderr

@@ -113,14 +113,32 @@ UsedFiles find_new_libraries(
   return used_files;
 }
 
-Result<LoadedModel> load_compiled_model(const std::string& name,
-                                        const std::filesystem::path& path) {
+Result<const PararealModel*> load_model_library(const std::filesystem::path& path,
+                                                ThreadVariables thread_variables) {
+  // The runs of earlier releases keep the symbols that they began with.
+  const Result<void*> library = thread_variables == ThreadVariables::kFixed
+                                    ? open_with_own_symbols(path)
+                                    : dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  if (!library)
+    return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}",
+                      library.error().message);
+  void* symbol = *library == nullptr ? nullptr : dlsym(*library, "parareal_get_model");
+  if (symbol == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}", dlerror());
+  }
+  const PararealModel* model = reinterpret_cast<decltype(&parareal_get_model)>(symbol)();
+  RETURN_IF_ERROR(check_model_table(model, path));
+  return model;
+}
+
+Result<LoadedModel> load_compiled_model(const std::string& name, const std::filesystem::path& path,
+                                        ThreadVariables thread_variables) {
   Result<ModelFiles> files = ModelFiles::collect_for_library(name, path);
   if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
   std::set<std::filesystem::path> library_paths = list_loaded_libraries();
   std::error_code ignored_error;
   library_paths.insert(std::filesystem::canonical(path, ignored_error));
-  const Result<const PararealModel*> model = load_model_library(path);
+  const Result<const PararealModel*> model = load_model_library(path, thread_variables);
   RETURN_IF_ERROR(model);
   RETURN_IF_ERROR(files->add_used_files(find_new_libraries(library_paths)));
   RETURN_IF_ERROR(files->check_unwritten());
@@ -217,18 +235,6 @@ void exit_on_failure(const Result<void>& outcome) {
   std::_Exit(kRefusalExitCode);
 }
 
-Result<const PararealModel*> load_model_library(const std::filesystem::path& path) {
-  // dlopen searches the library path for a name without a slash.
-  void* library = dlopen((std::filesystem::path(".") / path).c_str(), RTLD_NOW | RTLD_LOCAL);
-  void* symbol = library == nullptr ? nullptr : dlsym(library, "parareal_get_model");
-  if (symbol == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}", dlerror());
-  }
-  const PararealModel* model = reinterpret_cast<decltype(&parareal_get_model)>(symbol)();
-  RETURN_IF_ERROR(check_model_table(model, path));
-  return model;
-}
-
 Result<const PararealModel*> load_model(const std::string& name,
                                         const std::filesystem::path& model_directory,
                                         ThreadVariables thread_variables) {
@@ -240,14 +246,11 @@ Result<const PararealModel*> load_model(const std::string& name,
   if (models.contains(*path)) return &models.at(*path).table;
   if (models.empty()) set_model_environment(thread_variables);
   Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
-                                      ? load_compiled_model(name, *path)
+                                      ? load_compiled_model(name, *path, thread_variables)
                                       : load_source_model(name, *path);
   // A library's initializers may have changed it.
   const std::fenv_t environment = exchange_floating_point_environment(FE_DFL_ENV);
   RETURN_IF_ERROR(new_model);
-  // The runs of earlier releases keep the symbols that they began with.
-  if (path->extension() == kLibrarySuffix && thread_variables == ThreadVariables::kFixed)
-    RETURN_IF_ERROR(bind_own_symbols(dlopen(path->c_str(), RTLD_NOW | RTLD_NOLOAD)));
   LoadedModel& model = models.emplace(*path, *std::move(new_model)).first->second;
   model.floating_point_environment = environment;
   set_versions(model);

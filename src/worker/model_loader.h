@@ -43,9 +43,6 @@ Result<void> check_file_fingerprint(const PararealModel& model,
 // The part of that check which needs no call of `create`.
 Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
 
-// Loads the shared library at `path` and checks its ABI version and required members.
-Result<const PararealModel*> load_model_library(const std::filesystem::path& path);
-
 // The sorted names that load_model can resolve. Loads nothing.
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory);
 
