@@ -67,3 +67,16 @@ def test_allocation_ends_once_the_cluster_is_unreachable(make_job, tmp_path):
     mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
     with start_night(tmp_path, mocks, [make_job()]):
         wait_until((tmp_path / "ended").exists)
+
+
+def test_unwritten_result_survives_an_outage(make_job, tmp_path):
+    (tmp_path / "results/blocked.nc").mkdir(parents=True)
+    client_script = f"""
+        [[ $1 == fetch ]] && mkdir {tmp_path}/outage 2> /dev/null && exit 3
+        exec {BINARY_DIRECTORY}/parareal "$@" """
+    mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
+    with start_night(tmp_path, mocks, [make_job(name="blocked"), make_job(name="other")]):
+        wait_until((tmp_path / "ended").exists)
+    assert (tmp_path / "outage").exists()
+    paths = [path for path in tmp_path.glob("results/*.nc") if path.is_file()]
+    assert sorted(xarray.load_dataset(path).title for path in paths) == ["blocked", "other"]

@@ -16,6 +16,7 @@ shift
 readonly straggler_timeout_s=60
 readonly startup_timeout_s=300
 readonly fetch_retry_delay_s=10
+readonly outage_timeout_s=1000000 # Only the allocation's time limit discards the runs.
 
 mkdir -p "$output_directory/logs"
 # The key and the token never reach the shared file system: the tasks get them in their environment.
@@ -70,6 +71,7 @@ NODE_CERTIFICATE=$(< "$cluster_directory/cluster.crt") NODE_KEY=$(< "$cluster_di
   NODE_TOKEN=$(< "$cluster_directory/token") \
   srun --export=ALL --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task "$SLURM_CPUS_PER_TASK" \
   --output "$output_directory/logs/node-%t.log" bash -c 'run_node "$@"' run_node "$config_directory" &
+srun_pid=$!
 trap 'rm -rf "$cluster_directory" "$config_directory"; scancel --signal=TERM "$SLURM_JOB_ID.0"; wait' EXIT
 
 # Nodes that join later still take solves.
@@ -85,19 +87,20 @@ while true; do
   sleep 1
 done
 exit_code=0
-report=$(parareal run --output "$output_directory" "$@") || exit_code=$?
+report=$(parareal run --retry-timeout "$outage_timeout_s" --output "$output_directory" "$@") ||
+  exit_code=$?
 set +e # The log may be on the file system that has just refused a result.
 echo "$report"
 ((exit_code != 0)) || exit 0
 
 # The nodes have the only copy of a result that was not written, so the allocation lasts until it is,
-# or until they are unreachable.
+# or until they have all exited.
 mapfile -t run_ids < <(sed -nE 's|^([0-9a-f]+) .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+$|\1|p' <<< "$report")
 while ((${#run_ids[@]} > 0)); do
   run_id=${run_ids[0]}
   run_ids=("${run_ids[@]:1}")
-  parareal fetch "$run_id" --output "$output_directory/$run_id.nc"
-  case $? in 0 | 3) continue ;; esac
+  parareal fetch "$run_id" --output "$output_directory/$run_id.nc" && continue
+  kill -0 "$srun_pid" 2> /dev/null || break
   echo "run $run_id is complete but not written; correct the cause, or scancel to discard it" >&2
   run_ids+=("$run_id")
   sleep "$fetch_retry_delay_s"
