@@ -58,14 +58,18 @@ drained and stopped, and a rolling restart. A drained node still votes on creati
 would avoid that, and neither was built. Taking it out of the voters is a change of the roster, which might then never settle if other
 nodes are down. Requiring two active domains to store each new run needs proof that the drained node has handed over its earlier ones.
 
-## Open: an abandoned creation after the cluster has grown
+## An abandoned creation after the cluster has grown
 
 **Found by** an independent test of the fix for retired holders, run by a model. Submissions were interrupted on three nodes, the cluster
 grew to seven, and two of the first three stopped. Statuses and submissions answered 200, and lists 503. 5c25769 passed that case.
 
-**Failed attempt.** That fix exempts only retired holders, but an undecided creation keeps its first holders forever.
+**Cause.** That fix exempts only retired holders, but an undecided creation keeps its first holders forever.
 
-**Not tried,** for lack of time to test them: exempting all holders once a later roster has settled, which needs a proof that
-no list then omits a run, and deciding abandoned creations in the background.
+**Rejected.** Exempting all holders once a later roster has settled. Two cut-off holders can acknowledge, after the handover, a run that
+they accepted before it.
 
-**Test.** `test_abandoned_creation_blocks_no_list_after_growth` in `tests/known_issues/test_run_lists.py`.
+**Fix.** The list knows that run's ID, so it shows the run as `unavailable`, as its status does, instead of failing.
+
+**Cost.** While those holders are down, the list and the metrics count a run that may never have been created.
+
+**Test.** `RecordQuorumTest.AbandonedCreationBlocksNoListAfterGrowth`.

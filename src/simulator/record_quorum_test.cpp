@@ -400,7 +400,7 @@ TEST_F(RecordQuorumTest, AbandonedCreationWithARetiredHolderBlocksNoList) {
 }
 
 // tests/known_issues/test_run_lists.py runs this test, and expects it to fail.
-TEST_F(RecordQuorumTest, DISABLED_AbandonedCreationBlocksNoListAfterGrowth) {
+TEST_F(RecordQuorumTest, AbandonedCreationBlocksNoListAfterGrowth) {
   form_cluster(3, 3);
   cluster_.get_network().set_filter([](const NetworkMessage& message) {
     return !parse_envelope(message).vote_request().has_value();
@@ -415,6 +415,8 @@ TEST_F(RecordQuorumTest, DISABLED_AbandonedCreationBlocksNoListAfterGrowth) {
   const pb::ClientResponse list = list_runs(0);
   ASSERT_EQ(list.error_message(), "");
   EXPECT_FALSE(list.has_cluster()) << "the list awaits absent nodes";
+  ASSERT_EQ(list.runs_size(), 1);
+  EXPECT_TRUE(list.runs(0).is_unavailable());
 }
 
 TEST_F(RecordQuorumTest, HalfOfTheNodesListTheRunsThatTheyServe) {

@@ -2,13 +2,7 @@
 
 import faults
 
-from .support import (
-    HEARTBEAT_OPTIONS,
-    assert_promise,
-    complete_on_node,
-    known_issue,
-    run_disabled_simulator_test,
-)
+from .support import HEARTBEAT_OPTIONS, assert_promise, complete_on_node, known_issue
 
 
 @known_issue("promise-2")
@@ -23,11 +17,3 @@ def test_list_is_available_while_every_run_is(start_cluster):
     cluster.wait_for_state(run_id, "complete")
     response = cluster.send_request(0, "GET", "/v1/runs")
     assert_promise(response.status == 200, str(response))
-
-
-@known_issue("promise-2")
-def test_abandoned_creation_blocks_no_list_after_growth():
-    run_disabled_simulator_test(
-        "RecordQuorumTest.DISABLED_AbandonedCreationBlocksNoListAfterGrowth",
-        "the list awaits absent nodes",
-    )

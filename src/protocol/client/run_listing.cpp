@@ -129,7 +129,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
             holders.add_answer(holder, /*is_caught_up=*/true);
         }
       }
-      if (!holders.is_met()) add_missing_voters(holders);
+      // The run may exist, so the list shows it as unavailable.
+      if (!holders.is_met()) run_ids_.insert(summary.run_id());
     }
   }
 
