@@ -67,18 +67,25 @@ even if a dead one then makes the majority depend on it.
 
 **Tests.** `NearlyFullHolderTest`.
 
-## Open: one copy beside a spare node with space
+## A spare node's gained space was not published
 
-**Found by** an independent test of the last fix, run by a model. One more disk failure loses the input.
+**Found by** an independent test of the last fix, run by a model. A spare node's free space grew from 21 to 40 MiB, and an input of
+28 MiB kept one copy.
 
-**Failed attempt.** That fix, the preference for spare nodes by their published free space, misses two cases:
+**Cause.** Only holders compare their space with an input. Other nodes published it once it had doubled.
 
-- The spare node is in the failure domain of the only copy. `choose_group` keeps one holder in each of the two domains, so the full
-  one stays.
-- The spare node's free space grew from 21 to 40 MiB, for an input of 28 MiB. Only holders compare their space with an input; other nodes
-  publish it once it has doubled.
+**Fix.** A node whose roster entry shows less than the maximum blob size publishes any gain within 10 heartbeat intervals.
+**Cost.** One roster update per 10 intervals while such a node gains space.
 
-**Not tried,** for lack of time to test them: an unbalanced group while an input needs a copy, and the free space of the load
-samples instead of the roster's.
+**Test.** `NearlyFullHolderTest.SpareNodeCopiesTheInputOnceItHasSpace`.
 
-**Tests.** `tests/known_issues/test_input_storage.py`.
+## Open: the spare node is in the domain of the only copy
+
+**Found by** the same test. Two domains remain, and the holder in one is full. `choose_group` keeps one holder in each, so the spare
+node gets no copy. One more disk failure loses the input.
+
+**Failed attempt.** A spare node of any domain became a third holder while no holder could store the second copy. The simulator
+then made the copy, but two of the three holders were in one domain. That domain alone could acknowledge a change of the record,
+and its loss would lose that change. The attempt was discarded. A fix needs input copies on nodes that do not vote.
+
+**Test.** `tests/known_issues/test_input_storage.py`.

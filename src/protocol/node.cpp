@@ -18,6 +18,8 @@ namespace {
 // A node takes no new work below this many states of free space, and takes it again at twice that.
 constexpr int64_t kReservedStateCount = 4;
 constexpr int64_t kMinReservedBytes = 64 << 10;
+// The minimum interval between roster updates for free space that has less than doubled.
+constexpr Intervals kFreeSpacePeriod{10};
 
 }  // namespace
 
@@ -135,7 +137,10 @@ struct Node::Components {
     // Records avoid a node whose roster entry shows too little space for their inputs.
     const int64_t published_bytes =
         context.membership.get_self().process().initial_free_disk_bytes();
-    if (published_bytes < kMaxBlobSizeBytes && free_bytes > 2 * published_bytes) {
+    const bool is_update_due = context.runtime.has_elapsed(space_published_at, kFreeSpacePeriod);
+    if (published_bytes < kMaxBlobSizeBytes &&
+        free_bytes > (is_update_due ? 1 : 2) * published_bytes) {
+      space_published_at = context.runtime.get_time();
       context.membership.update_own_process([](pb::Member::Process&) {});
     }
   }
@@ -166,6 +171,7 @@ struct Node::Components {
   CopyReleaser releaser{context, blobs};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
+  Instant space_published_at = last_tick_time;
   std::map<std::string, int64_t> state_sizes_by_run_id;
 };
 

@@ -164,7 +164,7 @@ TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesThe
                               /*is_lost_node_removed=*/true);
 }
 
-TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeCopiesTheInputOnceItHasSpace) {
+TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputOnceItHasSpace) {
   store_ended_run();
   SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n2"});
   run_for_minute();

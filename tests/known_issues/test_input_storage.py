@@ -42,11 +42,3 @@ def test_spare_node_in_domain_of_last_copy_copies_input():
         "NearlyFullHolderTest.DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesTheInput",
         "the spare node lacks the input",
     )
-
-
-@known_issue("loss-7")
-def test_spare_node_copies_input_once_it_has_space():
-    run_disabled_simulator_test(
-        "NearlyFullHolderTest.DISABLED_SpareNodeCopiesTheInputOnceItHasSpace",
-        "the spare node lacks the input",
-    )
