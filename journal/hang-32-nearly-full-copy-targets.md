@@ -32,5 +32,15 @@ per second.
 **Open.** A transfer of over 9 s is still repeated on further nodes, and those copies stay (promise-7). A transfer of 20
 heartbeat intervals left 4 or 5 copies.
 
-A further independent test, run by a model, found that `fetch` still waits if its `api_urls` name only nearly full nodes and another node recomputes
-the state: the client never reads the holders again. No fix has been tried. `tests/known_issues/test_nearly_full_fetch.py` shows it.
+## `fetch` waited on nodes that could not store the state
+
+**Found by** a further independent test, run by a model. `fetch` waited for a day if its `api_urls` named only nearly full nodes,
+although another node had recomputed the state.
+
+**Cause.** A node serves only blobs that it stores, and reported one that did not fit as pending.
+
+**Fix.** It reports that the blob exceeds its free space, and `parareal` asks the live nodes with space.
+
+**Cost.** The Python client has no such fallback. If it knows only such nodes, it now raises that error after its retry timeout.
+
+**Test.** `tests/test_nearly_full_fetch.py`.

@@ -4,11 +4,29 @@
 
 #include "common/digest.h"
 #include "job/certificate_json.h"
+#include "protocol/client/pending_blob.h"
 
 namespace parareal::cli {
 namespace {
 
 constexpr size_t kRunIdLength = 16;
+
+bool is_oversized(const Result<void>& outcome) {
+  return !outcome && outcome.error().message.ends_with(kOversizedBlobDescription);
+}
+
+// The URLs of the live nodes with `size_bytes` of free space, as the node at `node_url` sees them.
+std::vector<std::string> list_urls_with_space(const ClusterClient& client,
+                                              const std::string& node_url, int64_t size_bytes) {
+  const Result<nlohmann::json> cluster = client.call_node(node_url, "GET", "/v1/cluster", nullptr);
+  if (!cluster) return {};
+  std::vector<std::string> urls;
+  for (const nlohmann::json& node : cluster->at("nodes")) {
+    if (node.value("alive", false) && node.value("free_disk_bytes", int64_t{0}) >= size_bytes)
+      urls.push_back(node.at("api_url"));
+  }
+  return urls;
+}
 
 }  // namespace
 
@@ -72,7 +90,18 @@ Result<std::vector<double>> RemoteRun::download_blob(
     return make_error(ErrorCode::kDataLoss, "the bytes of {}{} have another digest", node_url,
                       request.target);
   };
-  RETURN_IF_ERROR(client_->retry_on_nodes(download_from, holder_urls));
+  const auto download_with_fallback = [&](const std::string& node_url) -> Result<void> {
+    Result<void> outcome = download_from(node_url);
+    if (!is_oversized(outcome)) return outcome;
+    for (const std::string& url : list_urls_with_space(*client_, node_url, blob.size_bytes())) {
+      Result<void> other_outcome = download_from(url);
+      if (other_outcome ||
+          (other_outcome.error().code != ErrorCode::kIo && !is_oversized(other_outcome)))
+        return other_outcome;
+    }
+    return outcome;
+  };
+  RETURN_IF_ERROR(client_->retry_on_nodes(download_with_fallback, holder_urls));
   return values;
 }
 

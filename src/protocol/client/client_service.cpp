@@ -29,6 +29,7 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
     if (input.blob().digest() != digest) continue;
     pb::CopyRequest request;
     request.set_digest(digest);
+    request.set_size_bytes(input.blob().size_bytes());
     *request.mutable_source_names() = run.record_holder_names();
     return request;
   }
@@ -267,7 +268,13 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
                 "no readable copy on a live node",
                 run.awaited_input_name());
   // Answers before the request expires, so that the client's retry keeps the run's priority.
-  context_.messenger.start_timer(kQuorumTimeout, std::bind_front(answer, delay_description));
+  context_.messenger.start_timer(kQuorumTimeout, [this, answer, delay_description, digest,
+                                                  size_bytes = request->size_bytes()] {
+    const Environment& environment = context_.runtime.get_environment();
+    const bool can_store =
+        size_bytes <= environment.get_free_disk_bytes() || environment.has_blob_file(digest);
+    answer(can_store ? std::string_view(delay_description) : kOversizedBlobDescription);
+  });
 }
 
 pb::ClientResponse ClientService::describe_cluster() {

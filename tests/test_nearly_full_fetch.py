@@ -6,21 +6,17 @@ import time
 
 import faults
 import pytest
-
-from .support import (
+from known_issues.support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     TINY_JOB,
-    assert_promise,
     complete_on_node,
     has_exited,
     kill_nodes,
-    known_issue,
     start_command,
 )
 
 
-@known_issue("hang-32", is_race=True)
 def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_path):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, *range(5))
@@ -42,4 +38,5 @@ def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_pa
     kill_nodes(cluster, *holder_indexes)
     arguments = ("fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw")
     with start_command(cluster.make_client(*full_indexes), *arguments) as process:
-        assert_promise(has_exited(process, 2 * RECOVERY_TIMEOUT_S), "fetch still waits")
+        assert has_exited(process, 2 * RECOVERY_TIMEOUT_S), "fetch still waits"
+        assert process.returncode == 0, process.communicate()
