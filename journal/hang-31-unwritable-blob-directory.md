@@ -19,7 +19,8 @@ smaller states, so it caps the reported space for 60 s after a failure.
 
 **Open.** An independent test, run by a model, set `RLIMIT_FSIZE` above four states but below a slice's diagnostics. The node does not count as full, and
 keeps its slices until the stall timeout: 17 s instead of 0.6 s, at a heartbeat of 250 ms. Reporting no space instead would also stop the smaller runs that need
-this node. A fix needs placement by a run's largest file, which was not attempted. `tests/known_issues/test_single_node_faults.py` shows it.
+this node. A fix needs placement by a run's largest file: see the [second attempt](hang-35-input-does-not-fit.md#second-attempt) at hang-35.
+`tests/known_issues/test_single_node_faults.py` shows it.
 
 ## A failing rename or directory fsync
 

@@ -21,7 +21,18 @@ remain ([loss-7](loss-7-full-holder-blocks-repair.md)).
 
 **Not chosen.** Comparing the published free space with the run's inputs in `can_solve`. The roster does not show which inputs a node
 stores, so this would also exclude nodes that have just stored the input, possibly all of them. The node itself must decline
-that run's slices, which was not built.
+that run's slices.
 
 **Tests.** `tests/known_issues/test_input_storage.py` shows the delay. `NearlyFullHolderTest.RunsCompleteIfEachInputIsMissingOnAnotherNode`
 and `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` fail with the undone mechanism.
+
+## Second attempt
+
+Each node published the problems whose inputs or diagnostics did not fit, and `can_solve` excluded it only for those. The tests
+of hang-35 and hang-31 passed, but the last run of `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` timed out.
+
+That test appears to depend on this bug. Its nodes have one slot each, and its run "large" has solves of one hour, which leave slots idle
+only while that run is stalled. Without the change, the last run times out too if `n2` has space for the input, and completes once
+"large" is cancelled.
+
+The change was not merged. It needs that test replaced, and a test in which every node lacks the space.
