@@ -48,3 +48,7 @@ that moves from R to P stops a run although two of three nodes are connected and
 The larger forms are the same history with domains for nodes. With 3 of 9 holders silent, they and 2 restarted ones of one domain
 are a majority, as are 6 of 16 and 3. That majority may have decided a cancel just before the domain was restored from snapshots.
 Answering would let the old disks of one failure domain outvote an acknowledged decision.
+
+Uneven domains have smaller groups, and so the smaller forms: 6 nodes in domains of 3, 2 and 1 create a run on 3 holders. An
+independent test with a history checker, run by a model, saw one restart block submissions there, with two nodes of the largest
+domain down. `RecordQuorumTest.DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoSubmission` confirms it.

@@ -49,8 +49,24 @@ could then count as caught up without having asked any node that knew a new run,
 **Fix.** Only direct answers count, at every size. From 64 nodes on, a node sends one such query per tick, since a restart of all
 nodes connects every pair.
 
-**Cost.** A restarted node of 512 catches up in about 2 minutes instead of a second, and opens four connections per second
+**Cost.** After a restart of all 512 nodes, each catches up in about 2 minutes instead of a second, and opens four connections per second
 meanwhile. It votes and serves during that time, under the rule for restarted holders.
 
 **Tests.** `RecordQuorumTest.OldDisksOfOneDomainDoNotForgetARunInALargeCluster` and
-`RestartedNodeOfALargeClusterAsksFourMembersPerSecond`.
+`NodeAsksFourMembersPerSecondAfterARestartOfALargeCluster`.
+
+## Regression: a rolling restart during an outage
+
+**Found by** an independent test of operations, run by a model. With one of three domains of 66 nodes down, 21 nodes restarted
+3 s apart. 17 of 20 submissions then got 503 until the domain returned.
+
+**Cause.** The rate limit also applied to a single restart. Three catch-ups in one domain overlapped, which is hang-15, and
+each later restart joined them.
+
+**Fix.** Each new answer of a member that has caught up triggers the next query. The quorum is unchanged, and a restart of all
+nodes keeps its limit. A node logs the end of its catch-up, and the runbook waits for that line, since `/v1/health` is ready earlier.
+
+**Cost.** A restarted node connects to every member within seconds.
+
+**Test.** `RecordQuorumTest.RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubmission`. The test of the rate limit restarted
+one node, and now restarts all, with the same bounds.

@@ -31,6 +31,12 @@ class RecordQuorumTest : public testing::Test {
   void start_nodes(const NodeIndexes& indexes) {
     for (const int index : indexes) scenario_.get_node(index).start();
   }
+  void restart_all_nodes(const std::set<int>& absent_indexes) {
+    for (SimulatedNode& node : cluster_.get_nodes()) node.crash(CrashKind::kProcess);
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (!absent_indexes.contains(node.get_index())) node.start();
+    }
+  }
   void take_snapshots(const NodeIndexes& indexes) {
     for (const int index : indexes)
       snapshots_[index] = scenario_.get_node(index).get_disk().get_image();
@@ -64,6 +70,16 @@ class RecordQuorumTest : public testing::Test {
   pb::ClientResponse submit_run(int node_index) {
     return cluster_.execute_request(scenario_.get_node(node_index),
                                     make_submit_request("scenario", scenario_.get_job()));
+  }
+  // Submits 8 request IDs, each of which has its own group.
+  int count_failed_submissions(int node_index) {
+    int failed_count = 0;
+    for (int index = 0; index < 8; ++index) {
+      const pb::ClientRequest request =
+          make_submit_request(fmt::format("request{}", index), scenario_.get_job());
+      failed_count += !cluster_.execute_request(scenario_.get_node(node_index), request).has_run();
+    }
+    return failed_count;
   }
 
   // The intact and the restored nodes cancel the run, and only the intact ones keep that.
@@ -333,11 +349,10 @@ TEST_F(RecordQuorumTest, OldDisksOfOneDomainDoNotForgetARunInALargeCluster) {
   cluster_.get_network().set_filter({});
 }
 
-TEST_F(RecordQuorumTest, RestartedNodeOfALargeClusterAsksFourMembersPerSecond) {
+TEST_F(RecordQuorumTest, NodeAsksFourMembersPerSecondAfterARestartOfALargeCluster) {
   form_cluster(64, 3);
   std::set<int> asked_indexes;
-  crash_nodes({0});
-  start_nodes({0});
+  restart_all_nodes(/*absent_indexes=*/{});
   cluster_.get_network().set_observer([&](const NetworkMessage& message) {
     if (message.source_index == 0 && parse_envelope(message).has_handover_query()) {
       asked_indexes.insert(message.destination_index);
@@ -350,6 +365,47 @@ TEST_F(RecordQuorumTest, RestartedNodeOfALargeClusterAsksFourMembersPerSecond) {
   asked_indexes.clear();
   run_for(10s);
   EXPECT_EQ(asked_indexes.size(), 0);
+}
+
+TEST_F(RecordQuorumTest, RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubmission) {
+  form_cluster(66, 3);
+  for (int index = 0; index < 66; index += 3) crash_nodes({index});
+  run_for(20s);
+  for (int index = 1; index < 66; index += 3) {
+    crash_nodes({index});
+    start_nodes({index});
+    run_for(3s);
+  }
+  EXPECT_EQ(count_failed_submissions(2), 0);
+}
+
+// tests/known_issues/test_creation_quorum.py runs the next three tests, and expects them to fail.
+TEST_F(RecordQuorumTest, DISABLED_BareMajorityOfALargeOddGroupAcceptsASubmission) {
+  form_cluster(7, 7);
+  crash_nodes({4, 5, 6});
+  run_for(20s);
+  EXPECT_TRUE(submit_run(0).has_run()) << "the request awaits absent nodes";
+}
+
+TEST_F(RecordQuorumTest, DISABLED_BareMajorityDeniesAnUnknownRun) {
+  form_cluster(3, 3);
+  crash_nodes({2});
+  run_for(20s);
+  EXPECT_FALSE(is_retryable(get_run(0))) << "the request awaits absent nodes";
+}
+
+TEST_F(RecordQuorumTest, DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoSubmission) {
+  for (const char* domain : {"domain0", "domain0", "domain1"}) {
+    cluster_.add_node({.failure_domain = domain});
+  }
+  form_cluster(3, 3);
+  crash_nodes({0, 1});
+  run_for(20s);
+  ASSERT_TRUE(submit_run(3).has_run());
+  crash_nodes({5});
+  start_nodes({5});
+  run_for(20s);
+  EXPECT_EQ(count_failed_submissions(3), 0) << "the request awaits absent nodes";
 }
 
 TEST_F(RecordQuorumTest, BareMajorityOfALargeOddGroupListsTheRuns) {

@@ -74,15 +74,20 @@ void RosterHandover::follow_roster() {
   progress_time_ = context_.runtime.get_time();
 }
 
+pb::Envelope RosterHandover::make_query() const {
+  pb::Envelope message;
+  message.mutable_handover_query()->set_roster_hash(roster_hash_);
+  *message.mutable_handover_query()->mutable_run_bucket_hashes() =
+      context_.catalog.get_table().get_bucket_hashes();
+  return message;
+}
+
 void RosterHandover::query_members(bool should_repeat) {
   if (!is_needed()) return;
   follow_roster();
   // While nodes keep joining a large cluster, the answers would be discarded.
   if (!is_full_mesh() && !neighbours_.is_current()) return;
-  pb::Envelope message;
-  message.mutable_handover_query()->set_roster_hash(roster_hash_);
-  *message.mutable_handover_query()->mutable_run_bucket_hashes() =
-      context_.catalog.get_table().get_bucket_hashes();
+  const pb::Envelope message = make_query();
   const bool asks_all_members = !context_.is_caught_up && !is_catch_up_throttled_;
   if (asks_all_members || !context_.settled_roster.is_current()) {
     for (size_t count = 0; count < roster_.size() && pending_names_.size() < kMaxPendingQueryCount;
@@ -91,8 +96,14 @@ void RosterHandover::query_members(bool should_repeat) {
       if (asks_all_members || is_settlement_peer(name)) query_member(name, message, should_repeat);
     }
   }
+  query_next_member(should_repeat);
+}
+
+// After a restart of all nodes, each connects to every other one. A node therefore sends one query
+// per tick, and one per new answer of a member that has caught up.
+void RosterHandover::query_next_member(bool should_repeat) {
   if (context_.is_caught_up || !is_catch_up_throttled_) return;
-  // One query per tick: after a restart of all nodes, each connects to every other one.
+  const pb::Envelope message = make_query();
   for (size_t count = 0; count < roster_.size(); ++count) {
     const std::string& name = roster_[next_catch_up_index_++ % roster_.size()]->name();
     if (query_member(name, message, should_repeat)) return;
@@ -168,10 +179,11 @@ void RosterHandover::handle_reply(const pb::Envelope& reply) {
       sender != roster_.end() && handover.answers()[sender - roster_.begin()] == kAnsweredCaughtUp,
       handover.starts_hash() == context_.membership.hash_starts()};
   const auto [entry, is_new_sender] = direct_senders_by_name_.try_emplace(reply.sender().name());
-  if (is_new_sender || (answer.knows_same_starts && !entry->second.knows_same_starts)) {
+  const DirectAnswer previous_answer = std::exchange(entry->second, answer);
+  if (is_new_sender || (answer.knows_same_starts && !previous_answer.knows_same_starts)) {
     progress_time_ = context_.runtime.get_time();
+    if (answer.is_caught_up) query_next_member(/*should_repeat=*/true);
   }
-  entry->second = answer;
   if (is_new_sender && !is_catch_up_throttled_) check_catch_up();
   if (!has_new_answer) return;
   progress_time_ = context_.runtime.get_time();
@@ -212,6 +224,8 @@ void RosterHandover::check_catch_up() {
     return;
   }
   context_.is_caught_up = true;
+  context_.runtime.write_log(LogLevel::kInfo, "caught up with the runs of member_count={} members",
+                             direct_senders_by_name_.size());
   for (const pb::RunSummary& run : runs) records_.recover_votes(run);
 }
 

@@ -34,8 +34,11 @@ class RosterHandover {
   bool is_settlement_peer(const std::string& name) const;
   // Discards what was collected under another roster.
   void follow_roster();
+  pb::Envelope make_query() const;
   // With `should_repeat`, also asks the members whose next answer may add something.
   void query_members(bool should_repeat);
+  // Sends one query of a throttled catch-up.
+  void query_next_member(bool should_repeat);
   // Returns whether it has sent the query.
   bool query_member(const std::string& name, const pb::Envelope& query, bool should_repeat);
   bool needs_answer(const std::string& name, bool should_repeat) const;
@@ -52,7 +55,7 @@ class RosterHandover {
 
   uint64_t roster_hash_ = 0;
   Members roster_;
-  // Whether a catch-up asks only one member per tick.
+  // Whether a catch-up asks the members in sequence.
   bool is_catch_up_throttled_ = false;
   // As Handover.answers.
   std::string answers_;
