@@ -1,5 +1,7 @@
 #include "scheme/selection/model_id.h"
 
+#include <array>
+
 #include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
@@ -32,6 +34,12 @@ std::string get_model_id(const pb::Problem& problem) {
   const pb::ModelSpecification& model = problem.model();
   return format_model_id(model.name(), model.version(), model.coarse_version(),
                          problem.scheme().version());
+}
+
+bool is_model_mismatch(std::string_view error_message) {
+  return std::ranges::any_of(
+      std::array{"submit the job again", "restore the files", "FileNotFoundError", "No such file or directory"},
+      [&](const char* text) { return error_message.find(text) != std::string_view::npos; });
 }
 
 bool has_model_name(const std::string& model_id, const std::string& name) {

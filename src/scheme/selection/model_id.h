@@ -35,6 +35,10 @@ inline bool keeps_solve_errors(const pb::Problem& problem) {
          std::ranges::any_of(problem.model().inputs(), is_later_part, &pb::ModelInput::name);
 }
 
+// Whether a worker's `error_message` says that a file is missing, or differs from the job's. A
+// worker that exits reports only text, so each such error ends with "submit the job again".
+bool is_model_mismatch(std::string_view error_message);
+
 bool has_model_name(const std::string& model_id, const std::string& name);
 
 }  // namespace parareal

@@ -1,0 +1,16 @@
+# hang-36: four outdated nodes failed a healthy run
+
+**Found by** a review of `confirm_slice_failure`, run by a model, and reproduced on six processes.
+
+**Symptom.** After a data file changed on five of six nodes, a run failed with `worker_failure`, although the sixth could solve it.
+
+**Cause.** Any four failed nodes proved that the run was at fault. That holds for a crash, but any number of nodes may have other files.
+
+**Fix.** A decline has `has_model_mismatch` if its error says that a file differs or is missing. Such nodes do not count toward the four, so the
+run fails only when no live node is untried.
+
+**Cost.** If every node has other files, or a solver always dies of a missing file, the slice visits every live node before the run fails.
+
+**Test.** `test_outdated_nodes_do_not_fail_a_run_while_a_matching_node_is_untried`.
+
+**Not reproduced.** By reading, four outdated nodes whose `create` refuses a queued continuation still fail it in `decline_start`.
