@@ -37,7 +37,7 @@ the fingerprint's files with theirs. A node in the minority answers 503, and a t
 
 **Cost.** A worker on half of the nodes, or on all after a difference, loads the model for each submission whose fingerprint has files. A live node that does not answer can delay it by 40 heartbeat intervals.
 
-**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks, an outdated cache or
+**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks (but see the last section), an outdated cache or
 external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and neither has a dead one.
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
@@ -66,3 +66,23 @@ An independent test of the comparisons, run by a model, found both.
 - A perturbed job started from a client's ozone that was 100 times the nodes', because all variables shared one absolute tolerance. Each now
   has its own. **Cost:** a variable whose samples are mostly rounding noise is refused if the client's mathematical library rounds differently.
   Test: `test_outdated_variable_of_small_magnitude_is_refused`.
+
+## A missing data file
+
+**Symptom.** A node without `flux.f64` validated a job whose `__init__` reads every `*.f64`, and solved all its slices.
+
+**Fix.** The fingerprint has a hash of the paths in the model directory. A compared node with other paths creates the Python model, and reports a
+difference if `__init__` reads all of the fingerprint's inputs and another that is no cache.
+
+**Cost.** Where the listings differ or exceed 10,000 entries, a submission runs `__init__` on the compared nodes, outside the solve slots and for
+at most 5 s.
+
+**Test.** `test_node_that_lacks_a_data_file_accepts_no_job`.
+
+**Open.**
+
+| Form | State |
+|---|---|
+| A missing file, if the other nodes lack the job's inputs, `__init__` takes over 5 s, or it reads a substitute | Not attempted. The nodes would have to fetch the inputs before the run exists. A substitute cannot be told from a file that is named after its host. |
+| An outdated cache or external file | Not attempted. Comparing the other nodes' probes would find a change of the first steps. A later change cannot be told from an archive that has only grown, except by the serial solve. |
+| An unsampled initial value of a perturbation | Not attempted. The client would have to upload the unperturbed state, since digests differ with its mathematical library. |

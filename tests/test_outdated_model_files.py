@@ -179,3 +179,43 @@ def test_node_that_missed_an_update_of_running_nodes_accepts_no_job(
     (model_directory / "slab.d/river.txt").write_text("1")
     status, body = cluster.post_job(SLAB_JOB, node_index=2)
     assert status == 503 and "other model files" in str(body), body
+
+
+def test_outdated_nodes_do_not_fail_a_run_while_a_matching_node_is_untried(
+    start_with_model_copies, model_directory, tmp_path
+):
+    (pause_path := tmp_path / "paused").touch()
+    header = f'os.environ["PAUSE_PATH"] = "{pause_path}"' + PYTHON_HEADER
+    step_body = "wait_until_resumed(step_index); heat += self.flux"
+    write_slab_python_model(model_directory, step_body, f"self.flux = {FLUX_EXPRESSION}", header)
+    np.array([1.0]).tofile(model_directory / "flux.f64")
+    cluster, directories = start_with_model_copies(6)
+    run_id = cluster.submit_by_http(SLAB_JOB | {"steps": 24, "slices": 12})
+    cluster.stop_nodes()
+    for directory in directories[1:]:
+        np.array([100.0]).tofile(directory / "flux.f64")
+    pause_path.unlink()
+    cluster.start_nodes()
+    status = cluster.wait_for_state(run_id, "complete", "failed")
+    assert status["state"] == "complete", status["error"]
+
+
+@pytest.mark.parametrize("read_function", ["np.memmap", "np.fromfile"])
+def test_node_that_lacks_a_data_file_accepts_no_job(
+    start_with_model_copies, model_directory, read_function
+):
+    init_body = (
+        f'self.flux = sum({read_function}(path, float)[0] for path in DIRECTORY.glob("*.f64"))'
+    )
+    write_slab_python_model(model_directory, "heat += self.flux", init_body)
+    cluster, directories = start_with_model_copies(3)
+    for directory in directories[:2]:
+        np.ones(1).tofile(directory / "flux.f64")
+    status, body = cluster.post_job(SLAB_JOB, node_index=2)
+    assert status == 503 and "flux.f64" in str(body), body
+    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete")
+
+    np.ones(1).tofile(directories[2] / "flux.f64")
+    for directory in directories[:2]:
+        (directory / "unread.txt").touch()
+    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB, node_index=2), "complete")

@@ -219,11 +219,12 @@ void NodeHost::cancel_task(TaskId task_id) {
   services_.task_runner.cancel_task(task_id);
 }
 
-void NodeHost::compare_model_files(const std::string& model_name,
+void NodeHost::compare_model_files(const pb::Problem& problem,
                                    const pb::ModelFingerprint& fingerprint,
                                    const std::function<void(const Result<void>&)>& handler) {
   query_model_comparison(services_.event_loop.get_executor(), services_.worker_pool.get_command(),
-                         model_name, fingerprint, [this, handler](const Result<void>& outcome) {
+                         services_.store, problem, fingerprint,
+                         [this, handler](const Result<void>& outcome) {
                            if (!is_stopped_) handler(outcome);
                          });
 }

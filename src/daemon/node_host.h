@@ -81,7 +81,7 @@ class NodeHost final : private Environment {
   void suspend_task(TaskId task_id) override;
   void resume_task(TaskId task_id) override;
   void cancel_task(TaskId task_id) override;
-  void compare_model_files(const std::string& model_name, const pb::ModelFingerprint& fingerprint,
+  void compare_model_files(const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
                            const std::function<void(const Result<void>&)>& handler) override;
   GangEnvironment* get_gang_environment() override { return &gang_host_; }
   void send_response(RequestId request_id, pb::ClientResponse response) override;

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileSizeBytes = size_t{2} << 30;
+constexpr int kMaxListedEntryCount = 10'000;
 
 const std::time_t kProcessStartTime = std::time(nullptr);
 
@@ -429,6 +430,44 @@ Result<void> ModelFiles::compare_source_files(const pb::ModelFingerprint& expect
     if (entry.source_hash() == 0 && !entry.is_solver_output()) *sources.add_data_files() = entry;
   }
   return compare_contents(sources);
+}
+
+Result<void> ModelFiles::check_no_additional_inputs(const pb::ModelFingerprint& expected) const {
+  using Entry = pb::ModelFingerprint::File;
+  const auto list_input_hashes = [](const pb::ModelFingerprint& fingerprint) {
+    std::set<uint64_t> path_hashes;
+    for (const Entry& entry : fingerprint.data_files()) {
+      if (!entry.is_written() && !entry.is_unread() && !entry.is_solver_output() &&
+          entry.source_hash() == 0)
+        path_hashes.insert(entry.path_hash());
+    }
+    return path_hashes;
+  };
+  const std::set<uint64_t> actual_hashes = list_input_hashes(compute_fingerprint());
+  const std::set<uint64_t> expected_hashes = list_input_hashes(expected);
+  if (actual_hashes == expected_hashes || !std::ranges::includes(actual_hashes, expected_hashes))
+    return {};
+  return check_fingerprint(expected);
+}
+
+uint64_t ModelFiles::compute_listing_hash() const {
+  uint64_t listing_hash = 0;
+  int entry_count = 0;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory_,
+                                              fs::directory_options::follow_directory_symlink |
+                                                  fs::directory_options::skip_permission_denied,
+                                              error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    if (++entry_count > kMaxListedEntryCount) return 0;
+    if (entry->path().filename() == "__pycache__" || entry->path().filename() == ".git") {
+      entry.disable_recursion_pending();
+    } else if (std::error_code ignored_error; entry->exists(ignored_error)) {
+      listing_hash += truncate_digest(compute_path_digest(*entry));  // Independent of the order.
+    }
+  }
+  return error ? 0 : listing_hash;
 }
 
 Result<void> ModelFiles::check_data_directory() {

@@ -47,6 +47,10 @@ class ModelFiles {
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
   // Compares only contents, and omits caches, which a constructor might refresh.
   Result<void> compare_source_files(const pb::ModelFingerprint& expected) const;
+  // Fails if the constructor has read all inputs of `expected` and a further one that is no cache.
+  Result<void> check_no_additional_inputs(const pb::ModelFingerprint& expected) const;
+  // Of the paths in the model directory. Returns 0 if they cannot all be listed.
+  uint64_t compute_listing_hash() const;
   // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.
   bool has_missing_files() const { return has_missing_files_; }
 

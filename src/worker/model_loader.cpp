@@ -318,6 +318,18 @@ Result<void> compare_source_files(const PararealModel& model,
   return plugin->files.compare_source_files(expected);
 }
 
+std::optional<uint64_t> compute_listing_hash(const PararealModel& model) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  if (plugin == nullptr || plugin->used_files == nullptr) return std::nullopt;
+  return plugin->files.compute_listing_hash();
+}
+
+Result<void> check_no_additional_inputs(const PararealModel& model,
+                                        const pb::ModelFingerprint& expected) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  return plugin == nullptr ? Result<void>() : plugin->files.check_no_additional_inputs(expected);
+}
+
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {
   std::set<std::string> names = {ocean_heat::get_model().name};
   std::error_code ignored_error;  // A missing directory holds no models.

@@ -4,6 +4,7 @@
 #include <parareal/model.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,10 @@ Result<void> check_file_fingerprint(const PararealModel& model,
                                     const pb::ModelFingerprint& expected);
 // The part of that check which needs no call of `create`.
 Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
+Result<void> check_no_additional_inputs(const PararealModel& model,
+                                        const pb::ModelFingerprint& expected);
+// Empty unless `model` is a Python model, since the data files of others are not traced.
+std::optional<uint64_t> compute_listing_hash(const PararealModel& model);
 
 // The sorted names that load_model can resolve. Loads nothing.
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory);

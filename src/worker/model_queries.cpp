@@ -132,15 +132,26 @@ void query_model_identity(const asio::any_io_executor& executor, const WorkerCom
 }
 
 void query_model_comparison(const asio::any_io_executor& executor, const WorkerCommand& command,
-                            const std::string& model_name, const pb::ModelFingerprint& fingerprint,
+                            const BlobStore& store, const pb::Problem& problem,
+                            const pb::ModelFingerprint& fingerprint,
                             const std::function<void(const Result<void>&)>& callback) {
   pb::WorkerRequest request;
-  request.mutable_compare_model()->set_model_name(model_name);
+  request.mutable_compare_model()->set_model_name(problem.model().name());
   *request.mutable_compare_model()->mutable_fingerprint() = fingerprint;
-  query_worker(executor, command, {request}, kIdentificationTimeout,
-               [callback](const Result<pb::WorkerResponse>& response, QueryEnd) {
-                 callback(response ? Result<void>() : response.error());
-               });
+  const auto handle_response = [=, &store](const Result<pb::WorkerResponse>& response, QueryEnd) {
+    if (!response) return callback(response.error());
+    const Result<std::vector<BlobHandle>> inputs = find_inputs(store, problem);
+    if (!response->has_other_listing() || !inputs) return callback({});
+    // The handler's copy of `inputs` keeps their files. A timeout keeps the first result.
+    query_worker(executor, command, {make_creation_request(store, problem, *inputs), request},
+                 kProbeTimeout,
+                 [inputs, callback](const Result<pb::WorkerResponse>& result, QueryEnd end) {
+                   const bool is_conflict = !result && end == QueryEnd::kAnswer &&
+                                            result.error().code == ErrorCode::kConflict;
+                   callback(is_conflict ? result.error() : Result<void>());
+                 });
+  };
+  query_worker(executor, command, {request}, kIdentificationTimeout, handle_response);
 }
 
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store,

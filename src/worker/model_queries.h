@@ -20,10 +20,12 @@ void query_model_identity(const boost::asio::any_io_executor& executor,
                           const WorkerCommand& command, const std::string& name,
                           const std::function<void(const Result<ModelIdentity>&)>& callback);
 
-// Passes the result of compare_source_files to `callback` later.
+// Passes the result of compare_source_files to `callback` later. If the model directory has other
+// paths than the validating node's and `store` has the inputs, it also creates the model, and
+// passes kConflict if that reads additional data files.
 void query_model_comparison(const boost::asio::any_io_executor& executor,
-                            const WorkerCommand& command, const std::string& model_name,
-                            const pb::ModelFingerprint& fingerprint,
+                            const WorkerCommand& command, const BlobStore& store,
+                            const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
                             const std::function<void(const Result<void>&)>& callback);
 
 // Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:

@@ -163,7 +163,7 @@ class WorkerServer {
       case pb::WorkerRequest::kIdentifiedModelName:
         return identify_model(request.identified_model_name(), response);
       case pb::WorkerRequest::kCompareModel:
-        return compare_model(request.compare_model());
+        return compare_model(request.compare_model(), response);
       case pb::WorkerRequest::kStartMember:
         gang_roles_.start_member(request.start_member());
         return {};
@@ -234,6 +234,8 @@ class WorkerServer {
       response.add_omitted_defaults(assignment);
     *response.mutable_state_description()->mutable_fingerprint() =
         compute_file_fingerprint((*model_)->get_model());
+    response.mutable_state_description()->mutable_fingerprint()->set_listing_hash(
+        compute_listing_hash((*model_)->get_model()).value_or(0));
     return {};
   }
 
@@ -286,9 +288,16 @@ class WorkerServer {
     return {};
   }
 
-  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request) const {
+  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request,
+                             pb::WorkerResponse& response) const {
     const auto model = load_model(request.model_name(), model_directory_);
     RETURN_IF_ERROR(model);
+    // A constructor that has refused the job has reported its files too.
+    if (problem_.has_model()) return check_no_additional_inputs(**model, request.fingerprint());
+    const std::optional<uint64_t> listing_hash = compute_listing_hash(**model);
+    response.set_has_other_listing(
+        listing_hash &&
+        (*listing_hash == 0 || *listing_hash != request.fingerprint().listing_hash()));
     return compare_source_files(**model, request.fingerprint());
   }
 

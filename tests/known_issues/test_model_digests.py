@@ -21,7 +21,7 @@ def test_external_data_file_that_changes_only_later_steps_fails_the_run(
 
 
 @known_issue("wrong-8")
-def test_node_that_lacks_a_data_file_accepts_no_job(
+def test_node_that_lacks_a_data_file_accepts_no_job_with_an_input(
     start_cluster, model_environment, model_directory, make_job, tmp_path
 ):
     other_directory = tmp_path / "other-models"
@@ -34,7 +34,9 @@ def test_node_that_lacks_a_data_file_accepts_no_job(
     cluster.configure_node(2, model_directory=str(other_directory))
     cluster.start_nodes()
     cluster.wait_until_connected()
-    arguments = ["submit", make_job(**SLAB_JOB), "--retry-timeout", RECOVERY_TIMEOUT_S]
+    np.zeros(2).tofile(tmp_path / "state.f64")
+    job_path = make_job(**SLAB_JOB, continue_from={"path": "state.f64", "step": 0})
+    arguments = ["submit", job_path, "--retry-timeout", RECOVERY_TIMEOUT_S]
     process = cluster.make_client(2).run(*arguments, exit_code=None)
     assert_promise(process.returncode != 0, "the outdated node accepted the job")
 

@@ -23,7 +23,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
       : context_(context), handler_(std::move(handler)) {
     const std::string model_id = get_model_id(problem);
     auto& request = *request_.mutable_model_comparison_request();
-    request.set_model_name(problem.model().name());
+    *request.mutable_problem() = problem;
     *request.mutable_fingerprint() = fingerprint;
     *request.mutable_fingerprint()->add_programs() = make_model_id_entry(model_id);
     for (const pb::Member* member : context.membership.get_roster()) {
@@ -119,7 +119,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
 void serve_model_comparisons(NodeContext& context) {
   const auto handle_request = [&context](const pb::Envelope& message) {
     context.runtime.get_environment().compare_model_files(
-        message.model_comparison_request().model_name(),
+        message.model_comparison_request().problem(),
         message.model_comparison_request().fingerprint(),
         [&context, caller = Caller(message)](const Result<void>& outcome) {
           pb::Envelope reply;

@@ -96,7 +96,7 @@ class Environment {
   virtual void cancel_task(TaskId task_id) = 0;
   // May call `handler` later, as an event of its own. kConflict means that this node's files
   // differ.
-  virtual void compare_model_files(const std::string& /*model_name*/,
+  virtual void compare_model_files(const pb::Problem& /*problem*/,
                                    const pb::ModelFingerprint& /*fingerprint*/,
                                    const std::function<void(const Result<void>&)>& /*handler*/) {}
   // Null if this node runs no gangs.
