@@ -28,8 +28,10 @@ run keeps the description of its submission. This costs one more validation. `te
 
 **What remains, and why no fix exists.** If no host has the earlier step duration or grid, nothing records them. The model ID shows that a file
 changed, but it does so after every rebuild, and 8fb0f03 allows continuing with a new version. Solving a saved slice again decides nothing: a new
-solver gives other bits on the same grid, and an edited `step_duration_s` may give the same bits. A run with split inputs is compared on the node
-only by its stored problem.
+solver gives other bits on the same grid, and an edited `step_duration_s` may give the same bits.
+
+**Split inputs.** The node skipped such runs. It now fetches all parts of a plug-in's run, which costs their transfer and disk space.
+`EndpointsTest.StoredPluginRunWithSplitInputsIsDescribed` shows it.
 
 **Test.** `tests/test_continuation_checks.py`.
 

@@ -20,7 +20,7 @@ earlier files. `--raw` needs none.
 the run's, `fetch` now compares the rest with a node's model of the run's `version`, and warns. It costs a validation on that node. If both hosts
 have other files than the run and disagree, it refuses, although the client may be right. `tests/upgrade/test_stored_plugins.py` shows it.
 
-**What remains.** An edit that the nodes have too cannot be told from a rebuild; see `wrong-4-unchecked-continuations.md`. Nodes do not describe
-a run with split inputs.
+**What remains.** An edit that the nodes have too cannot be told from a rebuild; see `wrong-4-unchecked-continuations.md`. That file also has the fix
+for runs with split inputs.
 
 **Test.** `tests/test_result_labels.py`.

@@ -10,6 +10,7 @@
 #include "job/initial_error.h"
 #include "job/job_json.h"
 #include "scheme/model/state_description.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::api {
 namespace {
@@ -62,10 +63,11 @@ void PredecessorReader::complete_predecessor(pb::RunStatus run,
 
 void PredecessorReader::add_state_description(pb::RunStatus run, bool accepts_other_version,
                                               const Callback<pb::RunStatus>& callback) {
-  // The later parts of split inputs are too large to copy only for a check.
+  // The later parts of split inputs are large, and the built-in model cannot have been edited.
   if (run.job().has_state_description() ||
-      std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
-                          &pb::ModelInput::name)) {
+      (has_proved_model(run.job().problem()) &&
+       std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
+                           &pb::ModelInput::name))) {
     return callback(std::move(run));
   }
   Result<pb::Job> job = parse_job(format_submittable_job(run.job()));
