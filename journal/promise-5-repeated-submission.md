@@ -15,8 +15,11 @@ override has been removed.
 at midnight, has another `problem_sha256`; its request ID still matches.
 
 **What remains.** A continuation that 8fb0f03 stored has no such digest. Without its predecessor it is still refused, with a
-message that gives the existing run's ID. No safe fix exists: a stored key that the file lacks was either inherited or removed from
+message that gives the existing run's ID. If 8fb0f03 deleted the predecessor, no safe fix exists: a stored key that the file lacks was either inherited or removed from
 the file, and only the deleted run could tell which. Accepting both would return a run for another job.
+An independent test of the clients, run by a model, showed that this argument does not cover a deletion after the upgrade, when the job is still known.
+Its tombstone could keep the job, for the fixed set of earlier runs. That was not attempted: every node stores every tombstone for ever, and
+a job with split inputs lists up to 768 further parts.
 
 **Test.** `tests/test_request_ids.py`.
 

@@ -17,7 +17,21 @@ attribute, a default `start_date` is ambiguous, so the job must give it.
 
 **What remains, and why no fix exists.** A file without the attribute is only bytes, and the attribute of 8fb0f03 has no clock, only the
 variables, which are now compared. The same bytes and the same job are valid if the state's run had the job's `dt_s`, so no check can refuse one
-and accept the other. A header would break the raw format, a second file is lost in a copy just as the attribute is, and a table of digests on
+and accept the other. A header would break the raw format, a second file is lost when only the state is copied, and a table of digests on
 the client would make a job's validity depend on its host. A required key would refuse every job that follows the manual of 8fb0f03.
 
 **Test.** The state file tests in `tests/test_continuation_checks.py`.
+
+## File systems without attributes, and copied directories
+
+An independent test of the clients, run by a model, showed that this argument holds only for a lone file and for files of 8fb0f03. A failure of
+`setxattr`, as on NFSv3, was ignored, and `cp -r` of a directory would keep a second file.
+
+**Fix.** If `setxattr` fails, `--raw` writes the value to `.NAME.record` beside the state, and a continuation falls back to that file. The
+state's digest excludes a stale one. Test: `test_state_file_keeps_its_clock_without_extended_attributes`.
+
+**Cost.** On such a file system, the directory has one hidden file per state.
+
+**Open: `cp -r` from a file system with attributes.** Such a copy keeps only names and bytes, so every `--raw` directory would need a further
+entry. Programs written for 8fb0f03 read all entries as states, as its own tests do with `sorted(directory.iterdir())`, and would take the record
+for the first state. So a fix exists, but it breaks those programs.

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "common/digest.h"
+#include "common/result.h"
 #include "protocol/job.pb.h"
 
 namespace parareal::cli {
@@ -24,11 +25,12 @@ struct StateBound {
 };
 
 // `job` computed the state, and `problem` defines the norm of `error_bound`. Does nothing if the
-// job's inherited error is unknown, or on a file system without extended attributes.
-void write_state_bound(const StateFile& file, double error_bound, const pb::Problem& problem,
-                       const pb::Job& job);
+// job's inherited error is unknown. If the attribute cannot be set, its value is written to the
+// hidden file .NAME.record beside `file`.
+Result<void> write_state_bound(const StateFile& file, double error_bound,
+                               const pb::Problem& problem, const pb::Job& job);
 
-// Empty unless the attribute was written for the digest of `file`, at any step.
+// Empty unless the attribute or that hidden file was written for the digest of `file`, at any step.
 std::optional<pb::Job> read_state_record(const StateFile& file);
 
 }  // namespace parareal::cli

@@ -196,8 +196,8 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
   RETURN_IF_ERROR(finish_netcdf_files(slices));
   if (raw_directory_) {
     for (const auto& [slice_index, file] : raw_files_) {
-      write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound, raw_problem_,
-                        raw_jobs_.lower_bound(slice_index)->second);
+      RETURN_IF_ERROR(write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound,
+                                        raw_problem_, raw_jobs_.lower_bound(slice_index)->second));
     }
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
