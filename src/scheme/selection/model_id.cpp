@@ -38,7 +38,8 @@ std::string get_model_id(const pb::Problem& problem) {
 
 bool is_model_mismatch(std::string_view error_message) {
   return std::ranges::any_of(
-      std::array{"submit the job again", "restore the files", "FileNotFoundError", "No such file or directory"},
+      std::array{"submit the job again", "restore the files", "FileNotFoundError",
+                 "No such file or directory"},
       [&](const char* text) { return error_message.find(text) != std::string_view::npos; });
 }
 
