@@ -70,3 +70,16 @@ nodes keeps its limit. A node logs the end of its catch-up, and the runbook wait
 
 **Test.** `RecordQuorumTest.RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubmission`. The test of the rate limit restarted
 one node, and now restarts all, with the same bounds.
+
+## Open regression: a restart of all nodes with three absent ones
+
+**Found by** the same test. 45 of 48 nodes in three domains restarted. When the domain of the other 3 later failed, every
+submission got 503. The README lists it under hang-15.
+
+**Cause.** `NodeContext::is_caught_up` is one flag for all groups. The 3 absent nodes and 6 restarted ones of one domain are a
+majority of some group, so no node catches up. Setting the flag anyway would let those 6 deny a run that this majority created.
+
+**Left to try.** Apply the same condition to the groups of one run, in its votes, its denials and `may_have_lost_record_`.
+Only IDs whose groups contain all 3 absent nodes would then have to wait.
+
+**Test.** `RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss`.

@@ -379,7 +379,16 @@ TEST_F(RecordQuorumTest, RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubm
   EXPECT_EQ(count_failed_submissions(2), 0);
 }
 
-// tests/known_issues/test_creation_quorum.py runs the next three tests, and expects them to fail.
+// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
+TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss) {
+  form_cluster(48, 3);
+  restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
+  run_for(20s);
+  for (int index = 9; index < 48; index += 3) crash_nodes({index});
+  run_for(20s);
+  EXPECT_EQ(count_failed_submissions(2), 0) << "the request awaits absent nodes";
+}
+
 TEST_F(RecordQuorumTest, DISABLED_BareMajorityOfALargeOddGroupAcceptsASubmission) {
   form_cluster(7, 7);
   crash_nodes({4, 5, 6});

@@ -27,3 +27,11 @@ def test_restart_in_uneven_domains_blocks_no_submission():
         "RecordQuorumTest.DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoSubmission",
         FAILURE_MESSAGE,
     )
+
+
+@known_issue("hang-15")
+def test_full_restart_with_three_absent_nodes_tolerates_domain_loss():
+    run_disabled_simulator_test(
+        "RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss",
+        FAILURE_MESSAGE,
+    )
