@@ -14,18 +14,23 @@ model, found two regressions:
 - With `-static-libstdc++`, a string stream aborted `serial` and `model check` with "free(): invalid pointer". Part of the private
   libstdc++ was rebound after its initialization against the process's.
 
-**Fix.** The references are redirected before any initializer runs. `dlopen` has no such hook, so `hooked_library.cpp` loads the plug-in as the
-dependency of a small library with `-z initfirst`, whose initializer calls back. That makes it safe to cover variables; weak, inline, indirect and
-thread-local symbols; every newly loaded library; and every dependency of the executable. These stay shared: the allocator, libc's variables that C
-code declares without `extern`, the C++ runtime, and symbols of preloaded libraries. Runs of earlier releases keep the old binding.
+**Second attempt.** A small library with `-z initfirst` loaded the plug-in as its dependency, and rebound it before the initializers. An independent
+test, run by a model, found that a library opened later still used libc's variable, that gdb hung, and that text relocations, a read-only dynamic section
+and `long timezone;` broke. It also suggested the hook below.
 
-**Cost.** A table of the new libraries' symbols, and one memory file, when a plug-in loads. A new job of such a plug-in has other bits than in 8fb0f03.
+**Fix.** The programs export `__gmon_start__`, which each library's `_init` calls after the relocation and before its initializers. There the references of
+all new libraries are redirected to the definitions among their own dependencies: variables, and weak, inline, indirect and thread-local symbols too.
+These stay shared: the allocator, libc's variables that C code declares without `extern`, the C++ runtime, and symbols of preloaded libraries.
+Runs of earlier releases keep the old binding.
+
+**Cost.** A table of the libraries' symbols at each `dlopen`. A new job of such a plug-in has other bits than in 8fb0f03.
 A conflicting thread-local variable with `-ftls-model=initial-exec` or `-mtls-dialect=gnu2` is refused by name, since only glibc can allocate it.
 
 **Open.**
 
-- A library that the plug-in opens itself is not rebound. `dlopen` takes its search path and `$ORIGIN` from its caller's address, so a wrapper
-  would break plug-ins that load correctly today. `RTLD_DEEPBIND` is rejected for the reasons in promise-9.
-- glibc honours only the last `-z initfirst`. If a plug-in's library has that flag too, the callback runs after the initializers.
+- `int daylight;` and an 8-byte `timezone` without a value stay libc's. Their symbols equal those of a declaration without `extern`, which works in 8fb0f03.
+- The client, unlike a worker, ignores a replaced `operator new`. Rebinding the C++ runtime has not been tried again since the first attempt.
+- With `-fno-plt` and without `-lm`, a call of `j0` has the same relocation as a use of the plug-in's variable `j0`. It now crashes, unlike in 8fb0f03.
+- A library linked with `-nostartfiles` has no `_init`, so it is rebound only when another library is initialized.
 
-**Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for the open form.
+**Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for the first open form.

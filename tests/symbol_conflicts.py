@@ -19,10 +19,7 @@ CONFLICT_FORMS = {
         'extern "C" double gamma(double) { return 7; } double height = 10, value = gamma(height);',
         "return value;",
     ),
-    "variable_without_value": (
-        'extern "C" { int putenv(const char*); void tzset(); } int daylight;',
-        'daylight = 7; putenv("TZ=CET-1"); tzset(); return daylight;',
-    ),
+    "name_of_allocator_function": ("double cfree = 7;", "return cfree;"),
     "indirect_function": (
         'extern "C" [[gnu::target_clones("avx2", "default")]] double step() { return 7; }',
         "return step();",

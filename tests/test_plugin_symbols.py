@@ -153,3 +153,44 @@ def test_conflict_of_static_thread_local_variable_is_refused(
     arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
     process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=2)
     assert 'the thread-local variable "step"' in process.stderr
+
+
+def test_plugin_shares_timezone_that_it_defines_without_a_value(evaluate_in_plugin):
+    expression = '(setenv("TZ", "MST7", 1), tzset(), timezone / 3600)'
+    assert evaluate_in_plugin("long timezone; void tzset(void);", expression) == 7
+
+
+@pytest.mark.parametrize("options", [["-fno-pic", "-mcmodel=large"], ["-Wl,-z,initfirst"]])
+def test_library_with_unusual_options_uses_its_variable(evaluate_in_library, options):
+    assert evaluate_in_library("int daylight = 7, hours = daylight;", "return hours;", options) == 7
+
+
+def test_zlib_does_not_replace_versioned_function(evaluate_in_plugin, tmp_path):
+    library_path = tmp_path / "libocean.so"
+    compile_library(library_path, "int inflate(void* p) { return 7; }", "-Wl,--default-symver")
+    assert evaluate_in_plugin("int inflate(void*);", "inflate(0)", ["-xnone", library_path]) == 7
+
+
+@pytest.mark.parametrize("flag", ["RTLD_NOW", "RTLD_LAZY"])
+def test_opened_library_uses_its_own_and_linked_symbols(evaluate_in_plugin, tmp_path, flag):
+    compile_library(core_path := tmp_path / "libcore.so", "int daylight = 1;")
+    source = """
+extern int daylight;
+int y0 = 1;
+int step(void) { return 2; }
+int get_value(void) { return daylight + y0 + step(); }
+"""
+    compile_library(tmp_path / "module.so", source, "-xnone", core_path)
+    header = f"""
+#include <dlfcn.h>
+extern int daylight;
+int y0 = 100;
+static int call_module(void) {{
+  daylight = 4;
+  void* module = dlopen("{tmp_path}/module.so", {flag});
+  int value = ((int (*)(void))dlsym(module, "get_value"))();
+  dlclose(module);
+  return value;
+}}
+"""
+    assert evaluate_in_plugin(header, "call_module() + call_module()", ["-xnone", core_path]) == 14

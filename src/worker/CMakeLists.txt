@@ -1,7 +1,7 @@
 set(loader_sources model_environment.cpp model_files.cpp model_loader.cpp model_process.cpp
                    python_model.cpp python_process.cpp program_search.cpp ocean_job_checks.cpp
                    data_file_comparison.cpp file_identity.cpp open_log.cpp file_locations.cpp
-                   symbol_binding.cpp hooked_library.cpp solver_probe.cpp)
+                   symbol_binding.cpp solver_probe.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
                        EXCLUDE ${loader_sources})
 
@@ -15,23 +15,6 @@ set(open_tracer_path ${CMAKE_CURRENT_BINARY_DIR}/libopen_tracer.so)
 set_source_files_properties(${PROJECT_BINARY_DIR}/generated/python_adapter.cpp
                             PROPERTIES OBJECT_DEPENDS ${open_tracer_path})
 
-# The programs embed load_hook too, and replace its dependency's name of PATH_MAX characters.
-string(REPEAT "@" 4096 dependency_name)
-add_library(load_hook_dependency SHARED load_hook.c)
-add_library(load_hook MODULE load_hook.c)
-target_link_options(load_hook_dependency PRIVATE LINKER:-soname,${dependency_name})
-target_link_options(load_hook PRIVATE LINKER:--no-as-needed,--strip-all,-z,initfirst)
-target_link_libraries(load_hook PRIVATE load_hook_dependency)
-foreach(target load_hook load_hook_dependency)
-  target_compile_options(${target} PRIVATE -fno-sanitize=all)
-  target_link_options(${target} PRIVATE -fno-sanitize=all -nostdlib)
-  set_target_properties(${target} PROPERTIES NO_SONAME ON SKIP_BUILD_RPATH ON
-                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-endforeach()
-set(load_hook_path ${CMAKE_CURRENT_BINARY_DIR}/libload_hook.so)
-set_source_files_properties(hooked_library.cpp PROPERTIES OBJECT_DEPENDS ${load_hook_path}
-                            COMPILE_DEFINITIONS LOAD_HOOK_PATH="${load_hook_path}")
-
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_adapter.py)
 file(READ python_adapter.py python_adapter_source)
 configure_file(python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp @ONLY)
@@ -39,7 +22,8 @@ configure_file(python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adap
 # The client loads models too, and needs nothing else of this directory.
 add_library(parareal_model_loader STATIC ${loader_sources}
             ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp)
-add_dependencies(parareal_model_loader open_tracer load_hook)
+add_dependencies(parareal_model_loader open_tracer)
+target_link_options(parareal_model_loader INTERFACE LINKER:--export-dynamic-symbol=__gmon_start__)
 target_link_libraries(parareal_model_loader PUBLIC parareal_scheme parareal_ocean_heat ${CMAKE_DL_LIBS}
                       PRIVATE nlohmann_json::nlohmann_json)
 

@@ -116,13 +116,9 @@ UsedFiles find_new_libraries(
 Result<const PararealModel*> load_model_library(const std::filesystem::path& path,
                                                 ThreadVariables thread_variables) {
   // The runs of earlier releases keep the symbols that they began with.
-  const Result<void*> library = thread_variables == ThreadVariables::kFixed
-                                    ? open_with_own_symbols(path)
-                                    : dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  if (!library)
-    return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}",
-                      library.error().message);
-  void* symbol = *library == nullptr ? nullptr : dlsym(*library, "parareal_get_model");
+  if (thread_variables == ThreadVariables::kFixed) enable_symbol_binding();
+  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  void* symbol = library == nullptr ? nullptr : dlsym(library, "parareal_get_model");
   if (symbol == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}", dlerror());
   }

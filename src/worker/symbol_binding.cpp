@@ -1,70 +1,27 @@
 #include "worker/symbol_binding.h"
 
 #include <dlfcn.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstring>
-#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
 #include <unordered_map>
+#include <vector>
 
 #include "common/file.h"
-#include "worker/hooked_library.h"
+#include "worker/dynamic_section.h"
+#include "worker/model_loader.h"
 
 namespace parareal {
 namespace {
-
-// The tables of a loaded library.
-class DynamicSection {
- public:
-  explicit DynamicSection(const link_map* library) {
-    for (const Elf64_Dyn* entry = library->l_ld; entry->d_tag != DT_NULL; ++entry)
-      values_[entry->d_tag] = entry->d_un.d_val;
-  }
-
-  const char* get_string(size_t offset) const { return get_table<char>(DT_STRTAB) + offset; }
-  const Elf64_Sym& get_symbol(size_t index) const { return get_table<Elf64_Sym>(DT_SYMTAB)[index]; }
-  Elf64_Versym get_symbol_version(size_t index) const {
-    const auto* versions = get_table<Elf64_Versym>(DT_VERSYM);
-    return versions == nullptr ? VER_NDX_GLOBAL : versions[index];
-  }
-  std::span<const Elf64_Rela> get_relocations(Elf64_Sxword table_tag, Elf64_Sxword size_tag) const {
-    return {get_table<Elf64_Rela>(table_tag), get_value(size_tag) / sizeof(Elf64_Rela)};
-  }
-
-  // Only the hash tables give the end of the symbol table. Returns 0 if it exports nothing.
-  size_t count_symbols() const {
-    if (const auto* table = get_table<Elf64_Word>(DT_HASH)) return table[1];
-    const auto* table = get_table<Elf64_Word>(DT_GNU_HASH);
-    if (table == nullptr || table[0] == 0) return 0;
-    // The header has the bucket count, the first hashed index, and the filter's 64-bit word count.
-    const std::span buckets(table + 4 + size_t{2} * table[2], table[0]);
-    const Elf64_Word* hashes = buckets.data() + buckets.size();
-    size_t index = std::ranges::max(buckets);
-    if (index == 0) return 0;
-    while (hashes[index - table[1]] % 2 == 0) ++index;  // An odd value ends a bucket.
-    return index + 1;
-  }
-
- private:
-  Elf64_Xword get_value(Elf64_Sxword tag) const {
-    const auto entry = values_.find(tag);
-    return entry == values_.end() ? 0 : entry->second;
-  }
-  // glibc has added the load address.
-  template <typename Element>
-  const Element* get_table(Elf64_Sxword tag) const {
-    return std::bit_cast<const Element*>(get_value(tag));
-  }
-
-  std::map<Elf64_Sxword, Elf64_Xword> values_;
-};
 
 struct Definition {
   link_map* library;
@@ -87,31 +44,68 @@ Definitions collect_definitions(std::span<link_map* const> libraries) {
   return definitions;
 }
 
-// Adds the loaded library `name`, or the executable if that is null, and its dependencies.
-void add_dependencies(const char* name, std::set<const link_map*>& libraries) {
-  void* handle = dlopen(name, RTLD_LAZY | RTLD_NOLOAD);
-  link_map* library = nullptr;
-  if (handle == nullptr || dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&library)) != 0 ||
-      !libraries.insert(library).second) {
-    return;
-  }
-  const DynamicSection section(library);
-  for (const Elf64_Dyn* entry = library->l_ld; entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag == DT_NEEDED)
-      add_dependencies(section.get_string(entry->d_un.d_val), libraries);
-  }
+std::vector<link_map*> list_libraries(link_map* executable) {
+  std::vector<link_map*> libraries;
+  for (link_map* library = executable; library != nullptr; library = library->l_next)
+    libraries.push_back(library);
+  return libraries;
 }
 
-// Whether a plug-in that defines `name` must still use the symbol of `owner`.
-bool is_shared_symbol(std::string_view name, const link_map* owner) {
+// Returns `root` and its dependencies among `libraries`, in search order.
+std::vector<link_map*> list_scope(link_map* root, std::span<link_map* const> libraries) {
+  std::unordered_map<std::string_view, link_map*> libraries_by_name;
+  for (link_map* library : libraries) {
+    const std::string_view path = library->l_name;
+    for (const auto name :
+         {path, path.substr(path.rfind('/') + 1), DynamicSection(library).get_soname()})
+      libraries_by_name.emplace(name, library);
+  }
+  std::vector<link_map*> scope = {root};
+  for (size_t index = 0; index < scope.size(); ++index) {
+    for (const std::string_view name : DynamicSection(scope[index]).list_dependencies()) {
+      auto entry = libraries_by_name.find(name);
+      if (entry == libraries_by_name.end())  // It may begin with $ORIGIN.
+        entry = libraries_by_name.find(name.substr(name.rfind('/') + 1));
+      if (entry != libraries_by_name.end() && std::ranges::count(scope, entry->second) == 0)
+        scope.push_back(entry->second);
+    }
+  }
+  return scope;
+}
+
+// Whether `definition` equals C's declaration of libc's variable `name` without `extern`.
+bool declares_libc_variable(std::string_view name, const Definition& definition) {
+  constexpr std::array kNames = {"environ",
+                                 "optarg",
+                                 "opterr",
+                                 "optind",
+                                 "optopt",
+                                 "program_invocation_name",
+                                 "program_invocation_short_name",
+                                 "signgam",
+                                 "stderr",
+                                 "stdin",
+                                 "stdout",
+                                 "tzname"};
+  const size_t size_bytes = definition.symbol->st_size;
+  if ((name == "daylight" && size_bytes == sizeof(int)) ||
+      (name == "timezone" && size_bytes == sizeof(int64_t))) {
+    const std::string_view bytes(
+        std::bit_cast<const char*>(definition.library->l_addr + definition.symbol->st_value),
+        size_bytes);
+    return bytes.find_first_not_of('\0') == std::string_view::npos;
+  }
+  return std::ranges::count(kNames, name) > 0;
+}
+
+// Whether libraries that define `name` must still use the symbol of `owner`.
+bool is_shared_symbol(std::string_view name, const Definitions& definitions,
+                      const link_map* owner) {
   // Memory passes between the plug-in and libc, so they must share one allocator.
   constexpr std::array kAllocatorNames = {
       "aligned_alloc", "calloc",         "cfree",   "free",    "malloc",       "malloc_usable_size",
       "memalign",      "posix_memalign", "pvalloc", "realloc", "reallocarray", "realpath",
       "strdup",        "strndup",        "valloc",  "wcsdup"};
-  // C code declares these variables of libc without `extern`.
-  constexpr std::array kVariableNames = {"environ", "optarg", "opterr", "optind", "optopt",
-                                         "signgam", "stderr", "stdin",  "stdout", "tzname"};
   // A static copy of these libraries must share exceptions and locales with the process.
   constexpr std::array kRuntimeNames = {"/libc.so.6", "/libgcc_s.so.1", "/libstdc++.so.6"};
   const std::string_view path = owner->l_name;
@@ -119,8 +113,22 @@ bool is_shared_symbol(std::string_view name, const link_map* owner) {
       path.empty() || std::ranges::any_of(kRuntimeNames, [&](const char* suffix) {
         return path.ends_with(suffix);
       });
-  return std::ranges::count(kAllocatorNames, name) > 0 ||
-         std::ranges::count(kVariableNames, name) > 0 || (is_runtime && name.starts_with('_'));
+  if (is_runtime && name.starts_with('_')) return true;
+  const Definition& definition = definitions.at(name);
+  if (ELF64_ST_TYPE(definition.symbol->st_info) == STT_OBJECT)
+    return declares_libc_variable(name, definition);
+  return definitions.contains("malloc") && std::ranges::count(kAllocatorNames, name) > 0;
+}
+
+// Whether `library` defines `name` without a version, which satisfies an import of any version.
+bool has_unversioned_definition(const link_map* library, std::string_view name) {
+  const DynamicSection section(library);
+  for (size_t index = 0, count = section.count_symbols(); index < count; ++index) {
+    const Elf64_Sym& symbol = section.get_symbol(index);
+    if (symbol.st_shndx != SHN_UNDEF && section.get_string(symbol.st_name) == name)
+      return section.get_symbol_version(index) == VER_NDX_GLOBAL;
+  }
+  return false;
 }
 
 bool is_address_relocation(const Elf64_Rela& relocation) {
@@ -128,21 +136,25 @@ bool is_address_relocation(const Elf64_Rela& relocation) {
   return type == R_X86_64_JUMP_SLOT || type == R_X86_64_GLOB_DAT || type == R_X86_64_64;
 }
 
-// The library that the dynamic linker chose for `relocation`, or null.
+const link_map* find_owner(void* address) {
+  dl_find_object owner{};
+  return _dl_find_object(address, &owner) == 0 ? owner.dlfo_link_map : nullptr;
+}
+
+// The library that the dynamic linker chose for `relocation`, or will choose at a lazy call.
 const link_map* find_bound_library(const link_map* library, const Elf64_Rela& relocation,
-                                   const char* name) {
-  void* address = nullptr;
+                                   const char* name, std::optional<Elf64_Addr> expected_value) {
   if (is_address_relocation(relocation)) {
     Elf64_Addr value = 0;
     std::memcpy(&value, std::bit_cast<void*>(library->l_addr + relocation.r_offset), sizeof(value));
-    address = std::bit_cast<void*>(value - relocation.r_addend);
-  } else {
-    address = dlsym(RTLD_DEFAULT, name);
-    // dlsym omits obsolete symbols, which have only glibc's first version.
-    if (address == nullptr) address = dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5");
+    const link_map* owner = find_owner(std::bit_cast<void*>(value - relocation.r_addend));
+    const bool is_lazy = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT &&
+                         owner == library && value != expected_value;
+    if (!is_lazy) return owner;
   }
-  dl_find_object owner{};
-  return _dl_find_object(address, &owner) == 0 ? owner.dlfo_link_map : nullptr;
+  void* address = dlsym(RTLD_DEFAULT, name);
+  // dlsym omits obsolete symbols, which have only glibc's first version.
+  return find_owner(address != nullptr ? address : dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5"));
 }
 
 // Empty for the thread-local relocations whose values only the dynamic linker can allocate.
@@ -163,12 +175,14 @@ std::optional<Elf64_Addr> compute_relocation_value(const Elf64_Rela& relocation,
   return std::nullopt;
 }
 
-Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const char* library_path) {
+Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const link_map* library) {
+  const int protection =
+      PROT_READ | PROT_WRITE | (DynamicSection(library).has_text_relocations() ? PROT_EXEC : 0);
   void* slot = std::bit_cast<void*>(slot_address);
   const Elf64_Addr page_offset = slot_address % getpagesize();
   if (mprotect(std::bit_cast<void*>(slot_address - page_offset), page_offset + sizeof(address),
-               PROT_READ | PROT_WRITE) != 0) {
-    return make_errno_error("bind the symbols of", library_path);
+               protection) != 0) {
+    return make_errno_error("bind the symbols of", library->l_name);
   }
   std::memcpy(slot, &address, sizeof(address));
   return {};
@@ -188,44 +202,86 @@ Result<void> bind_references(const link_map* library, const Definitions& definit
       const bool is_versioned_import =
           symbol.st_shndx == SHN_UNDEF && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
       const auto entry = definitions.find(name);
-      if (is_versioned_import || entry == definitions.end()) continue;
+      if (entry == definitions.end()) continue;
       // A library that was linked without -lm calls libm's `y1`, not the plug-in's variable.
       const bool is_call_of_variable = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT &&
                                        ELF64_ST_TYPE(entry->second.symbol->st_info) == STT_OBJECT;
       const bool is_thread_local = ELF64_ST_TYPE(entry->second.symbol->st_info) == STT_TLS;
       if (is_call_of_variable || is_thread_local == is_address_relocation(relocation)) continue;
-      const link_map* owner = find_bound_library(library, relocation, name);
-      if (!process_libraries.contains(owner) || is_shared_symbol(name, owner)) continue;
       const std::optional<Elf64_Addr> value = compute_relocation_value(relocation, entry->second);
+      const link_map* owner = find_bound_library(library, relocation, name, value);
+      if (!process_libraries.contains(owner) || is_shared_symbol(name, definitions, owner) ||
+          (is_versioned_import && !has_unversioned_definition(owner, name))) {
+        continue;
+      }
       if (!value) {
         return make_error(ErrorCode::kInvalidArgument,
                           "the thread-local variable {:?} of {} is also a symbol of {}; rename it, "
                           "or link with -Wl,-Bsymbolic",
                           name, library->l_name, owner->l_name);
       }
-      RETURN_IF_ERROR(
-          write_address(library->l_addr + relocation.r_offset, *value, library->l_name));
+      RETURN_IF_ERROR(write_address(library->l_addr + relocation.r_offset, *value, library));
     }
   }
   return {};
 }
 
-}  // namespace
-
-Result<void*> open_with_own_symbols(const std::filesystem::path& path) {
+// The dynamic linker's lock serializes the calls of initializers, and so the uses of this.
+struct Binder {
+  link_map* executable = nullptr;
   // A preloaded library is not among these, since its purpose is to replace symbols.
   std::set<const link_map*> process_libraries;
-  add_dependencies(nullptr, process_libraries);
-  add_dependencies("linux-vdso.so.1", process_libraries);  // glibc resolves `time` into it.
-  Result<void> outcome;
-  Result<void*> plugin = open_hooked_library(path, [&](std::span<link_map* const> libraries) {
-    const Definitions definitions = collect_definitions(libraries);
-    for (const link_map* library : libraries) {
-      if (outcome) outcome = bind_references(library, definitions, process_libraries);
+  std::set<const link_map*> earlier_libraries;  // Loaded before the first plug-in.
+  std::set<const link_map*> bound_libraries;
+  std::set<const link_map*> initialized_libraries;
+
+  Binder() {
+    dlinfo(dlopen(nullptr, RTLD_NOW), RTLD_DI_LINKMAP, static_cast<void*>(&executable));
+    const std::vector<link_map*> libraries = list_libraries(executable);
+    earlier_libraries.insert(libraries.begin(), libraries.end());
+    for (const link_map* library : list_scope(executable, libraries))
+      process_libraries.insert(library);
+    // glibc resolves `time` into the vDSO.
+    if (const link_map* vdso = find_owner(std::bit_cast<void*>(getauxval(AT_SYSINFO_EHDR))))
+      process_libraries.insert(vdso);
+  }
+
+  Result<void> bind_new_libraries(const link_map* initializing_library) {
+    // After dlclose, another library can get the same address.
+    if (!initialized_libraries.insert(initializing_library).second)
+      bound_libraries.erase(initializing_library);
+    std::vector<link_map*> libraries = list_libraries(executable);
+    std::erase_if(libraries,
+                  [&](link_map* library) { return earlier_libraries.contains(library); });
+    for (link_map* root : libraries) {
+      if (bound_libraries.contains(root)) continue;
+      const std::vector<link_map*> scope = list_scope(root, libraries);
+      const Definitions definitions = collect_definitions(scope);
+      for (const link_map* library : scope) {
+        if (bound_libraries.insert(library).second)
+          RETURN_IF_ERROR(bind_references(library, definitions, process_libraries));
+      }
     }
-  });
-  RETURN_IF_ERROR(outcome);
-  return plugin;
+    return {};
+  }
+};
+
+// Null before the first plug-in, and never destroyed, since exit handlers can load libraries.
+std::atomic<Binder*> binder = nullptr;
+
+}  // namespace
+
+void enable_symbol_binding() {
+  if (binder == nullptr) binder = new Binder();
+}
+
+// The `_init` of glibc's crti.o calls this profiling hook if the process exports it. That is after
+// the relocation of all libraries of a dlopen, and before the calling library's initializers.
+[[gnu::visibility("default")]] void handle_library_initialization() asm("__gmon_start__");
+
+void handle_library_initialization() {
+  if (binder == nullptr) return;
+  exit_on_failure(binder.load()->bind_new_libraries(find_owner(__builtin_return_address(0))));
 }
 
 }  // namespace parareal
