@@ -26,11 +26,27 @@ Runs of earlier releases keep the old binding.
 **Cost.** A table of the libraries' symbols at each `dlopen`. A new job of such a plug-in has other bits than in 8fb0f03.
 A conflicting thread-local variable with `-ftls-model=initial-exec` or `-mtls-dialect=gnu2` is refused by name, since only glibc can allocate it.
 
+**Further forms.**
+
+| Form | Now |
+|---|---|
+| With `-fno-plt` and without `-lm`, a call of `j0` has the same relocation as a use of the plug-in's variable `j0`. It crashed, unlike in 8fb0f03. | A library whose code calls or jumps through the symbol's slot keeps the function. |
+| `int daylight;` and an 8-byte `timezone` without a value equal a declaration without `extern`, and were libc's. | They are libc's only if their library calls `tzset`. If it calls only `localtime`, `localtime_r` or `mktime`, the intent is ambiguous, and it is refused by name. |
+| A library linked with `-nostartfiles` has no `_init`. | It is bound after the plug-in's `dlopen`. If it has initializers, which have run by then, a conflict is refused by name. |
+| The linker resolves a library's `extern double time` to libc's function, so it read code. | Refused by name, since a function pointer looks the same. |
+| A library's function `gamma` stayed libm's if the plug-in had a variable of that name, and its variable became the plug-in's function. | Each library keeps its own. |
+
+The refusals also apply to a library that 8fb0f03 ran correctly: one that reads a `timezone` without `extern` after `localtime`, or
+uses a function of libc only through a pointer while the plug-in has a variable of that name.
+
 **Open.**
 
-- `int daylight;` and an 8-byte `timezone` without a value stay libc's. Their symbols equal those of a declaration without `extern`, which works in 8fb0f03.
-- The client, unlike a worker, ignores a replaced `operator new`. Rebinding the C++ runtime has not been tried again since the first attempt.
-- With `-fno-plt` and without `-lm`, a call of `j0` has the same relocation as a use of the plug-in's variable `j0`. It now crashes, unlike in 8fb0f03.
-- A library linked with `-nostartfiles` has no `_init`, so it is rebound only when another library is initialized.
+- `int daylight;` or an 8-byte `timezone` without a value stays libc's in a library that calls `tzset`. That is how C code without `extern` reads them, which works in 8fb0f03.
+- The client, unlike a worker, ignores a replaced `operator new`, because it has loaded libstdc++ before. Rebinding the plug-in's `new` and `delete`
+  was tried: with an allocator that adds a header, a `std::string` aborted with "free(): invalid pointer", since libstdc++ allocates what
+  inline code frees. Rebinding libstdc++ too would do the same to the client's own strings.
+- A library without `-lm` crashes if it calls `j0` only through a pointer, as clang's loops do under `-fno-plt`, and the plug-in has a variable `j0`.
+  Such a reference equals `extern double j0`, for which the other choice would give a wrong value.
+- A library linked with `-nostartfiles` that the model opens itself is rebound only when another library is initialized.
 
-**Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for the first open form.
+**Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for each open form.

@@ -194,3 +194,107 @@ static int call_module(void) {{
 }}
 """
     assert evaluate_in_plugin(header, "call_module() + call_module()", ["-xnone", core_path]) == 14
+
+
+@pytest.mark.parametrize("optimization", ["-O0", "-O2"])
+@pytest.mark.parametrize(
+    ("body", "option"),
+    [
+        ("return j0(x) + 0 * j0(x + 1);", "-fno-plt"),
+        ("return j0(x);", "-fno-plt"),
+        ("double (*volatile function)(double) = j0; return function(x) * j0(x);", "-fplt"),
+        ("static double (*volatile table[])(double) = {j0}; return table[0](x) * j0(x);", "-fplt"),
+    ],
+)
+def test_library_without_libm_calls_function_through_got(
+    evaluate_in_plugin, tmp_path, body, option, optimization
+):
+    source = f"double j0(double); double get_value(double x) {{ {body} }}"
+    compile_library(library_path := tmp_path / "libocean.so", source, option, optimization)
+    header = "double j0 = 6, get_value(double);"
+    assert evaluate_in_plugin(header, "j0 + get_value(0)", ["-xnone", library_path]) == 7
+
+
+def test_library_without_plt_reads_variable_of_plugin(evaluate_in_plugin, tmp_path):
+    source = (
+        "extern double y0; double j0(double); double get_value(double x) { return y0 + j0(x); }"
+    )
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-plt")
+    header = "double j0 = 1, y0 = 5, get_value(double);"
+    assert evaluate_in_plugin(header, "j0 + get_value(0)", ["-xnone", library_path]) == 7
+
+
+@pytest.mark.parametrize("variable", ["int daylight", "long timezone", "double timezone"])
+def test_time_zone_does_not_overwrite_variable_without_value(
+    evaluate_in_plugin, tmp_path, variable
+):
+    source = """
+#include <stdlib.h>
+#include <time.h>
+void set_time_zone(void) { setenv("TZ", "CET-1", 1); tzset(); }
+"""
+    compile_library(library_path := tmp_path / "liblog.so", source)
+    name = variable.split()[1]
+    header = f"{variable}; void set_time_zone(void);"
+    expression = f"({name} = 7, set_time_zone(), {name})"
+    assert evaluate_in_plugin(header, expression, ["-xnone", library_path]) == 7
+
+
+@pytest.fixture
+def read_refusal(model_environment, make_job, tmp_path):
+    def run_refused_job():
+        arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
+        client = Client(environment=model_environment)
+        return client.run(*arguments, cwd=tmp_path, exit_code=2).stderr
+
+    return run_refused_job
+
+
+def test_ambiguous_time_zone_variable_is_refused(model_directory, read_refusal):
+    fine_body = "long time_s = 0; daylight = 7; localtime(&time_s); state[0] = daylight;"
+    compile_slab_plugin(model_directory, fine_body, header="void* localtime(long*); int daylight;")
+    assert 'the variable "daylight"' in read_refusal()
+
+
+def test_plugin_without_start_files_uses_its_variable(evaluate_in_plugin):
+    assert evaluate_in_plugin("double step = 7;", "step", ["-nostartfiles"]) == 7
+
+
+def test_conflict_in_initializer_without_start_files_is_refused(
+    model_directory, tmp_path, read_refusal
+):
+    header = "double step = 7, first_step = step;"
+    options = ["-nostartfiles"]
+    compile_plugin_with_library(model_directory, tmp_path, header, "return first_step;", options)
+    assert 'the symbol "step"' in read_refusal()
+
+
+@pytest.mark.parametrize("name", ["time", "gamma"])
+def test_variable_that_the_linker_resolved_to_a_function_is_refused(
+    model_directory, tmp_path, read_refusal, name
+):
+    source = f"extern double {name}; double get_value(void) {{ return {name}; }}"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    compile_slab_plugin(
+        model_directory,
+        "state[0] = get_value();",
+        header=f"double {name} = 7, get_value(void);",
+        options=["-xnone", library_path],
+    )
+    assert f'the variable "{name}"' in read_refusal()
+
+
+@pytest.mark.parametrize(
+    ("header", "source"),
+    [
+        ("double gamma = 1;", "double gamma(double x) { return 7; }\n#define VALUE gamma(2)"),
+        ("double gamma(double x) { return 1; }", "double gamma = 7;\n#define VALUE gamma"),
+    ],
+)
+def test_function_and_variable_of_one_name_stay_distinct(
+    evaluate_in_plugin, tmp_path, header, source
+):
+    source += "\ndouble get_value(void) { return VALUE; }"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin")
+    options = ["-fno-builtin", "-xnone", library_path]
+    assert evaluate_in_plugin(f"{header} double get_value(void);", "get_value()", options) == 7

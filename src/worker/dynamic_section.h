@@ -32,6 +32,14 @@ class DynamicSection {
   bool has_text_relocations() const {
     return values_.contains(DT_TEXTREL) || (get_value(DT_FLAGS) & DF_TEXTREL) != 0;
   }
+  bool has_initializers() const {
+    return values_.contains(DT_INIT) || get_value(DT_INIT_ARRAYSZ) > 0;
+  }
+  bool references_symbol(std::string_view name) const {
+    return std::ranges::any_of(list_symbol_relocations(), [&](const Elf64_Rela& relocation) {
+      return get_string(get_symbol(ELF64_R_SYM(relocation.r_info)).st_name) == name;
+    });
+  }
 
   const char* get_string(size_t offset) const { return get_table<char>(DT_STRTAB) + offset; }
   const Elf64_Sym& get_symbol(size_t index) const { return get_table<Elf64_Sym>(DT_SYMTAB)[index]; }
@@ -39,8 +47,16 @@ class DynamicSection {
     const auto* versions = get_table<Elf64_Versym>(DT_VERSYM);
     return versions == nullptr ? VER_NDX_GLOBAL : versions[index];
   }
-  std::span<const Elf64_Rela> get_relocations(Elf64_Sxword table_tag, Elf64_Sxword size_tag) const {
-    return {get_table<Elf64_Rela>(table_tag), get_value(size_tag) / sizeof(Elf64_Rela)};
+  std::vector<Elf64_Rela> list_symbol_relocations() const {
+    std::vector<Elf64_Rela> relocations;
+    for (const auto& [table_tag, size_tag] :
+         {std::pair(DT_RELA, DT_RELASZ), std::pair(DT_JMPREL, DT_PLTRELSZ)}) {
+      for (const Elf64_Rela& relocation :
+           std::span(get_table<Elf64_Rela>(table_tag), get_value(size_tag) / sizeof(Elf64_Rela))) {
+        if (ELF64_R_SYM(relocation.r_info) != STN_UNDEF) relocations.push_back(relocation);
+      }
+    }
+    return relocations;
   }
 
   // Only the hash tables give the end of the symbol table. Returns 0 if it exports nothing.

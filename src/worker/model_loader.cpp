@@ -122,6 +122,7 @@ Result<const PararealModel*> load_model_library(const std::filesystem::path& pat
   if (symbol == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}", dlerror());
   }
+  exit_on_failure(complete_symbol_binding(library));
   const PararealModel* model = reinterpret_cast<decltype(&parareal_get_model)>(symbol)();
   RETURN_IF_ERROR(check_model_table(model, path));
   return model;

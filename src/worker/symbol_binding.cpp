@@ -73,6 +73,25 @@ std::vector<link_map*> list_scope(link_map* root, std::span<link_map* const> lib
   return scope;
 }
 
+// Whether `definition` has the size of libc's `daylight` or `timezone`, and the value 0.
+bool may_declare_time_zone_variable(std::string_view name, const Definition& definition) {
+  const size_t size_bytes = definition.symbol->st_size;
+  const bool has_libc_size = (name == "daylight" && size_bytes == sizeof(int)) ||
+                             (name == "timezone" && size_bytes == sizeof(int64_t));
+  if (!has_libc_size || ELF64_ST_TYPE(definition.symbol->st_info) != STT_OBJECT) return false;
+  const std::string_view bytes(
+      std::bit_cast<const char*>(definition.library->l_addr + definition.symbol->st_value),
+      size_bytes);
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
+}
+
+// These functions set libc's `daylight` and `timezone` as a side effect.
+bool converts_local_time(const link_map* library) {
+  const DynamicSection section(library);
+  return std::ranges::any_of(std::array{"localtime", "localtime_r", "mktime"},
+                             [&](const char* name) { return section.references_symbol(name); });
+}
+
 // Whether `definition` equals C's declaration of libc's variable `name` without `extern`.
 bool declares_libc_variable(std::string_view name, const Definition& definition) {
   constexpr std::array kNames = {"environ",
@@ -87,14 +106,9 @@ bool declares_libc_variable(std::string_view name, const Definition& definition)
                                  "stdin",
                                  "stdout",
                                  "tzname"};
-  const size_t size_bytes = definition.symbol->st_size;
-  if ((name == "daylight" && size_bytes == sizeof(int)) ||
-      (name == "timezone" && size_bytes == sizeof(int64_t))) {
-    const std::string_view bytes(
-        std::bit_cast<const char*>(definition.library->l_addr + definition.symbol->st_value),
-        size_bytes);
-    return bytes.find_first_not_of('\0') == std::string_view::npos;
-  }
+  // These two are also common names in models. A library that reads libc's calls tzset first.
+  if (may_declare_time_zone_variable(name, definition))
+    return DynamicSection(definition.library).references_symbol("tzset");
   return std::ranges::count(kNames, name) > 0;
 }
 
@@ -129,6 +143,11 @@ bool has_unversioned_definition(const link_map* library, std::string_view name) 
       return section.get_symbol_version(index) == VER_NDX_GLOBAL;
   }
   return false;
+}
+
+bool is_function(const Elf64_Sym& symbol) {
+  const int type = ELF64_ST_TYPE(symbol.st_info);
+  return type == STT_FUNC || type == STT_GNU_IFUNC;
 }
 
 bool is_address_relocation(const Elf64_Rela& relocation) {
@@ -188,40 +207,109 @@ Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const li
   return {};
 }
 
-Result<void> bind_references(const link_map* library, const Definitions& definitions,
-                             const std::set<const link_map*>& process_libraries) {
-  const DynamicSection section(library);
-  for (const auto& [table_tag, size_tag] :
-       {std::pair(DT_RELA, DT_RELASZ), std::pair(DT_JMPREL, DT_PLTRELSZ)}) {
-    for (const Elf64_Rela& relocation : section.get_relocations(table_tag, size_tag)) {
-      const size_t symbol_index = ELF64_R_SYM(relocation.r_info);
-      if (symbol_index == STN_UNDEF) continue;
-      const Elf64_Sym& symbol = section.get_symbol(symbol_index);
-      const char* name = section.get_string(symbol.st_name);
-      // The version names the library that the linker chose.
-      const bool is_versioned_import =
-          symbol.st_shndx == SHN_UNDEF && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
-      const auto entry = definitions.find(name);
-      if (entry == definitions.end()) continue;
-      // A library that was linked without -lm calls libm's `y1`, not the plug-in's variable.
-      const bool is_call_of_variable = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT &&
-                                       ELF64_ST_TYPE(entry->second.symbol->st_info) == STT_OBJECT;
-      const bool is_thread_local = ELF64_ST_TYPE(entry->second.symbol->st_info) == STT_TLS;
-      if (is_call_of_variable || is_thread_local == is_address_relocation(relocation)) continue;
-      const std::optional<Elf64_Addr> value = compute_relocation_value(relocation, entry->second);
-      const link_map* owner = find_bound_library(library, relocation, name, value);
-      if (!process_libraries.contains(owner) || is_shared_symbol(name, definitions, owner) ||
-          (is_versioned_import && !has_unversioned_definition(owner, name))) {
-        continue;
-      }
-      if (!value) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the thread-local variable {:?} of {} is also a symbol of {}; rename it, "
-                          "or link with -Wl,-Bsymbolic",
-                          name, library->l_name, owner->l_name);
-      }
-      RETURN_IF_ERROR(write_address(library->l_addr + relocation.r_offset, *value, library));
+// Whether `library` has an instruction `call *slot(%rip)` or `jmp *slot(%rip)`.
+bool calls_through_slot(const link_map* library, Elf64_Addr slot_address) {
+  struct Search {
+    const link_map* library;
+    std::vector<std::span<const uint8_t>> code_segments;
+  } search{library, {}};
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t /*size_bytes*/, void* argument) {
+        auto& state = *static_cast<Search*>(argument);
+        if (object->dlpi_addr != state.library->l_addr) return 0;
+        for (const Elf64_Phdr& header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (header.p_type != PT_LOAD || (header.p_flags & PF_X) == 0) continue;
+          state.code_segments.emplace_back(
+              std::bit_cast<const uint8_t*>(object->dlpi_addr + header.p_vaddr), header.p_filesz);
+        }
+        return 0;
+      },
+      &search);
+  constexpr size_t kInstructionSizeBytes = 6;
+  for (const std::span<const uint8_t> code : search.code_segments) {
+    for (size_t offset = 0; offset + kInstructionSizeBytes <= code.size(); ++offset) {
+      if (code[offset] != 0xff || (code[offset + 1] != 0x15 && code[offset + 1] != 0x25)) continue;
+      int32_t displacement = 0;
+      std::memcpy(&displacement, &code[offset + 2], sizeof(displacement));
+      const auto address = std::bit_cast<Elf64_Addr>(&code[offset]);
+      if (address + kInstructionSizeBytes + displacement == slot_address) return true;
     }
+  }
+  return false;
+}
+
+// Under -fno-plt, a call has the same relocation as a use of a variable, so only the code differs.
+bool calls_symbol(const link_map* library, size_t symbol_index) {
+  return std::ranges::any_of(
+      DynamicSection(library).list_symbol_relocations(), [&](const Elf64_Rela& relocation) {
+        const Elf64_Xword type = ELF64_R_TYPE(relocation.r_info);
+        return ELF64_R_SYM(relocation.r_info) == symbol_index &&
+               (type == R_X86_64_JUMP_SLOT ||
+                (type == R_X86_64_GLOB_DAT &&
+                 calls_through_slot(library, library->l_addr + relocation.r_offset)));
+      });
+}
+
+// False for a library that was linked with -nostartfiles.
+bool calls_initialization_hook(const link_map* library) {
+  return DynamicSection(library).references_symbol("__gmon_start__");
+}
+
+Error make_conflict_error(std::string_view kind, std::string_view name, const link_map* library,
+                          const link_map* owner, std::string_view alternative) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the {} {:?} of {} is also a symbol of {}; rename it, or {}", kind, name,
+                    library->l_name, *owner->l_name == 0 ? "the executable" : owner->l_name,
+                    alternative);
+}
+
+// `has_unhooked_initializers`: an initializer may have run the code of `library` already.
+Result<void> bind_references(link_map* library, const Definitions& definitions,
+                             const std::set<const link_map*>& process_libraries,
+                             bool has_unhooked_initializers) {
+  const DynamicSection section(library);
+  for (const Elf64_Rela& relocation : section.list_symbol_relocations()) {
+    const size_t symbol_index = ELF64_R_SYM(relocation.r_info);
+    const Elf64_Sym& symbol = section.get_symbol(symbol_index);
+    const char* name = section.get_string(symbol.st_name);
+    const auto entry = definitions.find(name);
+    if (entry == definitions.end()) continue;
+    Definition definition = entry->second;
+    // A variable does not replace a library's own function, nor the reverse.
+    if (symbol.st_shndx != SHN_UNDEF && is_function(symbol) != is_function(*definition.symbol))
+      definition = {library, &symbol};
+    const int definition_type = ELF64_ST_TYPE(definition.symbol->st_info);
+    if ((definition_type == STT_TLS) == is_address_relocation(relocation)) continue;
+    const std::optional<Elf64_Addr> value = compute_relocation_value(relocation, definition);
+    const link_map* owner = find_bound_library(library, relocation, name, value);
+    if (!process_libraries.contains(owner) || is_shared_symbol(name, definitions, owner)) continue;
+    if (definition_type == STT_OBJECT) {
+      // A library that was linked without -lm calls libm's `y1`, not the plug-in's variable.
+      if (calls_symbol(library, symbol_index)) continue;
+      // The linker resolves `extern double time` to libc's function, as it does a function pointer.
+      if (symbol.st_shndx == SHN_UNDEF && is_function(symbol)) {
+        return make_conflict_error(
+            "variable", name, definition.library, owner,
+            fmt::format("link {} to its definition first if it uses that variable",
+                        library->l_name));
+      }
+    }
+    // The version names the library that the linker chose.
+    const bool is_versioned_import =
+        symbol.st_shndx == SHN_UNDEF && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
+    if (is_versioned_import && !has_unversioned_definition(owner, name)) continue;
+    if (!value) {
+      return make_conflict_error("thread-local variable", name, library, owner,
+                                 "link with -Wl,-Bsymbolic");
+    }
+    if (may_declare_time_zone_variable(name, definition) &&
+        converts_local_time(definition.library)) {
+      return make_conflict_error("variable", name, definition.library, owner,
+                                 "declare it `extern` to use that symbol");
+    }
+    if (has_unhooked_initializers && !calls_initialization_hook(library))
+      return make_conflict_error("symbol", name, library, owner, "link without -nostartfiles");
+    RETURN_IF_ERROR(write_address(library->l_addr + relocation.r_offset, *value, library));
   }
   return {};
 }
@@ -257,9 +345,14 @@ struct Binder {
       if (bound_libraries.contains(root)) continue;
       const std::vector<link_map*> scope = list_scope(root, libraries);
       const Definitions definitions = collect_definitions(scope);
-      for (const link_map* library : scope) {
-        if (bound_libraries.insert(library).second)
-          RETURN_IF_ERROR(bind_references(library, definitions, process_libraries));
+      const bool has_unhooked_initializers = std::ranges::any_of(scope, [&](link_map* library) {
+        return !bound_libraries.contains(library) && DynamicSection(library).has_initializers() &&
+               !calls_initialization_hook(library);
+      });
+      for (link_map* library : scope) {
+        if (!bound_libraries.insert(library).second) continue;
+        RETURN_IF_ERROR(
+            bind_references(library, definitions, process_libraries, has_unhooked_initializers));
       }
     }
     return {};
@@ -273,6 +366,13 @@ std::atomic<Binder*> binder = nullptr;
 
 void enable_symbol_binding() {
   if (binder == nullptr) binder = new Binder();
+}
+
+Result<void> complete_symbol_binding(void* library_handle) {
+  link_map* library = nullptr;
+  dlinfo(library_handle, RTLD_DI_LINKMAP, static_cast<void*>(&library));
+  if (binder == nullptr || calls_initialization_hook(library)) return {};
+  return binder.load()->bind_new_libraries(library);
 }
 
 // The `_init` of glibc's crti.o calls this profiling hook if the process exports it. That is after

@@ -1,6 +1,8 @@
 // Gives the symbols of a plug-in and its libraries precedence over those of the process.
 #pragma once
 
+#include "common/result.h"
+
 namespace parareal {
 
 // In each later dlopen, before any initializer runs, redirects the references to symbols that the
@@ -8,5 +10,9 @@ namespace parareal {
 // as libc's `step`. Exits if that is impossible. RTLD_DEEPBIND would also bypass the executable's
 // copies of `environ` and `stdout`, and any preloaded allocator.
 void enable_symbol_binding();
+
+// Binds a library from dlopen that has no `_init`, as after -nostartfiles. No other thread may load
+// a library meanwhile.
+Result<void> complete_symbol_binding(void* library_handle);
 
 }  // namespace parareal

@@ -1,7 +1,8 @@
-"""Symbols of a plug-in that the worker never binds."""
+"""Symbols of a plug-in that are not bound to its own definitions."""
 
-from model_builders import SLAB_JOB, compile_slab_plugin
-from symbol_conflicts import compute_first_value
+from harness import Client
+from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from symbol_conflicts import compile_plugin_with_library, compute_first_value
 
 from .support import assert_promise, known_issue
 
@@ -14,3 +15,49 @@ def test_libc_replaces_no_variable_without_value(
     compile_slab_plugin(model_directory, fine_body, header="void tzset(void); int daylight;")
     value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
     assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
+
+
+@known_issue("wrong-27")
+def test_client_uses_operator_new_of_plugin(model_environment, model_directory, make_job, tmp_path):
+    header = """
+#include <cstdlib>
+static int allocation_count = 0;
+void* operator new(std::size_t size_bytes) { ++allocation_count; return std::malloc(size_bytes); }
+void operator delete(void* address) noexcept { std::free(address); }
+"""
+    body = "operator delete(operator new(8)); return allocation_count > 0 ? 7 : 0;"
+    compile_plugin_with_library(model_directory, tmp_path, header, body)
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
+
+
+@known_issue("wrong-27")
+def test_opened_library_without_start_files_uses_its_variable(
+    model_environment, model_directory, make_job, tmp_path
+):
+    source = "double step = 7; double get_value(void) { return step; }"
+    compile_library(library_path := tmp_path / "module.so", source, "-nostartfiles")
+    symbol = f'dlsym(dlopen("{library_path}", RTLD_NOW), "get_value")'
+    fine_body = f"state[0] = ((double (*)(void)){symbol})();"
+    compile_slab_plugin(model_directory, fine_body, header="#include <dlfcn.h>")
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
+
+
+@known_issue("wrong-27")
+def test_library_without_libm_calls_function_only_through_pointer(
+    model_environment, model_directory, make_job, tmp_path
+):
+    source = """
+double j0(double);
+double (*volatile function)(double) = j0;
+double get_value(void) { return function(0); }
+"""
+    compile_library(library_path := tmp_path / "libocean.so", source)
+    header = "double j0 = 6, get_value(void);"
+    options = ["-xnone", library_path]
+    fine_body = "state[0] = j0 + get_value();"
+    compile_slab_plugin(model_directory, fine_body, header=header, options=options)
+    arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
+    process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
+    assert_promise(process.returncode == 0, process.stderr)
