@@ -22,8 +22,13 @@ restarted nodes for them. The oldest that we saw in a real cluster was saved 5 s
 stop all computation while a record is unavailable. `tests/known_issues/test_restart_cost.py` covers it. No fix was attempted for
 the cost of a solve that is lost within a segment.
 
-**Open: one crash replays a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
+**Partly fixed: one crash replays a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one
 node could solve it, and killed that node after 24 saved slices. A second large node, which had returned meanwhile, solved all 24 again.
 The placement is fixed at the submission, so one node had every slice log and its copy, and the replay began at the job's inputs.
-The result is right, and 8fb0f03 does the same. No fix was attempted. Placing slices on absent nodes would help only after their return,
-so a fix must resume from a saved output. `test_crash_of_the_only_placed_node_solves_no_saved_slice_again` shows it.
+The result is right, and 8fb0f03 does the same.
+
+If only one node can solve a run, its placement now includes the equipped, active nodes that are down. The live node is their
+substitute until they return, which costs takeovers (not measured). `test_crash_of_the_only_capable_node_solves_no_saved_slice_again` tests it.
+
+**Open.** A node that becomes capable only after the submission still gets no slice.
+A fix for that must resume from a saved output. `test_crash_of_the_only_placed_node_solves_no_saved_slice_again` shows it.

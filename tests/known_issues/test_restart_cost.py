@@ -52,7 +52,7 @@ def test_restarted_nodes_solve_no_saved_slice_again(start_cluster):
 def test_crash_of_the_only_placed_node_solves_no_saved_slice_again(
     start_cluster, model_directory, model_environment, tmp_path
 ):
-    """Only node-0 can solve the run at its submission, so it has all slice logs."""
+    """Only node-0 has enough slots at the submission, so it has all slice logs."""
     log_path = tmp_path / "solved-steps"
     fine_body = f"""FILE* file = fopen("{log_path}", "a");
                     if (step_count == 100) fprintf(file, "%ld ", first_step_index);
@@ -62,13 +62,13 @@ def test_crash_of_the_only_placed_node_solves_no_saved_slice_again(
     compile_slab_plugin(model_directory, fine_body)
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
     cluster.stop_nodes()
-    for index in range(2):
-        cluster.configure_node(index, solve_slots=2)
+    cluster.configure_node(0, solve_slots=2)
     cluster.start_nodes()
     cluster.kill_node(1)
     cluster.wait_until_connected([0, 2, 3, 4, 5])
     job = SLAB_JOB | {"slots_per_solve": 2, "steps": 100000, "slices": 1000}
     run_id = submit_to_node(cluster, 0, job)
+    cluster.configure_node(1, solve_slots=2)
     cluster.start_node(1)
     cluster.wait_until_connected()
     saved_count = cluster.read_json("status", run_id)["accepted_count"] + 12

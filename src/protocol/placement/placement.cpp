@@ -34,6 +34,25 @@ std::string find_capable_owner(const Membership& membership, const std::string& 
   return substitute_name;
 }
 
+// The result is indexed like `ring`. A slice is recovered from the logs of the adjacent slices, so
+// a single capable node shares the slices with the equipped nodes that are down. It is their
+// substitute until they return.
+std::vector<bool> select_placed_members(const Membership& membership, const Members& ring,
+                                        const pb::Problem& problem) {
+  std::vector<bool> is_placed;
+  for (const pb::Member* member : ring)
+    is_placed.push_back(can_solve(membership, member->name(), problem));
+  if (std::ranges::count(is_placed, true) != 1) return is_placed;
+  for (size_t index = 0; index < ring.size(); ++index) {
+    const pb::Member& member = *ring[index];
+    if (!membership.is_alive(member.name()) && member.mode() == pb::NODE_MODE_ACTIVE &&
+        is_equipped(member, problem)) {
+      is_placed[index] = true;
+    }
+  }
+  return is_placed;
+}
+
 }  // namespace
 
 Members order_ring(Members roster) {
@@ -111,10 +130,7 @@ std::vector<std::string> choose_placement(const Membership& membership, const st
   if (strides.empty()) strides.push_back(1);
   std::ranges::rotate(strides, strides.begin() + compute_hash(run_id, 1) % strides.size());
 
-  std::vector<bool> can_compute;
-  for (const pb::Member* member : ring) {
-    can_compute.push_back(can_solve(membership, member->name(), problem));
-  }
+  const std::vector<bool> can_compute = select_placed_members(membership, ring, problem);
   const size_t start = compute_hash(run_id) % ring.size();
   PlacementCycle best(ring, can_compute, start, strides.front());
   for (const size_t stride : strides) {
