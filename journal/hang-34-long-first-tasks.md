@@ -7,9 +7,14 @@ about 60 s, another after 120 s, and the runs took 270 s.
 In the simulator, with first parts of 144 s and slices of 1 h, two such runs were reported as
 stalled, and a tiny run beside them saved nothing for over an hour.
 
-**Cause.** Without a timing, a task is late after 60 s, and a gang on one node has no exchanges that show its progress. Its hedge
+**Cause.** Without a timing, a task is late after 60 s. A gang on one node reports its progress, but `Gang::should_hedge` ignores it. Its hedge
 solves the whole slice as a plain task on another node, where it takes the slot of another run's gang member.
 
-**Open.** No fix was attempted. The same hedge rescues a run from a hung node of a busy cluster, so it cannot simply wait for an idle slot.
+**Failed attempt.** `should_hedge` used that progress until the run had a fine timing. The test below then passed, but the original
+case became worse: it was unfinished after 360 s, and gang sizes were often 2 and 0, so one run had no slot. In the simulator, with
+slices of 1 h, hedges fell from 12 to 0, but one of six runs still took 1.84 solve times (up to 3.12 before). Two causes are suspected
+and untested: uneven grants for tasks without parts, and `Gang::should_restart`, in which a late gang abandons its task to shrink.
+
+**Open.** The same hedge rescues a run from a hung node of a busy cluster, so it cannot simply wait for an idle slot.
 
 **Test.** `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` is expected to fail.
