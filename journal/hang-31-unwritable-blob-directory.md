@@ -32,3 +32,14 @@ this node. A fix needs placement by a run's largest file: see the [second attemp
 **Cost.** These two calls per second while the fault lasts.
 
 **Test.** `test_node_over_its_quota_gets_no_work_until_writes_succeed`, with `rename` and `directory_fsync`.
+
+## Other error numbers
+
+**Found by** an independent test of that fix, run by a model. A node whose renames failed with ESTALE or EUCLEAN kept reporting free space.
+
+**Cause.** The measurement accepted only six error numbers as faults of the directory.
+
+**Fix.** After a failed write, every error counts, except those that name a limit of the process or the kernel. The unnamed file keeps
+a list, now with these two, since file systems without `O_TMPFILE` reject it in various ways. There is no added cost.
+
+**Test.** The same test, with ESTALE in `rename` and EUCLEAN in `write`. Both timed out before.

@@ -20,7 +20,7 @@ from known_issues.support import (
 from model_builders import compile_library
 
 EXIT_TIMEOUT_S = 30
-# While FLAG_PATH exists, FAILING_CALL fails with EDQUOT for blobs/ or its files.
+# While FLAG_PATH exists, FAILING_CALL fails with ERROR_NUMBER for blobs/ or its files.
 QUOTA_SOURCE = """
 #include <errno.h>
 #include <stdio.h>
@@ -32,7 +32,7 @@ static int should_fail_path(const char* call_name, const char* path) {
   const char* suffix = strstr(path, "/blobs");
   if (strcmp(call_name, FAILING_CALL) != 0 || !suffix || access(FLAG_PATH, F_OK) != 0 ||
       (strcmp(suffix, "/blobs") == 0) != (strcmp(call_name, "directory_fsync") == 0)) return 0;
-  errno = EDQUOT;
+  errno = ERROR_NUMBER;
   return 1;
 }
 static int should_fail(const char* call_name, int descriptor) {
@@ -233,12 +233,21 @@ def test_node_whose_file_size_limit_is_below_the_state_size_gets_no_work(start_c
     complete_on_node(cluster, 0, request_id="small")
 
 
-@pytest.mark.parametrize("call_name", ["write", "fsync", "rename", "directory_fsync"])
-def test_node_over_its_quota_gets_no_work_until_writes_succeed(start_cluster, tmp_path, call_name):
+@pytest.mark.parametrize(
+    ("call_name", "error_name"),
+    [
+        *((call_name, "EDQUOT") for call_name in ("write", "fsync", "rename", "directory_fsync")),
+        ("rename", "ESTALE"),
+        ("write", "EUCLEAN"),
+    ],
+)
+def test_node_over_its_quota_gets_no_work_until_writes_succeed(
+    start_cluster, tmp_path, call_name, error_name
+):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     flag_path, library_path = tmp_path / "is_over_quota", tmp_path / "quota.so"
     definitions = [f'-DFLAG_PATH="{flag_path}"', f'-DFAILING_CALL="{call_name}"']
-    compile_library(library_path, QUOTA_SOURCE, *definitions)
+    compile_library(library_path, QUOTA_SOURCE, *definitions, f"-DERROR_NUMBER={error_name}")
     cluster.kill_node(2)
     cluster.start_node(2, {"LD_PRELOAD": library_path, "ASAN_OPTIONS": "verify_asan_link_order=0"})
     cluster.wait_until_connected()

@@ -42,9 +42,15 @@ int create_unnamed_file(const std::filesystem::path& directory) {
   return file.get() < 0 ? errno : 0;
 }
 
-// Other errors, such as a lack of descriptors or of O_TMPFILE, say nothing about the directory.
-bool is_storage_error(int error_number) {
-  constexpr int kErrorNumbers[] = {ENOSPC, EDQUOT, EACCES, EPERM, EROFS, EIO};
+// For write_zeros. Every error is the directory's, except a limit of the process or the kernel.
+bool is_storage_write_error(int error_number) {
+  constexpr int kOtherErrorNumbers[] = {EFBIG, EMFILE, ENFILE, ENOMEM, EINTR};
+  return error_number != 0 && std::ranges::count(kOtherErrorNumbers, error_number) == 0;
+}
+
+// For create_unnamed_file. File systems without O_TMPFILE reject it with various other errors.
+bool is_storage_creation_error(int error_number) {
+  constexpr int kErrorNumbers[] = {ENOSPC, EDQUOT, EACCES, EPERM, EROFS, EIO, ESTALE, EUCLEAN};
   return std::ranges::count(kErrorNumbers, error_number) > 0;
 }
 
@@ -67,7 +73,8 @@ int64_t WriteProbe::measure_writable_bytes(const std::filesystem::path& path) {
   const int64_t size_bytes = failed_size_bytes_.exchange(0);
   const int error_number =
       size_bytes > 0 ? write_zeros(path, size_bytes) : create_unnamed_file(path.parent_path());
-  if (is_storage_error(error_number)) {
+  if (size_bytes > 0 ? is_storage_write_error(error_number)
+                     : is_storage_creation_error(error_number)) {
     record_failure(size_bytes);
     return 0;
   }
