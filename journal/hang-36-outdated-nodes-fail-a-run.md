@@ -13,4 +13,14 @@ run fails only when no live node is untried.
 
 **Test.** `test_outdated_nodes_do_not_fail_a_run_while_a_matching_node_is_untried`.
 
-**Not reproduced.** By reading, four outdated nodes whose `create` refuses a queued continuation still fail it in `decline_start`.
+## Queued continuations
+
+**Found by** a reading of that fix, by a model. With a data file deleted on four of five nodes, two of ten queued continuations
+failed with `invalid_continuation`, and the fifth node completed the others.
+
+**Cause.** `decline_start` counted every refusal toward the four. **Fix.** It marks a refusal as `SliceSupervisor` marks a worker's death.
+
+**Cost.** If every node lacks the file, every live node validates the job before it fails. While one of them declines the start for a local
+reason, the run stays queued and shows a cause, as it already did with fewer than four refusals.
+
+**Test.** `test_outdated_nodes_fail_queued_continuations_only_if_no_node_matches`.

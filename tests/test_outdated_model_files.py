@@ -152,6 +152,28 @@ def test_outdated_node_neither_decides_nor_fails_queued_continuations(
         assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 16
 
 
+@pytest.mark.parametrize(("matching_count", "expected_state"), [(1, "complete"), (0, "failed")])
+def test_outdated_nodes_fail_queued_continuations_only_if_no_node_matches(
+    start_with_model_copies, model_directory, make_job, tmp_path, matching_count, expected_state
+):
+    (pause_path := tmp_path / "paused").touch()
+    header = f'os.environ["PAUSE_PATH"] = "{pause_path}"' + PYTHON_HEADER
+    step_body = "wait_until_resumed(step_index % 8); heat += self.flux"
+    init_body = f'self.flux = {FLUX_EXPRESSION} if config.get_boolean("is_forced", False) else 1'
+    write_slab_python_model(model_directory, step_body, init_body, header)
+    np.array([1.0]).tofile(model_directory / "flux.f64")
+    cluster, directories = start_with_model_copies(6)
+    job = SLAB_JOB | {"model": {"name": "slab", "is_forced": True}}
+    job_path = make_job(**job, continue_from=cluster.submit_by_http(SLAB_JOB))
+    run_ids = [cluster.submit(job_path) for _ in range(8)]
+    for directory in directories[matching_count:]:
+        (directory / "flux.f64").unlink()
+    pause_path.unlink()
+    for run_id in run_ids:
+        status = cluster.wait_for_state(run_id, "complete", "failed")
+        assert status["state"] == expected_state, status.get("error")
+
+
 def test_tie_is_not_final_while_a_node_is_down(start_with_model_copies, model_directory):
     write_model_with_data_file(model_directory)
     cluster, directories = start_with_model_copies(3)

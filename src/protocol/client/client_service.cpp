@@ -172,8 +172,9 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
                            handler = std::move(handler)](pb::ClientResponse response) {
     if (!response.run().is_queued()) return handler(std::move(response));
     const std::string& run_id = request.run_id();
-    const auto failed_names =
-        confirm_slice_failure(context_.membership, run_id, response.run().job().problem(), 0);
+    const bool has_model_mismatch = is_model_mismatch(request.refusal());
+    const auto failed_names = confirm_slice_failure(
+        context_.membership, run_id, response.run().job().problem(), 0, has_model_mismatch);
     if (request.has_refusal() && failed_names) {
       pb::ClientRequest failure_request;
       failure_request.mutable_dequeue_run()->set_run_id(run_id);
@@ -189,6 +190,7 @@ void ClientService::decline_start(const pb::ClientRequest::DequeueRun& request,
     decline.set_run_id(run_id);
     decline.set_decline_count(published ? published->decline_count() + 1 : 1);
     decline.set_has_worker_died(request.has_refusal());
+    decline.set_has_model_mismatch(has_model_mismatch);
     decline.set_start_failure(
         fmt::format("node {} could not start the run: {:.300}", context_.runtime.get_name(),
                     request.has_refusal() ? request.refusal() : request.node_fault()));

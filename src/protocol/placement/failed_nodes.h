@@ -16,6 +16,6 @@ std::optional<std::vector<std::string>> confirm_slice_failure(const Membership& 
                                                               const std::string& run_id,
                                                               const pb::Problem& problem,
                                                               int slice_index,
-                                                              bool has_model_mismatch = false);
+                                                              bool has_model_mismatch);
 
 }  // namespace parareal
