@@ -17,3 +17,10 @@ The first fix skipped every job with a `first_step`, which may continue an older
 currents, potential and boundary is exempt. The worker does not know the predecessor, so it reports the divergence and the endpoint decides.
 
 Cost: the admitting node reads every record of uploaded currents once. `tests/test_ocean_job_checks.py` shows each case.
+
+## A continuation that closes an edge
+
+An independent test of the NetCDF connector, run by a model, found a continuation that removed 99.9% of its inherited currents with only a warning.
+The limit of 90% applied only to a job file with a velocity input, but new `edges` also change the adjustment. It now applies
+whenever the potential differs from the inherited one. Cost: such a continuation must repeat a velocity input with `allow_adjustment`.
+`test_closing_an_edge_that_inherited_currents_cross_needs_allow_adjustment` shows it.

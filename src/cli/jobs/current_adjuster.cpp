@@ -68,8 +68,18 @@ bool inherits_currents(const json& given_document) {
          select_current_keys(given_document.at("model")).empty();
 }
 
-// Inherited currents were accepted with the run that gave them.
-bool limits_adjustment(const json& given_document) {
+std::map<std::string, std::string> list_potential_digests(const LoadedJob& job) {
+  std::map<std::string, std::string> digests;
+  for (const pb::ModelInput& input : job.get_problem().model().inputs()) {
+    if (remove_part_suffix(input.name()) == kPotentialName) {
+      digests[input.name()] = input.blob().digest();
+    }
+  }
+  return digests;
+}
+
+// Inherited currents were accepted with the run that gave them, but only with its potential.
+bool limits_adjustment(const json& given_document, bool has_new_potential) {
   const json inputs = given_document.at("model").value("inputs", json::object());
   bool has_currents = false;
   for (const char* name : {"eastward_velocity", "northward_velocity"}) {
@@ -77,7 +87,7 @@ bool limits_adjustment(const json& given_document) {
     if (inputs[name].value("allow_adjustment", false)) return false;
     has_currents = true;
   }
-  return has_currents;
+  return has_currents || has_new_potential;
 }
 
 Result<void> set_velocity_rates(json& document, LoadedJob& job) {
@@ -176,6 +186,7 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
   json& inputs = document["model"]["inputs"];
   // Such a continuation equals one longer run, bit for bit.
   const bool keeps_currents = inherits_currents(given_document);
+  const auto inherited_digests = list_potential_digests(job);
   if (inputs.contains(kPotentialName)) {
     if (keeps_currents) return {};
     // The inherited potential belongs to other currents, whose records may differ.
@@ -205,25 +216,27 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
     }
     return {};
   }
+  if (!adjustment.inputs.is_null()) inputs.update(adjustment.inputs);
+  job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
+  RETURN_IF_ERROR(update_job(document, job));
   if (is_significant &&
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
     if (is_new_job && adjustment.relative_change > kMaxRelativeChange &&
-        limits_adjustment(given_document)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "conserving heat would change the given currents by {}; expected at most "
-                        "{:g}%: open the edges that they cross with boundary_temperature and its "
-                        "key `edges`, select a model.region that contains whole gyres, or set "
-                        "allow_adjustment = true in a velocity input",
-                        adjustment.size_text, 100 * kMaxRelativeChange);
+        limits_adjustment(given_document, list_potential_digests(job) != inherited_digests)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "conserving heat would change the given currents by {}; expected at most "
+          "{:g}%: open the edges that they cross with boundary_temperature and its "
+          "key `edges`, select a model.region that contains whole gyres, or set "
+          "allow_adjustment = true in a velocity input, which a continuation must repeat",
+          adjustment.size_text, 100 * kMaxRelativeChange);
     }
     warnings.push_back(fmt::format(
         "the given currents were adjusted by {} to conserve heat: the model has no "
         "vertical velocity and no flow through the {}edges of the region",
         adjustment.size_text, inputs.contains("boundary_temperature") ? "closed " : ""));
   }
-  if (!adjustment.inputs.is_null()) inputs.update(adjustment.inputs);
-  job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
-  return update_job(document, job);
+  return {};
 }
 
 }  // namespace parareal::cli
