@@ -24,3 +24,13 @@ An independent test of the NetCDF connector, run by a model, found a continuatio
 The limit of 90% applied only to a job file with a velocity input, but new `edges` also change the adjustment. It now applies
 whenever the potential differs from the inherited one. Cost: such a continuation must repeat a velocity input with `allow_adjustment`.
 `test_closing_an_edge_that_inherited_currents_cross_needs_allow_adjustment` shows it.
+
+## A potential of other currents
+
+An independent test of the NetCDF connector, run by a model, found that the HTTP API accepted new currents with the `velocity_potential` of earlier ones,
+which do not conserve heat. Any potential skipped the check. The check now measures the divergence after the adjustment. A potential of zeros
+still keeps divergent currents, as documented. `test_potential_of_other_currents_is_refused` shows it.
+
+Cost: the client and the admitting node read the first part of each velocity and of the potential. Later parts stay unchecked, because
+up to 3 GiB would be read during every admission. A potential that is stale only in those, or that is split at other records than the
+currents, is still accepted. `tests/known_issues/test_netcdf_input.py` shows the first form.

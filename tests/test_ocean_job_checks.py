@@ -14,13 +14,13 @@ from netcdf_files import (
 AXES = {"lat": [40.0, 41.0, 42.0], "lon": [10.0, 11.0, 12.0]}
 
 
-def upload_currents(cluster, speeds, other_arrays):
+def upload_currents(cluster, speeds, other_arrays, velocity_name="eastward_velocity"):
     arrays = other_arrays | {
         "longitude": AXES["lon"],
         "latitude": AXES["lat"],
         "depth": [5],
         "initial_temperature": np.full((1, 3, 3), 10),
-        "eastward_velocity": np.multiply.outer(speeds, np.ones((1, 3, 3))),
+        velocity_name: np.multiply.outer(speeds, np.ones((1, 3, 3))),
     }
     return {
         name: cluster.upload_array(np.ravel(values)) | {"shape": np.shape(values)}
@@ -66,6 +66,29 @@ def test_uploaded_currents_with_divergence_need_a_potential(
     response = cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
     assert response.status == (200 if is_accepted else 400), response
     assert ("divergence" in str(response.body)) != is_accepted
+
+
+def post_currents_with_potential(cluster, speeds):
+    """Each northward speed is one part, with the potential of 0.1 m/s between walls."""
+    potential = 0.1 * 6371e3 * np.outer(np.radians([0, 1, 2]), np.ones(3))[None]
+    arrays = {"velocity_potential": potential}
+    if len(speeds) == 2:
+        arrays |= {
+            "northward_velocity.part1": np.full((1, 1, 3, 3), speeds[1]),
+            "northward_velocity_times": [0.25, 0.75],
+            "velocity_potential.part1": potential,
+            "velocity_rates": np.full((2, 3), 1e-5),
+        }
+    inputs = upload_currents(cluster, speeds[:1], arrays, "northward_velocity")
+    return cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
+
+
+@pytest.mark.parametrize("part_count", [1, 2])
+@pytest.mark.parametrize(("speed", "status"), [(0.1, 200), (0.2, 400)])
+def test_potential_of_other_currents_is_refused(cluster, part_count, speed, status):
+    response = post_currents_with_potential(cluster, [speed] * part_count)
+    assert response.status == status, response
+    assert ("divergence" in str(response.body)) == (status == 400)
 
 
 @pytest.mark.parametrize("names_predecessor", [False, True])

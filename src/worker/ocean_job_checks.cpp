@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/input_parts.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/new_job_checks.h"
 #include "scheme/model/model_instance.h"
@@ -13,16 +14,26 @@ bool is_new_ocean_problem(const pb::Problem& problem) {
   return !problem.has_scheme() && problem.model().name() == ocean_heat::get_model().name;
 }
 
-// The configuration has only the inputs whose names end with `name_suffix`.
+bool is_time_input(std::string_view name) { return name.ends_with("_times"); }
+
+bool may_affect_currents(std::string_view name) { return !name.starts_with("surface_"); }
+
+// Selects a valid configuration in which no input is split.
+bool may_affect_first_current_part(std::string_view name) {
+  return may_affect_currents(name) && !is_later_part(name) && !is_time_input(name);
+}
+
+// The configuration has only the inputs whose names satisfy `is_selected`.
 Result<void> visit_selected_inputs(
-    const pb::Problem& problem, const InputLoader& load_input, std::string_view name_suffix,
+    const pb::Problem& problem, const InputLoader& load_input,
+    bool (*is_selected)(std::string_view),
     const std::function<Result<void>(const PararealConfig&)>& visit_config) {
   pb::Problem selection = problem;
   selection.mutable_model()->clear_inputs();
   std::vector<std::span<const double>> arrays;
   for (int index = 0; index < problem.model().inputs_size(); ++index) {
     const pb::ModelInput& input = problem.model().inputs(index);
-    if (!input.name().ends_with(name_suffix)) continue;
+    if (!is_selected(input.name())) continue;
     const Result<std::span<const double>> values = load_input(index);
     RETURN_IF_ERROR(values);
     *selection.mutable_model()->add_inputs() = input;
@@ -37,11 +48,15 @@ Result<void> check_ocean_currents(const pb::Problem& problem, const InputLoader&
   const auto has_input = [&](std::string_view name) {
     return std::ranges::count(problem.model().inputs(), name, &pb::ModelInput::name) > 0;
   };
-  if (!is_new_ocean_problem(problem) || has_input("velocity_potential") ||
+  if (!is_new_ocean_problem(problem) ||
       !(has_input("eastward_velocity") || has_input("northward_velocity"))) {
     return {};
   }
-  return visit_selected_inputs(problem, load_input, "", ocean_heat::check_unadjusted_currents);
+  // Reading up to 3 GiB of later parts would delay the admission of every job with real currents.
+  return visit_selected_inputs(
+      problem, load_input,
+      has_input("velocity_potential") ? may_affect_first_current_part : may_affect_currents,
+      ocean_heat::check_current_divergence);
 }
 
 Result<void> check_new_ocean_job(const pb::Problem& problem, const InputLoader& load_input,
@@ -50,7 +65,7 @@ Result<void> check_new_ocean_job(const pb::Problem& problem, const InputLoader& 
   // It inherits the start date and the currents of a run that may be older than these checks.
   const bool is_continuation = problem.first_step_index() > 0;
   RETURN_IF_ERROR(
-      visit_selected_inputs(problem, load_input, "_times", [&](const PararealConfig& config) {
+      visit_selected_inputs(problem, load_input, is_time_input, [&](const PararealConfig& config) {
         return ocean_heat::check_new_job_times(config, is_continuation && !has_own_start_date);
       }));
   return is_continuation ? Result<void>() : check_ocean_currents(problem, load_input);

@@ -17,7 +17,7 @@ using InputLoader = std::function<Result<std::span<const double>>(int input_inde
 Result<void> check_new_ocean_job(const pb::Problem& problem, const InputLoader& load_input,
                                  bool has_own_start_date = false);
 
-// Fails with kInvalidArgument for divergent currents without a velocity potential.
+// Fails with kInvalidArgument for divergent currents without a matching velocity potential.
 // check_new_ocean_job omits this check after step 0.
 Result<void> check_ocean_currents(const pb::Problem& problem, const InputLoader& load_input);
 

@@ -5,6 +5,7 @@ import pytest
 import xarray
 from harness import format_toml
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records
+from test_ocean_job_checks import post_currents_with_potential
 
 from .support import assert_promise, known_issue
 
@@ -129,6 +130,13 @@ def test_missing_values_at_a_coast_do_not_turn_water_into_land(solve_input, miss
         temperature is None or np.isfinite(temperature[missing_cells]).all(),
         "cells above the sea floor are land",
     )
+
+
+@known_issue("input-9")
+def test_stale_potential_in_a_later_part_is_refused(cluster):
+    response = post_currents_with_potential(cluster, [0.1, 0.2])
+    assert response.status in (200, 400), response
+    assert_promise(response.status == 400, "the divergent currents of part 1 were accepted")
 
 
 @known_issue("input-9")

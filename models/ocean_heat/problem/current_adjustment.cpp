@@ -71,18 +71,20 @@ std::vector<bool> mark_open_columns(const Grid& grid, const OpenBoundary& bounda
 }  // namespace
 
 double measure_divergence(const Grid& grid, const OpenBoundary& boundary,
-                          const FaceVelocities& velocities) {
+                          const FaceVelocities& velocities, std::span<const double> potential) {
+  FaceVelocities adjusted_velocities = velocities;
+  if (!potential.empty()) subtract_potential_gradient(grid, potential, adjusted_velocities);
   const std::vector<bool> is_open = mark_open_columns(grid, boundary);
   double transport_sum = 0, inflow_sum = 0;
   for (int level = 0; level < grid.nz; ++level) {
     std::vector<double> inflows_m2_s(is_open.size());
     visit_open_faces(grid, level, [&](const OpenFace& face) {
-      const double transport_m2_s = face.length_m * face.get_velocity(velocities);
+      const double transport_m2_s = face.length_m * face.get_velocity(adjusted_velocities);
       if (!is_open[face.column_index]) inflows_m2_s[face.column_index] += transport_m2_s;
       if (!is_open[face.neighbour_column_index]) {
         inflows_m2_s[face.neighbour_column_index] -= transport_m2_s;
       }
-      transport_sum += std::abs(transport_m2_s);
+      transport_sum += std::abs(face.length_m * face.get_velocity(velocities));
     });
     for (const double inflow_m2_s : inflows_m2_s) inflow_sum += std::abs(inflow_m2_s);
   }

@@ -21,8 +21,9 @@ Result<std::vector<double>> compute_velocity_potential(const Grid& grid,
                                                        const FaceVelocities& velocities, int level);
 
 // The sum of the magnitudes of the cells' net inflows, relative to that of their faces' transports.
+// Only the inflows include the adjustment by `potential`, which is [nz][ny][nx] or empty.
 double measure_divergence(const Grid& grid, const OpenBoundary& boundary,
-                          const FaceVelocities& velocities);
+                          const FaceVelocities& velocities, std::span<const double> potential = {});
 
 // `potential` is [nz][ny][nx].
 void subtract_potential_gradient(const Grid& grid, std::span<const double> potential,

@@ -1,5 +1,7 @@
 #include "ocean_heat/problem/new_job_checks.h"
 
+#include <algorithm>
+
 #include "ocean_heat/problem/boundary_input.h"
 #include "ocean_heat/problem/current_adjustment.h"
 #include "ocean_heat/problem/problem.h"
@@ -46,7 +48,7 @@ Result<void> check_new_job_times(const PararealConfig& config, bool inherits_dat
   return {};
 }
 
-Result<void> check_unadjusted_currents(const PararealConfig& config) {
+Result<void> check_current_divergence(const PararealConfig& config) {
   const Parameters parameters = read_parameters(config);
   const Result<Inputs> inputs = read_inputs(config);
   RETURN_IF_ERROR(inputs);
@@ -54,16 +56,22 @@ Result<void> check_unadjusted_currents(const PararealConfig& config) {
   RETURN_IF_ERROR(grid);
   const Result<OpenBoundary> boundary = make_open_boundary(*grid, *inputs);
   RETURN_IF_ERROR(boundary);
+  const std::span<const double> potential = inputs->velocity_potential;
+  const size_t record_size = potential.empty() ? 0 : grid->get_cell_count();
+  // The parts of a split potential may hold other records than those of the currents.
+  if (potential.size() != record_size * inputs->get_velocity_record_count()) return {};
+  if (!potential.empty() && std::ranges::count(potential, 0.0) == std::ssize(potential)) return {};
   for (size_t index = 0; index < inputs->get_velocity_record_count(); ++index) {
     const double divergence = measure_divergence(
-        *grid, *boundary, make_unadjusted_currents(*grid, parameters, *inputs, index));
+        *grid, *boundary, make_unadjusted_currents(*grid, parameters, *inputs, index),
+        potential.subspan(index * record_size, record_size));
     RETURN_IF_ERROR(inputs->parts->get_status());
     if (divergence <= kMaxRelativeDivergence) continue;
     return make_error(
         ErrorCode::kInvalidArgument,
         "record {} of the currents has a divergence of {:.2g} of its transport, which "
         "would change the heat content; expected at most {:g}, or "
-        "model.inputs.velocity_potential, which `parareal submit` computes",
+        "the model.inputs.velocity_potential of these currents, which `parareal submit` computes",
         index, divergence, kMaxRelativeDivergence);
   }
   return {};

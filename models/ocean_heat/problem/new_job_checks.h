@@ -10,8 +10,8 @@ namespace parareal::ocean_heat {
 // Reads only the inputs NAME_times.
 Result<void> check_new_job_times(const PararealConfig& config, bool inherits_date);
 
-// Refuses given currents whose divergence would change the heat content. For a job without
-// velocity_potential.
-Result<void> check_unadjusted_currents(const PararealConfig& config);
+// Refuses given currents whose divergence would change the heat content, unless
+// velocity_potential has only zeros. A potential is not checked if it is split.
+Result<void> check_current_divergence(const PararealConfig& config);
 
 }  // namespace parareal::ocean_heat
