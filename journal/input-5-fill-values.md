@@ -26,9 +26,15 @@ The first fix checked only the first level, so a hole below it became a seamount
 within 2.25 degrees of a floor above 2,401 m for d = 200, 2,401 m for 1,000 and 4,070 m for 2,000, with etopo120. The limit is 2,800 m + 2d.
 It refused none of 800 further random regions, of which 375 are valid jobs.
 
+## Adjacent records
+
+An independent test of the NetCDF connector, run by a model, found missing initial values that became land although the file's next record has them.
+Only the selected record was read. A point that is missing there, and not 0 or missing in an adjacent record, now needs `allow_missing`.
+Cost: up to two more records are read. `test_missing_initial_value_that_an_adjacent_record_has_is_refused` shows it.
+
 ## What remains
 
-A missing patch still becomes land, up to 15% of the water, if it lies on a shelf and touches the coast or an edge. Values
+If no adjacent record has its values, a missing patch still becomes land, up to 15% of the water, if it lies on a shelf and touches the coast or an edge. Values
 that are missing from some level down still become the floor within that limit. Two real data sets differ in the same ways.
 
 Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/test_netcdf_fill_values.py` shows each case.

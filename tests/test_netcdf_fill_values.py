@@ -186,3 +186,16 @@ def test_degree_sign_may_be_in_latin_1(solver, tmp_path):
     with netCDF4.Dataset(tmp_path / "input.nc", "a") as file:
         file["thetao"].units = "°C".encode("latin-1")
     assert solver.read_forcing("2019-01-01") == 7
+
+
+@pytest.mark.parametrize("time_index", [0, 1, 2])
+def test_missing_initial_value_that_an_adjacent_record_has_is_refused(tmp_path, time_index):
+    dataset = make_records(np.datetime64("2019-01-10T12") + 24 * np.arange(3), [20] * 3)
+    dataset.thetao[:, 0, 0, 0] = np.nan
+    dataset.thetao[time_index, 0, 0, 1] = np.nan
+    keys = {"time_index": time_index}
+    assert "another record has one" in read_initial_state(tmp_path, dataset, keys, exit_code=2)[1]
+    result, _ = read_initial_state(tmp_path, dataset, keys | {"allow_missing": True})
+    assert np.isnan(result.temperature).sum() == 2
+    result, _ = read_initial_state(tmp_path, dataset, {"time_index": (time_index + 1) % 3})
+    assert np.isnan(result.temperature).sum() == 1

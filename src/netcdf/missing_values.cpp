@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "netcdf/field_converter.h"
+
 namespace parareal::netcdf {
 namespace {
 
@@ -26,6 +28,22 @@ class RecordChecker {
     for (size_t offset = 0; offset < values.size(); offset += mask.size()) {
       for (size_t point = 0; point < mask.size(); ++point) {
         if (!std::isnan(values[offset + point])) has_any_value_[point] = true;
+      }
+    }
+  }
+
+  // An input that cannot vary in time selects one `record` of `file`, so errors in the others are
+  // ignored.
+  void add_adjacent_records(const OceanField& file, const SelectedRecord& record) {
+    for (const size_t index : {record.index - 1, record.index + 1}) {
+      if (index >= file.source.get_length(kTime)) continue;
+      const SelectedRecord adjacent{record.path, index, record.time};
+      const Result<ConvertedRecords> converted =
+          convert_records(file, {&adjacent, 1}, grid_, mask_);
+      if (!converted) continue;
+      for (size_t point = 0; point < mask_.size(); ++point) {
+        // A zero may be a fill value.
+        if (std::abs(converted->field.values[point]) > 0) has_any_value_[point] = true;
       }
     }
   }
@@ -118,7 +136,14 @@ Result<void> check_missing_values(const OceanField& field, const TargetGrid& gri
                       "every value in the region is missing; check the keys `variable`, "
                       "time_index and model.region");
   }
-  const RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
+  RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
+  if (field.type.name == "initial_temperature" && !field.options.allows_missing &&
+      !field.options.uses_earlier_rules) {
+    RETURN_IF_ERROR(visit_file(field, records[0].path, [&](const OceanField& file) {
+      checker.add_adjacent_records(file, records[0]);
+      return Result<void>();
+    }));
+  }
   for (size_t index = 0; index < records.size(); ++index) {
     const std::span record = values.subspan(index * mask.size(), mask.size());
     if (!field.type.has_depth && std::ranges::all_of(record, is_missing)) {
