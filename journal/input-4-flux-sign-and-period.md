@@ -35,6 +35,13 @@ attributes, also for means of instants.
 ECMWF's running totals now count as growing if each record has a `forecast_period`, or if 15 or more records grow monotonically.
 Sunlight grows for at most 12 hours.
 
+## Sums of ERA5's monthly means
+
+An independent test of the NetCDF connector, run by a model, found cdo's sums of ERA5's monthly mean fluxes 3 to 28 times too large. They keep
+`GRIB_stepType="avgad"`, which means one day. `seassum`, `timselsum` and `muldpm` write no `cell_methods`, and `yearsum` keeps an existing one.
+These operators in the history now require `period_s`, unless a division cancels their factor. Cost: so does a `timsum` that `divc` turned into a mean.
+`test_cdo_sum_of_era5_months_needs_the_key_period_s` shows it. A sum that no history records stays misread.
+
 ## What remains
 
 Twelve growing totals without lead times equal a valid morning of ERA5, byte for byte. An unrecorded daily mean of six-hourly sums equals

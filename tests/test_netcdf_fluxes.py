@@ -179,3 +179,32 @@ def test_small_running_totals_of_ecmwf_are_refused(
         assert "subtract from each record" in solver.read_refusal(inputs)
     else:
         assert read_flux(solver, inputs, "2019-01-02 00:30")[0] == 500
+
+
+@pytest.mark.parametrize(
+    ("operators", "day_count"),
+    [
+        ("muldpm", 31),
+        ("timselsum,3", 3),
+        ("yearsum", 12),
+        ("seassum -seltimestep,3/35", 3),
+        ("timsum", 36),
+        ("monsum", 1),
+        ("divdpm -muldpm", 1),
+        ("divc,3 -timselsum,3", 1),
+        ("divdpy -yearsum -muldpm", 1),
+    ],
+)
+def test_cdo_sum_of_era5_months_needs_the_key_period_s(solver, operators, day_count):
+    stamps = np.datetime64("2018-01") + np.arange(36)
+    # cdo keeps an existing cell_methods.
+    attributes = ENERGY | {"GRIB_stepType": "avgad", "cell_methods": "time: mean"}
+    dataset = make_records(stamps, [100 * 86400] * 36, **attributes)
+    inputs = write_flux(solver, dataset)
+    solver.write_input(dataset, "months.nc")
+    command = ["cdo", "-s", *operators.split(), "months.nc", "input.nc"]
+    subprocess.run(command, cwd=solver.directory, check=True)
+    if day_count > 1:
+        assert "set period_s" in solver.read_refusal(inputs)
+        inputs["surface_heat_flux"]["period_s"] = day_count * 86400
+    assert read_flux(solver, inputs, "2019-01-10")[0] == 100

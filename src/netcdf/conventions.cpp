@@ -1,7 +1,10 @@
 #include "netcdf/conventions.h"
 
 #include <boost/algorithm/string/replace.hpp>
+#include <cmath>
+#include <cstdlib>
 #include <functional>
+#include <map>
 #include <regex>
 #include <sstream>
 #include <utility>
@@ -109,6 +112,26 @@ std::string join_histories(const Variable& variable) {
 bool has_cdo_attribute(const Variable& variable) {
   return !variable.get_global_attribute("CDI").empty() ||
          !variable.get_global_attribute("CDO").empty();
+}
+
+// Whether the history has a sum over months or a factor of days that no division cancels, as it
+// does in the annual mean `divdpy -yearsum -muldpm`.
+bool has_rescaled_months(const Variable& variable) {
+  static const std::map<std::string, double> kFactors = {
+      {"muldpm", 365.0 / 12}, {"divdpm", 12 / 365.0}, {"muldpy", 365},      {"divdpy", 1 / 365.0},
+      {"seassum", 3},         {"yearsum", 12},        {"timsum", INFINITY}, {"timcumsum", INFINITY},
+      {"ymonsum", INFINITY},  {"yseassum", INFINITY}};
+  double factor = 1, divisor = 1;
+  std::istringstream words(join_histories(variable));
+  for (std::string word; words >> word;) {
+    if (word.starts_with('-')) word.erase(0, 1);
+    const std::string name = word.substr(0, word.find(','));
+    const double argument = name == word ? 1 : std::strtod(&word[name.size() + 1], nullptr);
+    if (kFactors.contains(name)) factor *= kFactors.at(name);
+    if (is_one_of(name, {"timselsum", "runsum"})) factor *= argument;
+    if (name == "divc") divisor *= argument;
+  }
+  return !(std::abs(factor - 1) < 1e-3 || std::abs(factor / divisor - 1) < 1e-9);
 }
 
 // cfgrib gives a forecast this dimension. Its accumulations run from the start of the forecast.
@@ -262,7 +285,11 @@ Result<double> find_accumulation_period_s(const Variable& variable, const InputO
   });
   const size_t sum_count = std::ranges::count(methods, "sum");
   if (variable.get_normalized_attribute("GRIB_stepType") == "avgad" && sum_count == 0) {
-    return kSecondsPerDay;
+    if (options.uses_earlier_rules || !has_rescaled_months(variable)) return kSecondsPerDay;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "GRIB_stepType=\"avgad\" means energies of one day, but the history has a "
+                      "sum over time or a factor of days; set period_s to the accumulation time "
+                      "of one value, or use the monthly means if that time varies");
   }
   const bool may_be_mean = may_have_stale_cell_methods(variable) ||
                            (record_period_s > 1.01 * 3600 && has_incomplete_cdo_history(variable));
