@@ -42,8 +42,14 @@ An independent test of the NetCDF connector, run by a model, found cdo's sums of
 These operators in the history now require `period_s`, unless a division cancels their factor. Cost: so does a `timsum` that `divc` turned into a mean.
 `test_cdo_sum_of_era5_months_needs_the_key_period_s` shows it. A sum that no history records stays misread.
 
+## Physical limits of radiation
+
+An independent test of the NetCDF connector, run by a model, found that twelve growing totals of radiation need not equal a valid morning: they exceed the
+sunlight at the top of the atmosphere, or the emission of a black body at 40 °C. A monotonic series above such a limit now needs `period_s`.
+Cost: so may one morning whose stamps were shifted to local time. `test_running_totals_above_the_limit_of_their_radiation_are_refused` shows it.
+
 ## What remains
 
-Twelve growing totals without lead times equal a valid morning of ERA5, byte for byte. An unrecorded daily mean of six-hourly sums equals
+Twelve growing totals without lead times equal valid hours of ERA5, byte for byte, if they are turbulent fluxes or stay below those limits. An unrecorded daily mean of six-hourly sums equals
 valid daily sums of a smaller flux. Any rule that refuses one file refuses the other, and the valid ones are the common ones.
 `tests/known_issues/test_netcdf_input.py` shows both.

@@ -208,3 +208,24 @@ def test_cdo_sum_of_era5_months_needs_the_key_period_s(solver, operators, day_co
         assert "set period_s" in solver.read_refusal(inputs)
         inputs["surface_heat_flux"]["period_s"] = day_count * 86400
     assert read_flux(solver, inputs, "2019-01-10")[0] == 100
+
+
+@pytest.mark.parametrize(
+    ("standard_name", "fluxes"),
+    [
+        (
+            "surface_net_downward_shortwave_flux",
+            [0, 50, 110, 160, 190, 200, 180, 140, 90, 20, 0, 0],
+        ),
+        ("surface_net_upward_longwave_flux", -80 - np.arange(12)),
+    ],
+)
+def test_running_totals_above_the_limit_of_their_radiation_are_refused(
+    solver, standard_name, fluxes
+):
+    attributes = {"units": "J m**-2", "standard_name": standard_name, "GRIB_stepType": "accum"}
+    date = "2019-01-01 09:30:00"
+    inputs = write_flux(solver, make_records(HOURS[7:19], 3600 * np.cumsum(fluxes), **attributes))
+    assert "period_s = 3600" in solver.read_refusal(inputs, start_date=date, dt_s=600)
+    morning = make_records(HOURS[7:13], 3600 * np.array(fluxes[:6]), **attributes)
+    assert read_flux(solver, write_flux(solver, morning), date)[0] == fluxes[3]

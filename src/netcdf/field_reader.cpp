@@ -90,7 +90,7 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
     RETURN_IF_ERROR(check_zero_levels(result.field.shape, mask, list.get_records(),
                                       list.get_values(), precision));
   }
-  RETURN_IF_ERROR(check_accumulation_period(field, list.get_records(), list.get_values()));
+  RETURN_IF_ERROR(check_accumulation_period(field, grid, list.get_records(), list.get_values()));
   result.field.values = std::move(list.get_values());
   return result;
 }

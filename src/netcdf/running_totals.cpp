@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "common/calendar.h"
 #include "netcdf/conventions.h"
+#include "netcdf/text.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -92,7 +94,50 @@ bool has_growth(std::span<const double> magnitudes) {
   return last_sum > (std::ranges::is_sorted(magnitudes) ? 1 : 1.2) * first_sum;
 }
 
-Result<void> check_hourly_accumulations(const OceanField& field,
+// The largest flux at the top of the atmosphere over `grid`, within an hour of `time` in years.
+double compute_max_insolation(const TargetGrid& grid, double time) {
+  constexpr double kRadiansPerDegree = std::numbers::pi / 180;
+  const double day_of_year = 365 * (time - std::floor(time));
+  const double declination =
+      -23.44 * kRadiansPerDegree * std::cos(2 * std::numbers::pi * (day_of_year + 10) / 365);
+  double min_angle_degrees = 180;
+  for (const double longitude : grid[kLongitude]) {
+    min_angle_degrees = std::min(
+        min_angle_degrees, std::abs(std::remainder(360 * day_of_year + longitude - 180, 360)));
+  }
+  const double hour_angle = kRadiansPerDegree * std::max(0.0, min_angle_degrees - 15);
+  double max_cosine = 0;
+  for (const double latitude_degrees : grid[kLatitude]) {
+    const double latitude = kRadiansPerDegree * latitude_degrees;
+    max_cosine =
+        std::max(max_cosine, std::sin(latitude) * std::sin(declination) +
+                                 std::cos(latitude) * std::cos(declination) * std::cos(hour_angle));
+  }
+  return kMaxMeanFlux * max_cosine;
+}
+
+// Whether a record exceeds the physical limit of the radiation that the variable names.
+bool exceeds_radiation_limit(const Variable& variable, const TargetGrid& grid,
+                             std::span<const SelectedRecord> records,
+                             std::span<const double> magnitudes) {
+  constexpr double kMaxNetLongwaveFlux = 550;  // The emission of a black body at 40 degC.
+  constexpr double kInsolationMargin = 100;
+  const std::string standard_name = variable.get_normalized_attribute("standard_name");
+  const std::string name = normalize_spelling(variable.get_name());
+  if (name == "str" || contains_any(standard_name, {"netupwardlongwave", "netdownwardlongwave"})) {
+    return std::ranges::max(magnitudes) > kMaxNetLongwaveFlux;
+  }
+  if (!is_one_of(name, {"ssr", "ssrd"}) && !contains_any(standard_name, {"shortwave"}))
+    return false;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (magnitudes[index] > compute_max_insolation(grid, records[index].time) + kInsolationMargin) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<void> check_hourly_accumulations(const OceanField& field, const TargetGrid& grid,
                                         std::span<const SelectedRecord> records,
                                         std::span<const double> fluxes) {
   const std::vector<double> magnitudes = compute_mean_magnitudes(fluxes, records.size());
@@ -100,11 +145,13 @@ Result<void> check_hourly_accumulations(const OceanField& field,
   if (field.options.uses_earlier_rules || std::ranges::all_of(records, &SelectedRecord::has_bounds))
     return {};
   // ERA5 holds single hours, which may grow over its records, but not for longer than a polar
-  // morning.
+  // morning, nor beyond a physical limit.
+  const Variable& variable = field.source.get_variable();
   const bool is_growing =
-      has_growth(magnitudes) && (!is_ecmwf_flux(field.source.get_variable(), field.options) ||
-                                 field.source.has_lead_times() ||
-                                 (magnitudes.size() > 14 && std::ranges::is_sorted(magnitudes)));
+      has_growth(magnitudes) &&
+      (!is_ecmwf_flux(variable, field.options) || field.source.has_lead_times() ||
+       (std::ranges::is_sorted(magnitudes) &&
+        (magnitudes.size() > 14 || exceeds_radiation_limit(variable, grid, records, magnitudes))));
   if (std::ranges::max(magnitudes) <= kMaxMeanFlux &&
       (is_hourly_sunlight(magnitudes) || (!is_growing && !has_periodic_restarts(magnitudes)))) {
     return {};
@@ -133,12 +180,12 @@ Result<void> check_long_accumulations(const OceanField& field, std::span<const d
 
 }  // namespace
 
-Result<void> check_accumulation_period(const OceanField& field,
+Result<void> check_accumulation_period(const OceanField& field, const TargetGrid& grid,
                                        std::span<const SelectedRecord> records,
                                        std::span<const double> fluxes) {
   if (field.options.period_s) return {};
   const double period_s = records.front().period_s;
-  if (period_s == 3600) return check_hourly_accumulations(field, records, fluxes);
+  if (period_s == 3600) return check_hourly_accumulations(field, grid, records, fluxes);
   // The attribute gives the period of ERA5's monthly means.
   if (period_s < kSecondsPerDay ||
       field.source.get_variable().get_normalized_attribute("GRIB_stepType") == "avgad")

@@ -10,7 +10,7 @@
 namespace parareal::netcdf {
 
 // `fluxes` holds one record for each of `records`, divided by its period.
-Result<void> check_accumulation_period(const OceanField& field,
+Result<void> check_accumulation_period(const OceanField& field, const TargetGrid& grid,
                                        std::span<const SelectedRecord> records,
                                        std::span<const double> fluxes);
 

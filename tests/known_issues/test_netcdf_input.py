@@ -69,12 +69,12 @@ def test_means_that_are_marked_as_instants_apply_to_their_period(solve_input):
 
 @known_issue("input-4")
 def test_small_running_totals_are_not_read_as_hourly_accumulations(solve_input):
-    """Twelve growing hours without a forecast_period also are a valid morning of ERA5."""
+    """Twelve growing hours without a forecast_period also are valid hourly values of ERA5."""
     flux_w_m2, hours = 20, np.arange(30, 42)
     stamps = np.datetime64("2019-01-01T00") + hours
     attributes = {
         "units": "J m**-2",
-        "standard_name": "surface_net_downward_shortwave_flux",
+        "standard_name": "surface_upward_latent_heat_flux",
         "GRIB_stepType": "accum",
     }
     dataset = make_records(stamps, flux_w_m2 * 3600 * hours, **attributes).squeeze(
