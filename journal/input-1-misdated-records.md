@@ -42,3 +42,16 @@ xarray's means with `keep_attrs=True` stay misdated. Their file equals a valid f
 An independent test of the clients, run by a model, found records of `cdo inttime`, `selhour` and `selday` moved by half their spacing, like
 means. A test of the fix added `select`, `splithour` and strides, also those of `ncks`, and a further one added lists of indexes and excluded a stride of 1. These operators in the history now make a stamp ambiguous if a rule would move it. Cost: a later mean of such records that has no bounds needs
 `time_stamp` too. `test_records_that_cdo_sampled_need_time_stamp` shows it.
+
+## cdo's means of first-of-month records
+
+An independent test of the NetCDF connector, run by a model, found cdo's annual, seasonal and running means of ERA5's months 15 days early. Without bounds in its input,
+cdo bounds a mean by the first and last stamp, such as 1 January and 1 December. Gaps of one month between all bounds, or a `runmean,N` with
+bounds of N - 1 months, now show that. The last month is added if attributes mark the stamps as starts. Other such files are refused, since their
+stamps may end the months. Annual means without bounds were accepted up to 16.5 days from their centre, and now need `time_stamp` beyond 3.7 days.
+
+Refusing all centred, overlapping bounds was tried: it refused correct running means of mid-month records, and missed `runmean,2`.
+
+Cost: jobs with such files get other arrays. Centred means with ERA5's attributes and correct bounds that do not adjoin, such as a selection of summers, need
+`time_stamp = "centre"`. A selection of unmarked means with longer gaps stays 15 days early. `test_cdo_mean_of_era5_months_includes_its_last_month` and the
+tests after it show each case.

@@ -299,3 +299,49 @@ def test_records_that_cdo_sampled_need_time_stamp(
         )
     else:
         assert solver.read_forcing("2019-02-01 12:00") == pytest.approx(13.1, abs=0.01)
+
+
+def write_cdo_mean(solver, operators, **attributes):
+    """The monthly means are stamped on their first day, and equal their centre in days / 40."""
+    centres_days = (MONTHS[:36] - MONTHS[0] + np.diff(MONTHS[:37]) // 2).astype(float) / 24
+    solver.write_input(make_records(MONTHS[:36], centres_days / 40, **attributes), "months.nc")
+    command = ["cdo", "-s", *operators.split(), "months.nc", "input.nc"]
+    subprocess.run(command, cwd=solver.directory, check=True)
+
+
+@pytest.mark.parametrize(
+    "operators",
+    [
+        "seasmean",
+        "yearmonmean",
+        "timselmean,2",
+        "runmean,2",
+        "runmean,12",
+        "yearmean -seasmean",
+        "--timestat_date last yearmean",
+        "yearmonmean -settbounds,month",
+        "runmean,3 -settbounds,month",
+    ],
+)
+def test_cdo_mean_of_era5_months_includes_its_last_month(solver, operators):
+    write_cdo_mean(solver, operators, GRIB_stepType="avgua")
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
+
+
+@pytest.mark.parametrize(("operators", "attributes"), [("runmean,3", {}), ("yearmean", {})])
+def test_cdo_bounds_that_may_omit_a_month_are_refused(solver, operators, attributes):
+    write_cdo_mean(solver, operators, **attributes)
+    assert "settbounds,month" in read_refusal(solver)
+    assert 40 * solver.read_forcing("2019-09-08", time_stamp="centre") == pytest.approx(265, abs=1)
+
+
+def test_single_cdo_mean_of_era5_months_is_steady(solver):
+    write_cdo_mean(solver, "timmean", GRIB_stepType="avgua")
+    assert 40 * solver.read_forcing("2019-09-08") == pytest.approx(548, abs=1)
+
+
+@pytest.mark.parametrize("day", ["06-16", "07-15"])
+def test_annual_means_with_off_centre_stamps_need_the_key_time_stamp(solver, day):
+    solver.write_input(make_ramp([f"{year}-{day}" for year in (2017, 2018, 2019)], **MEAN))
+    assert "set time_stamp" in read_refusal(solver)
+    assert solver.read_forcing(f"2018-{day}", time_stamp="centre") == 11

@@ -215,6 +215,18 @@ bool has_cdo_history_without_sum(const Variable& variable) {
          !contains_any(history, {"daysum", "monsum", "seassum", "yearsum", "timselsum"});
 }
 
+bool has_cdo_time_statistic(const Variable& variable) {
+  return may_have_stale_cell_methods(variable) || has_incomplete_cdo_history(variable) ||
+         contains_any(join_histories(variable), {"seassum", "yearsum", "timselsum", "runsum"});
+}
+
+int find_running_mean_count(const Variable& variable) {
+  static const std::regex kRunningMean(R"([ -]run(?:mean|avg|sum),(\d{1,9}))");
+  const std::string history = join_histories(variable);
+  std::smatch match;
+  return std::regex_search(history, match, kRunningMean) ? std::stoi(match[1]) : 0;
+}
+
 bool has_instants(const Variable& variable, const Variable& time) {
   return find_time_cell_method(variable, time) == "point";
 }

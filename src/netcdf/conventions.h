@@ -42,6 +42,10 @@ bool has_sampling_of_spacing(const Variable& variable, double spacing_days);
 bool has_incomplete_cdo_history(const Variable& variable);
 // Whether cdo processed the file, but no history shows that it summed the records.
 bool has_cdo_history_without_sum(const Variable& variable);
+// Whether cdo may have computed the time bounds, for a mean or a sum.
+bool has_cdo_time_statistic(const Variable& variable);
+// The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
+int find_running_mean_count(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

@@ -75,6 +75,58 @@ bool has_gaps_between_bounds(const RecordTimes& times) {
          std::ranges::adjacent_find(times.records, lacks_gap) == times.records.end();
 }
 
+// cdo bounds a mean of records without bounds by their first and last stamp. For monthly means that
+// are stamped on their first day, those bounds omit the last month.
+Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
+  const Calendar& calendar = times.calendar;
+  std::map<double, double> last_months;  // By the first month of the same bounds.
+  bool are_centred = true, are_start_stamped = true, has_width = false;
+  bool are_complete = true, are_short_running_means = true;
+  for (const RecordTime& record : times.records) {
+    if (!record.bounds || !record.may_have_cdo_bounds || record.may_be_sample ||
+        record.method == TimeMethod::kInstant || record.method == TimeMethod::kGribInstant ||
+        calendar.get_date(record.bounds->first).day != 1 ||
+        calendar.get_date(record.bounds->last).day != 1) {
+      return times;
+    }
+    const double first = std::round(calendar.convert_to_month_number(record.bounds->first));
+    const double last = std::round(calendar.convert_to_month_number(record.bounds->last));
+    const double offset = calendar.convert_to_month_number(record.stamp) - (first + last) / 2;
+    // The middle one of such stamps lies half a month before the centre of complete bounds.
+    are_complete &= std::abs(offset + 0.5) < kMonthTolerance;
+    are_short_running_means &= last - first + 1 == record.running_mean_count;
+    last_months[first] = last;
+    are_centred &= std::abs(offset) < kMonthTolerance;
+    are_start_stamped &= record.stamp_convention == StampConvention::kStart;
+    has_width |= last > first;
+  }
+  const bool has_monthly_gaps =
+      last_months.size() > 1 &&
+      std::ranges::adjacent_find(last_months, [](const auto& earlier, const auto& later) {
+        return later.first != earlier.second + 1;
+      }) == last_months.end();
+  const bool omits_month = has_monthly_gaps || are_short_running_means;
+  if (!has_width || are_complete) return times;
+  const bool do_bounds_adjoin = last_months.contains(last_months.begin()->second);
+  if (!omits_month && (do_bounds_adjoin || !are_start_stamped || !are_centred)) return times;
+  if (!omits_month || !are_start_stamped) {
+    const Interval& bounds = *times.records.front().bounds;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cdo's time bounds {} to {} may be the stamps of the first and last of "
+                      "several monthly means, and omit one month; apply `cdo settbounds,month` "
+                      "before averaging, or set time_stamp = \"centre\" if each stamp is the "
+                      "centre of its interval",
+                      format_date(calendar.get_date(bounds.first)),
+                      format_date(calendar.get_date(bounds.last)));
+  }
+  for (RecordTime& record : times.records) {
+    const double first = std::round(calendar.convert_to_month_number(record.bounds->first));
+    record.bounds = {calendar.convert_from_month_number(first),
+                     calendar.convert_from_month_number(last_months.at(first) + 1)};
+  }
+  return times;
+}
+
 Result<PartialCentres> locate_bounded_records(const RecordTimes& times, const RecordCentres& series,
                                               const InputOptions& options) {
   const Calendar& calendar = times.calendar;
@@ -166,7 +218,11 @@ Result<RecordCentres> locate_record_centres(const RecordTimes& times, const Inpu
                        {},
                        series.get_spacing_days(),
                        is_climatology(times, series.get_spacing_days())};
-  Result<PartialCentres> centres = locate_bounded_records(times, result, options);
+  const bool keeps_bounds =
+      options.time_stamp || options.uses_earlier_rules || result.is_climatology;
+  const Result<RecordTimes> completed_times = keeps_bounds ? times : complete_monthly_bounds(times);
+  RETURN_IF_ERROR(completed_times);
+  Result<PartialCentres> centres = locate_bounded_records(*completed_times, result, options);
   RETURN_IF_ERROR(centres);
   const size_t bounded_count =
       std::ranges::count_if(*centres, &std::optional<RecordCentre>::has_value);

@@ -189,9 +189,18 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const bool may_be_stale = may_have_stale_cell_methods(variable) ||
                             (!stamps->are_centres && has_incomplete_cdo_history(variable));
   const bool may_be_sample = has_sampling_of_spacing(variable, spacing_days);
+  const bool may_have_cdo_bounds = has_cdo_time_statistic(variable);
+  const int running_mean_count = find_running_mean_count(variable);
   for (const double stamp : stamps->day_numbers) {
-    times.records.push_back(
-        {stamp, {}, method, convention, stamps->zone_days, may_be_stale, may_be_sample});
+    times.records.push_back({stamp,
+                             {},
+                             method,
+                             convention,
+                             stamps->zone_days,
+                             may_be_stale,
+                             may_be_sample,
+                             may_have_cdo_bounds,
+                             running_mean_count});
   }
 
   if (!bounds) return times;

@@ -21,6 +21,8 @@ struct RecordTime {
   double zone_days;  // Local time minus UTC, in which the times are.
   bool may_have_stale_method;
   bool may_be_sample;  // It may stand for less than the spacing of the records.
+  bool may_have_cdo_bounds;
+  int running_mean_count;  // See find_running_mean_count.
 };
 
 struct RecordTimes {

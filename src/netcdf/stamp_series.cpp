@@ -278,8 +278,9 @@ std::optional<double> StampSeries::apply_convention(const RecordTime& record) co
     if (!position_at_month_limits_) return std::nullopt;
     return *shift_to_centre(record, *position_at_month_limits_);
   }
-  // An annual mean may have the stamp of its first or last month.
-  if (spacing_months_ == 12 && std::abs(std::remainder(months_.front() - 6, 12)) > 0.6) {
+  // An annual mean may have the stamp of any of its months, like a selection of that month.
+  if (spacing_months_ == 12 &&
+      std::abs(std::remainder(months_.front() - 6, 12)) > kMonthTolerance) {
     return std::nullopt;
   }
   // Intervals start with a month or a day, so such stamps are their centres.
