@@ -55,3 +55,12 @@ Refusing all centred, overlapping bounds was tried: it refused correct running m
 Cost: jobs with such files get other arrays. Centred means with ERA5's attributes and correct bounds that do not adjoin, such as a selection of summers, need
 `time_stamp = "centre"`. A selection of unmarked means with longer gaps stays 15 days early. `test_cdo_mean_of_era5_months_includes_its_last_month` and the
 tests after it show each case.
+
+## Seasonal climatologies of cdo
+
+An independent test of the NetCDF connector, run by a model, found the records of `cdo yseasmean` 31 to 53 days late. cdo writes no bounds for them, and stamps each season
+with its last record. With that operator in the history, each record now gets the bounds of the season that contains its stamp. Stamps that are already
+centred keep their arrays. Cost: jobs with other such files get other arrays.
+
+`test_cdo_seasonal_climatology_applies_at_centres_of_seasons` shows it. Its files are synthetic, because cdo 2.1.1 intermittently writes invalid stamps for this
+operator, which the reader refuses. Its valid outputs from daily and monthly records were up to 61 days late, and now lie within 0.2 days.

@@ -340,6 +340,26 @@ def test_single_cdo_mean_of_era5_months_is_steady(solver):
     assert 40 * solver.read_forcing("2019-09-08") == pytest.approx(548, abs=1)
 
 
+@pytest.mark.parametrize(
+    ("stamps", "operators", "summer_centre"),
+    [
+        (["02-28", "05-31", "08-31", "11-30"], "yseasmean", "07-17"),
+        (["12-31", "05-31", "08-31", "11-30"], "yseasmean", "07-17"),
+        (["02-01", "05-01", "08-01", "11-01"], "-yseasavg", "07-17"),
+        (["03-31", "06-30", "09-30", "12-31"], "yseasmean", "08-16"),
+        (["01-15", "04-15", "07-15", "10-15"], "yseasmean -seasmean", "07-15"),
+        (["02-15", "05-15", "08-15", "11-15"], "settaxis,2019-02-15,0,3mon -yseasmean", "08-15"),
+    ],
+)
+def test_cdo_seasonal_climatology_applies_at_centres_of_seasons(
+    solver, stamps, operators, summer_centre
+):
+    """The file is synthetic because cdo 2.1.1 intermittently writes invalid stamps for it."""
+    dataset = make_ramp([f"2019-{stamp}" for stamp in stamps])
+    solver.write_input(dataset.assign_attrs(history=f"cdo {operators} days.nc input.nc"))
+    assert solver.read_forcing(f"2021-{summer_centre}") == 12
+
+
 @pytest.mark.parametrize("day", ["06-16", "07-15"])
 def test_annual_means_with_off_centre_stamps_need_the_key_time_stamp(solver, day):
     solver.write_input(make_ramp([f"{year}-{day}" for year in (2017, 2018, 2019)], **MEAN))

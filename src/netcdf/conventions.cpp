@@ -227,6 +227,16 @@ int find_running_mean_count(const Variable& variable) {
   return std::regex_search(history, match, kRunningMean) ? std::stoi(match[1]) : 0;
 }
 
+bool has_cdo_season_stamps(const Variable& variable) {
+  static const std::regex kSeasonalMean(R"([ -]yseas(mean|avg) )");
+  const std::string history = join_histories(variable);
+  std::smatch match;
+  // Later operators precede earlier ones in the history.
+  return std::regex_search(history, match, kSeasonalMean) &&
+         !contains_any(match.prefix().str(), {"settaxis,", "shifttime,", "setdate,", "setmon,",
+                                              "inttime,", "intntime,", "timmean ", "yearmean "});
+}
+
 bool has_instants(const Variable& variable, const Variable& time) {
   return find_time_cell_method(variable, time) == "point";
 }

@@ -46,6 +46,8 @@ bool has_cdo_history_without_sum(const Variable& variable);
 bool has_cdo_time_statistic(const Variable& variable);
 // The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
 int find_running_mean_count(const Variable& variable);
+// Whether the history has `cdo yseasmean`, and no later operator that replaces its stamps.
+bool has_cdo_season_stamps(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

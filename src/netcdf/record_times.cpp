@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "netcdf/time_units.h"
 
@@ -142,6 +143,33 @@ Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t fir
   return {};
 }
 
+// `cdo yseasmean` writes no bounds, and stamps each season with its last record. `file_stamps` are
+// those of the whole file.
+void add_season_bounds(std::span<const double> file_stamps, RecordTimes& times) {
+  const Calendar& calendar = times.calendar;
+  bool are_centred = true, are_on_first_day = true, are_in_last_month_of_quarter = true;
+  for (const double stamp : file_stamps) {
+    const Date date = calendar.get_date(stamp);
+    are_centred &= date.month % 3 == 1 && std::abs(date.day - 15) <= 2;
+    are_on_first_day &= date.day == 1;
+    are_in_last_month_of_quarter &= date.month % 3 == 0;
+  }
+  // CDO_SEASON_START=JAN selects quarters. On a first day, their stamps also start the seasons.
+  const bool has_quarters = are_in_last_month_of_quarter && file_stamps.size() > 1;
+  if (are_centred || (has_quarters && are_on_first_day)) return;
+  const auto find_start_month = [&, offset = has_quarters ? 0 : 1](double stamp) {
+    return 3 * std::floor((calendar.convert_to_month_number(stamp) + offset) / 3) - offset;
+  };
+  std::set<double> start_months;
+  for (const double stamp : file_stamps) start_months.insert(find_start_month(stamp));
+  if (start_months.size() != (times.is_declared_climatology ? file_stamps.size() : 4)) return;
+  for (RecordTime& record : times.records) {
+    const double start_month = find_start_month(record.stamp);
+    record.bounds = {calendar.convert_from_month_number(start_month),
+                     calendar.convert_from_month_number(start_month + 3)};
+  }
+}
+
 // Keeps the date, unless one calendar has months of 30 days.
 double convert_day_number(const Calendar& source, const Calendar& target, double day_number) {
   if (source.get_kind() == target.get_kind()) return day_number;
@@ -203,6 +231,11 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
                              running_mean_count});
   }
 
+  if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&
+      !stamps->are_centres && has_cdo_season_stamps(variable)) {
+    const Result<DecodedTimes> file_stamps = decode_stamps(coordinate, *values, 0, values->size());
+    add_season_bounds((file_stamps ? file_stamps : stamps)->day_numbers, times);
+  }
   if (!bounds) return times;
   const Result<void> status = add_bounds(time, *bounds, first_index, times.records);
   if (status || options.time_stamp || stamps->are_centres) return times;
