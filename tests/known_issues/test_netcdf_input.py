@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import format_toml
-from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records
+from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, read_initial_state
 from test_ocean_job_checks import post_currents_with_potential
 
 from .support import assert_promise, known_issue
@@ -130,6 +130,20 @@ def test_missing_values_at_a_coast_do_not_turn_water_into_land(solve_input, miss
         temperature is None or np.isfinite(temperature[missing_cells]).all(),
         "cells above the sea floor are land",
     )
+
+
+@known_issue("input-6")
+def test_lost_depth_bounds_do_not_change_the_heat_content(tmp_path, client):
+    """xarray drops the bounds of a selected variable, and keeps the attribute that names them."""
+    dataset = make_dataset(np.reshape([20, 15, 5], (3, 1, 1)), depth=(5.0, 20.0, 65.0))
+    dataset["limits"] = (("depth", "nv"), [[0, 10], [10, 30], [30, 100]])
+    dataset.depth.attrs["bounds"] = "limits"
+    expected = read_initial_state(tmp_path, dataset)[0].ocean_heat_content.item()
+    dataset[["thetao"]].to_netcdf(tmp_path / "input.nc")
+    arguments = ["serial", tmp_path / "job.toml", "--step", 0, "--output", tmp_path / "lost.nc"]
+    if client.run(*arguments, exit_code=None).returncode != 2:
+        actual = xarray.load_dataset(tmp_path / "lost.nc").ocean_heat_content.item()
+        assert_promise(actual == expected, f"ocean_heat_content={actual}; expected {expected}")
 
 
 @known_issue("input-9")
