@@ -36,6 +36,15 @@ A conflicting thread-local variable with `-ftls-model=initial-exec` or `-mtls-di
 | The linker resolves a library's `extern double time` to libc's function, so it read code. | Refused by name, since a function pointer looks the same. |
 | A library's function `gamma` stayed libm's if the plug-in had a variable of that name, and its variable became the plug-in's function. | Each library keeps its own. |
 
+An independent test of the binding, run by a model, found four more:
+
+| Form | Now |
+|---|---|
+| `dlerror` reported the binder's failed lookup after a successful `dlopen`, unlike in 8fb0f03. | The binder clears it. |
+| After `dlclose`, a reopened library counted as bound if it got its earlier address, so its dependency used libc's variable. | The first hook of a `dlopen` resets all of its libraries. |
+| `-Wl,-init` replaces `_init`, so nothing was bound. | As with `-nostartfiles`. Neither is refused if a dependency's hook came first. |
+| `double signgam` was libc's `int`. | Only a variable of libc's size is shared. |
+
 The refusals also apply to a library that 8fb0f03 ran correctly: one that reads a `timezone` without `extern` after `localtime`, or
 uses a function of libc only through a pointer while the plug-in has a variable of that name.
 
@@ -47,6 +56,7 @@ uses a function of libc only through a pointer while the plug-in has a variable 
   inline code frees. Rebinding libstdc++ too would do the same to the client's own strings.
 - A library without `-lm` crashes if it calls `j0` only through a pointer, as clang's loops do under `-fno-plt`, and the plug-in has a variable `j0`.
   Such a reference equals `extern double j0`, for which the other choice would give a wrong value.
-- A library linked with `-nostartfiles` that the model opens itself is rebound only when another library is initialized.
+- A library that calls `gamma` and was linked with `-lm`, but not with the plug-in's definition, calls libm's. Its import equals that of a library that needs libm's.
+- A library linked with `-nostartfiles` or `-init` that the model opens itself is rebound only when another library is initialized.
 
 **Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for each open form.

@@ -298,3 +298,59 @@ def test_function_and_variable_of_one_name_stay_distinct(
     compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin")
     options = ["-fno-builtin", "-xnone", library_path]
     assert evaluate_in_plugin(f"{header} double get_value(void);", "get_value()", options) == 7
+
+
+@pytest.mark.parametrize("storage", ["", "__thread"])
+def test_successful_dlopen_leaves_no_error(evaluate_in_plugin, tmp_path, storage):
+    source = f"""
+{storage} int layer_count;
+int get_layer_count(void) {{ return layer_count; }}
+int get_value(void) {{ return get_layer_count(); }}
+"""
+    compile_library(library_path := tmp_path / "module.so", source)
+    expression = f'dlopen("{library_path}", RTLD_LAZY) != NULL && dlerror() == NULL'
+    assert evaluate_in_plugin("#include <dlfcn.h>", expression) == 1
+
+
+@pytest.mark.parametrize("options", [[], ["-nostdlib"]])
+def test_reopened_library_and_its_dependency_are_bound_again(evaluate_in_plugin, tmp_path, options):
+    source = "extern double step; double get_step(void) { return step; }"
+    compile_library(core_path := tmp_path / "libcore.so", source, *options)
+    source = "double step = 7, get_step(void); double get_value(void) { return get_step(); }"
+    compile_library(module_path := tmp_path / "module.so", source, "-xnone", core_path)
+    header = f"""
+#include <dlfcn.h>
+static int count_correct_values(void) {{
+  int correct_count = 0;
+  for (int index = 0; index < 100; ++index) {{
+    void* module = dlopen("{module_path}", RTLD_NOW);
+    correct_count += ((double (*)(void))dlsym(module, "get_value"))() == 7;
+    dlclose(module);
+  }}
+  return correct_count;
+}}
+"""
+    assert evaluate_in_plugin(header, "count_correct_values()") == 100
+
+
+def test_conflict_in_library_with_own_init_function_is_refused(model_directory, read_refusal):
+    header = "double step = 7, first_step; void set_up(void) { first_step = step; }"
+    options = ["-Wl,-init,set_up"]
+    compile_slab_plugin(model_directory, "state[0] = first_step;", header=header, options=options)
+    assert 'the symbol "step"' in read_refusal()
+
+
+def test_own_init_function_is_bound_through_dependency(evaluate_in_plugin, tmp_path):
+    compile_library(library_path := tmp_path / "libocean.so", "int layer_count = 1;")
+    header = """
+extern int layer_count;
+double step = 6, first_step;
+void set_up(void) { first_step = step; }
+"""
+    options = ["-Wl,-init,set_up", "-xnone", library_path]
+    assert evaluate_in_plugin(header, "first_step + layer_count", options) == 7
+
+
+@pytest.mark.parametrize("name", ["signgam", "tzname", "optind"])
+def test_variable_with_another_size_is_not_that_of_libc(evaluate_in_library, name):
+    assert evaluate_in_library(f"double {name} = 7;", f"return {name};") == 7

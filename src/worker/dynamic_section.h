@@ -32,17 +32,22 @@ class DynamicSection {
   bool has_text_relocations() const {
     return values_.contains(DT_TEXTREL) || (get_value(DT_FLAGS) & DF_TEXTREL) != 0;
   }
+  // Null if it has no DT_INIT.
+  const char* get_init_code() const { return get_table<char>(DT_INIT); }
   bool has_initializers() const {
     return values_.contains(DT_INIT) || get_value(DT_INIT_ARRAYSZ) > 0;
   }
   bool references_symbol(std::string_view name) const {
     return std::ranges::any_of(list_symbol_relocations(), [&](const Elf64_Rela& relocation) {
-      return get_string(get_symbol(ELF64_R_SYM(relocation.r_info)).st_name) == name;
+      return get_symbol_name(relocation) == name;
     });
   }
 
   const char* get_string(size_t offset) const { return get_table<char>(DT_STRTAB) + offset; }
   const Elf64_Sym& get_symbol(size_t index) const { return get_table<Elf64_Sym>(DT_SYMTAB)[index]; }
+  std::string_view get_symbol_name(const Elf64_Rela& relocation) const {
+    return get_string(get_symbol(ELF64_R_SYM(relocation.r_info)).st_name);
+  }
   Elf64_Versym get_symbol_version(size_t index) const {
     const auto* versions = get_table<Elf64_Versym>(DT_VERSYM);
     return versions == nullptr ? VER_NDX_GLOBAL : versions[index];

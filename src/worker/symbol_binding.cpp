@@ -51,15 +51,21 @@ std::vector<link_map*> list_libraries(link_map* executable) {
   return libraries;
 }
 
-// Returns `root` and its dependencies among `libraries`, in search order.
-std::vector<link_map*> list_scope(link_map* root, std::span<link_map* const> libraries) {
-  std::unordered_map<std::string_view, link_map*> libraries_by_name;
+using LibrariesByName = std::unordered_map<std::string_view, link_map*>;
+
+LibrariesByName index_libraries(std::span<link_map* const> libraries) {
+  LibrariesByName libraries_by_name;
   for (link_map* library : libraries) {
     const std::string_view path = library->l_name;
     for (const auto name :
          {path, path.substr(path.rfind('/') + 1), DynamicSection(library).get_soname()})
       libraries_by_name.emplace(name, library);
   }
+  return libraries_by_name;
+}
+
+// Returns `root` and its dependencies among `libraries_by_name`, in search order.
+std::vector<link_map*> list_scope(link_map* root, const LibrariesByName& libraries_by_name) {
   std::vector<link_map*> scope = {root};
   for (size_t index = 0; index < scope.size(); ++index) {
     for (const std::string_view name : DynamicSection(scope[index]).list_dependencies()) {
@@ -94,22 +100,24 @@ bool converts_local_time(const link_map* library) {
 
 // Whether `definition` equals C's declaration of libc's variable `name` without `extern`.
 bool declares_libc_variable(std::string_view name, const Definition& definition) {
-  constexpr std::array kNames = {"environ",
-                                 "optarg",
-                                 "opterr",
-                                 "optind",
-                                 "optopt",
-                                 "program_invocation_name",
-                                 "program_invocation_short_name",
-                                 "signgam",
-                                 "stderr",
-                                 "stdin",
-                                 "stdout",
-                                 "tzname"};
-  // These two are also common names in models. A library that reads libc's calls tzset first.
+  constexpr std::pair<std::string_view, size_t> kSizesBytes[] = {
+      {"environ", 8},
+      {"optarg", 8},
+      {"opterr", 4},
+      {"optind", 4},
+      {"optopt", 4},
+      {"program_invocation_name", 8},
+      {"program_invocation_short_name", 8},
+      {"signgam", 4},
+      {"stderr", 8},
+      {"stdin", 8},
+      {"stdout", 8},
+      {"tzname", 16}};
+  // `daylight` and `timezone` are also common names in models. A library that reads libc's calls
+  // tzset first.
   if (may_declare_time_zone_variable(name, definition))
     return DynamicSection(definition.library).references_symbol("tzset");
-  return std::ranges::count(kNames, name) > 0;
+  return std::ranges::count(kSizesBytes, std::pair(name, definition.symbol->st_size)) > 0;
 }
 
 // Whether libraries that define `name` must still use the symbol of `owner`.
@@ -173,7 +181,9 @@ const link_map* find_bound_library(const link_map* library, const Elf64_Rela& re
   }
   void* address = dlsym(RTLD_DEFAULT, name);
   // dlsym omits obsolete symbols, which have only glibc's first version.
-  return find_owner(address != nullptr ? address : dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5"));
+  if (address == nullptr) address = dlvsym(RTLD_DEFAULT, name, "GLIBC_2.2.5");
+  dlerror();  // The model would take a failed lookup for a failure of its dlopen.
+  return find_owner(address);
 }
 
 // Empty for the thread-local relocations whose values only the dynamic linker can allocate.
@@ -207,6 +217,13 @@ Result<void> write_address(Elf64_Addr slot_address, Elf64_Addr address, const li
   return {};
 }
 
+// The address of a %rip-relative operand whose 4 bytes end an instruction.
+Elf64_Addr decode_relative_address(const void* operand) {
+  int32_t displacement = 0;
+  std::memcpy(&displacement, operand, sizeof(displacement));
+  return std::bit_cast<Elf64_Addr>(operand) + sizeof(displacement) + displacement;
+}
+
 // Whether `library` has an instruction `call *slot(%rip)` or `jmp *slot(%rip)`.
 bool calls_through_slot(const link_map* library, Elf64_Addr slot_address) {
   struct Search {
@@ -229,10 +246,7 @@ bool calls_through_slot(const link_map* library, Elf64_Addr slot_address) {
   for (const std::span<const uint8_t> code : search.code_segments) {
     for (size_t offset = 0; offset + kInstructionSizeBytes <= code.size(); ++offset) {
       if (code[offset] != 0xff || (code[offset + 1] != 0x15 && code[offset + 1] != 0x25)) continue;
-      int32_t displacement = 0;
-      std::memcpy(&displacement, &code[offset + 2], sizeof(displacement));
-      const auto address = std::bit_cast<Elf64_Addr>(&code[offset]);
-      if (address + kInstructionSizeBytes + displacement == slot_address) return true;
+      if (decode_relative_address(&code[offset + 2]) == slot_address) return true;
     }
   }
   return false;
@@ -250,9 +264,23 @@ bool calls_symbol(const link_map* library, size_t symbol_index) {
       });
 }
 
-// False for a library that was linked with -nostartfiles.
+// False for a library that was linked with -nostartfiles or -init. The `_init` of crti.o loads the
+// hook's address in its first instructions, with `mov slot(%rip), %rax`.
 bool calls_initialization_hook(const link_map* library) {
-  return DynamicSection(library).references_symbol("__gmon_start__");
+  constexpr size_t kPrologueSizeBytes = 16;
+  constexpr std::string_view kLoadOpcode = "\x48\x8b\x05";
+  const DynamicSection section(library);
+  if (section.get_init_code() == nullptr || !section.references_symbol("__gmon_start__"))
+    return false;
+  const size_t offset =
+      std::string_view(section.get_init_code(), kPrologueSizeBytes).find(kLoadOpcode);
+  if (offset == std::string_view::npos) return false;
+  const Elf64_Addr slot_address =
+      decode_relative_address(section.get_init_code() + offset + kLoadOpcode.size());
+  return std::ranges::any_of(section.list_symbol_relocations(), [&](const Elf64_Rela& relocation) {
+    return library->l_addr + relocation.r_offset == slot_address &&
+           section.get_symbol_name(relocation) == "__gmon_start__";
+  });
 }
 
 Error make_conflict_error(std::string_view kind, std::string_view name, const link_map* library,
@@ -308,7 +336,8 @@ Result<void> bind_references(link_map* library, const Definitions& definitions,
                                  "declare it `extern` to use that symbol");
     }
     if (has_unhooked_initializers && !calls_initialization_hook(library))
-      return make_conflict_error("symbol", name, library, owner, "link without -nostartfiles");
+      return make_conflict_error("symbol", name, library, owner,
+                                 "link without -nostartfiles and -init");
     RETURN_IF_ERROR(write_address(library->l_addr + relocation.r_offset, *value, library));
   }
   return {};
@@ -321,36 +350,56 @@ struct Binder {
   std::set<const link_map*> process_libraries;
   std::set<const link_map*> earlier_libraries;  // Loaded before the first plug-in.
   std::set<const link_map*> bound_libraries;
-  std::set<const link_map*> initialized_libraries;
+  std::set<const link_map*> initialized_libraries;  // Those that will not call the hook again.
 
   Binder() {
     dlinfo(dlopen(nullptr, RTLD_NOW), RTLD_DI_LINKMAP, static_cast<void*>(&executable));
     const std::vector<link_map*> libraries = list_libraries(executable);
     earlier_libraries.insert(libraries.begin(), libraries.end());
-    for (const link_map* library : list_scope(executable, libraries))
+    for (const link_map* library : list_scope(executable, index_libraries(libraries)))
       process_libraries.insert(library);
     // glibc resolves `time` into the vDSO.
     if (const link_map* vdso = find_owner(std::bit_cast<void*>(getauxval(AT_SYSINFO_EHDR))))
       process_libraries.insert(vdso);
   }
 
+  // After dlclose, another library can get the same address. A library that depends on a new one
+  // is new too, and so are all later ones.
+  void forget_reused_addresses(const link_map* new_library, std::span<link_map* const> libraries) {
+    const LibrariesByName libraries_by_name = index_libraries(libraries);
+    const auto root = std::ranges::find_if(libraries, [&](link_map* library) {
+      return std::ranges::count(list_scope(library, libraries_by_name), new_library) > 0;
+    });
+    for (const link_map* library : std::span(root, libraries.end())) {
+      bound_libraries.erase(library);
+      initialized_libraries.erase(library);
+    }
+  }
+
   Result<void> bind_new_libraries(const link_map* initializing_library) {
-    // After dlclose, another library can get the same address.
-    if (!initialized_libraries.insert(initializing_library).second)
-      bound_libraries.erase(initializing_library);
     std::vector<link_map*> libraries = list_libraries(executable);
     std::erase_if(libraries,
                   [&](link_map* library) { return earlier_libraries.contains(library); });
+    const bool is_first_of_dlopen = !bound_libraries.contains(initializing_library) ||
+                                    initialized_libraries.contains(initializing_library);
+    if (is_first_of_dlopen) forget_reused_addresses(initializing_library, libraries);
+    initialized_libraries.insert(initializing_library);
     for (link_map* root : libraries) {
       if (bound_libraries.contains(root)) continue;
-      const std::vector<link_map*> scope = list_scope(root, libraries);
+      const LibrariesByName libraries_by_name = index_libraries(libraries);
+      const std::vector<link_map*> scope = list_scope(root, libraries_by_name);
       const Definitions definitions = collect_definitions(scope);
       const bool has_unhooked_initializers = std::ranges::any_of(scope, [&](link_map* library) {
         return !bound_libraries.contains(library) && DynamicSection(library).has_initializers() &&
-               !calls_initialization_hook(library);
+               !calls_initialization_hook(library) &&
+               // A library is initialized after its dependencies.
+               (library == initializing_library ||
+                std::ranges::count(list_scope(library, libraries_by_name), initializing_library) ==
+                    0);
       });
       for (link_map* library : scope) {
         if (!bound_libraries.insert(library).second) continue;
+        if (!calls_initialization_hook(library)) initialized_libraries.insert(library);
         RETURN_IF_ERROR(
             bind_references(library, definitions, process_libraries, has_unhooked_initializers));
       }
@@ -371,7 +420,10 @@ void enable_symbol_binding() {
 Result<void> complete_symbol_binding(void* library_handle) {
   link_map* library = nullptr;
   dlinfo(library_handle, RTLD_DI_LINKMAP, static_cast<void*>(&library));
-  if (binder == nullptr || calls_initialization_hook(library)) return {};
+  if (binder == nullptr || calls_initialization_hook(library) ||
+      binder.load()->bound_libraries.contains(library)) {
+    return {};
+  }
   return binder.load()->bind_new_libraries(library);
 }
 

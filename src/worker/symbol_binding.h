@@ -11,8 +11,8 @@ namespace parareal {
 // copies of `environ` and `stdout`, and any preloaded allocator.
 void enable_symbol_binding();
 
-// Binds a library from dlopen that has no `_init`, as after -nostartfiles. No other thread may load
-// a library meanwhile.
+// Binds a library from dlopen without the usual `_init`, as after -nostartfiles. No other thread
+// may load a library meanwhile.
 Result<void> complete_symbol_binding(void* library_handle);
 
 }  // namespace parareal

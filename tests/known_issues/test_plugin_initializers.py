@@ -61,3 +61,16 @@ double get_value(void) { return function(0); }
     arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
     process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
     assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("wrong-27")
+def test_library_with_libm_calls_function_of_plugin(
+    model_environment, model_directory, make_job, tmp_path
+):
+    source = "double gamma(double); double get_value(void) { return gamma(10); }"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    header = "double gamma(double height) { return 7; } double get_value(void);"
+    options = ["-fno-builtin", "-xnone", library_path]
+    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
