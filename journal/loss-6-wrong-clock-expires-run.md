@@ -18,3 +18,33 @@ disks have reduced the quorum.
 release stored is not corrected.
 
 **Tests.** `RecordMaintenanceTest.SlowClockAtTheEndOfARunDoesNotShortenItsRetention` and `EarlierReplyOfAFastClockExpiresNoRun`.
+
+## A minority of wrong clocks
+
+**Found by** a review and an independent test, run by models. The test's script was lost, so the forms on five nodes were reconstructed from the code.
+
+**Symptom.** Runs expired early although most clocks were right at any time.
+
+| Form | Cause |
+|---|---|
+| The clocks of three or five nodes step ahead in turn. | The replies to one confirmation are read at different times. |
+| Two of five clocks are ahead, in domains of 3, 1 and 1 nodes. | They are a majority of the three holders. |
+| Those two are slow at a run's end, and are then corrected. | They alone gave the end time, and the correction counted as elapsed time. |
+
+**Fix.** No forward step of a wall clock counts: for an ended run, a holder advances its reported clock by the steady clock. That leaves clocks that
+are ahead from a node's start. Against those, the due clocks must be as many as a majority of the roster, or all holders, unless the proposer's
+steady clock proves that the period is over. Each rule only adds a condition to the earlier one. [run-record.md](../docs/internals/run-record.md#expiry) has them.
+
+**Cost.** The steady clock stops while a host is suspended, which delays expiries until its node restarts. Where all holders are needed, a slow
+or absent one delays an expiry until the first holder has run for one period.
+
+**Tests.** `test_clocks_that_alternate_within_one_confirmation_expire_no_run` and `SmallGroupExpiryTest`.
+
+**What remains.** A restart discards the steady clock, so both remaining forms need one. `tests/known_issues/test_expiry.py` shows them.
+
+- The required holders all start with clocks that are ahead, as 3 of 7 nodes can. Only holders report their clocks, so asking the other nodes needs a new message.
+- The holders that were slow at the run's end restart after the correction. The stored end time is then the only evidence. Awaiting every holder's clock
+  at the end would delay the outcome by 3 s whenever one is silent, and fails in a partition, as in the test.
+
+Trusting only the steady clock would close both, but a cluster that restarts more often than `retention_days` would then expire nothing. Storing the
+elapsed time instead needs a new row, and periodic writes.

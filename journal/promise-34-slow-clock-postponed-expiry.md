@@ -21,7 +21,8 @@ reply with the present clock of the first holder. That clock must now have passe
 lie at most 5 intervals apart. `test_clocks_that_are_fast_in_turn_expire_no_run` shows it.
 
 **Open.** An estimate from a slow clock stays until the next reply, so a second slow clock still postpones an expiry. Refreshing the estimates
-of every stored run was rejected, because its calls would grow with the history. `tests/known_issues/test_late_expiry.py` shows it.
+of every stored run was rejected, because its calls would grow with the history. `test_clocks_that_are_slow_in_turn_postpone_no_expiry` in
+`tests/known_issues/test_expiry.py` shows it.
 
-**Limit.** A review, run by a model, expired runs early with three steps within one confirmation: the first holder is fast, then only a peer, then
-the first holder again. If the first holder is paused meanwhile, its readings equal those of two clocks that are fast together, so no rule can tell them apart.
+A review, run by a model, expired runs early with three steps within one confirmation: the first holder is fast, then only a peer, then
+the first holder again. [loss-6](loss-6-wrong-clock-expires-run.md#a-minority-of-wrong-clocks) has the fix.

@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from faults import (
     fill_disk,
     make_clock_environment,
@@ -11,7 +12,7 @@ from faults import (
     set_clock_offset,
 )
 from harness import poll_until, wait_until
-from known_issues.support import submit_to_node
+from known_issues.support import send_until_acknowledged, submit_to_node
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 DAY_S = 86400
@@ -61,7 +62,7 @@ def test_fast_clock_of_first_holder_keeps_no_record_active(start_cluster):
 
 
 def complete_runs_with_steppable_clocks(cluster, retention_days):
-    for index in range(3):
+    for index in range(len(cluster.nodes)):
         restart_with_clock(cluster, index)
     run_ids = submit_runs(cluster, retention_days)
     for run_id in run_ids:
@@ -94,6 +95,31 @@ def test_clocks_that_are_fast_in_turn_expire_no_run(start_cluster):
     set_clock_offset(cluster, 0, 2 * DAY_S)
     cluster.signal_node(0, signal.SIGCONT)
     assert not poll_until(lambda: 404 in read_statuses(), 5)
+
+
+@pytest.mark.parametrize(
+    ("node_count", "phases"),
+    [
+        (3, [([0], 0, 1.3), ([2], 2, 0.4), ([0], 1, 5)]),
+        (5, [([0], 0, 1.3), ([0, 1], 1, 0.4), ([0, 2], 2, 5)]),
+    ],
+    ids=["three_nodes", "five_nodes"],
+)
+def test_clocks_that_alternate_within_one_confirmation_expire_no_run(
+    start_cluster, node_count, phases
+):
+    """In each phase, a minority of the clocks is fast, and one paused node resumes."""
+    cluster = start_cluster(node_count)
+    run_ids = complete_runs_with_steppable_clocks(cluster, retention_days=1)
+    for index in (1, 2):
+        cluster.signal_node(index, signal.SIGSTOP)
+    for fast_indexes, resumed_index, duration_s in phases:
+        for index in sorted(range(node_count), key=fast_indexes.count):
+            set_clock_offset(cluster, index, 2 * DAY_S if index in fast_indexes else 0)
+        cluster.signal_node(resumed_index, signal.SIGCONT)
+        time.sleep(duration_s)
+    set_clock_offset(cluster, 0, 0)
+    assert len(send_until_acknowledged(cluster, 0, "GET", "/v1/runs")["runs"]) == len(run_ids)
 
 
 def test_clock_step_keeps_no_record_active_while_a_node_is_down(start_cluster):

@@ -243,6 +243,114 @@ TEST(RecordMaintenanceTest, RunsExpireAfterAMajorityOfSlowClocksIsCorrected) {
   EXPECT_EQ(scenario.sum_statistic(&NodeStatistics::held_record_count), 0);
 }
 
+// Each record has three holders: one of the first nodes, and the last two.
+class SmallGroupExpiryTest : public testing::Test {
+ protected:
+  static constexpr int kRunCount = 9;
+
+  void form_cluster(int node_count) {
+    for (int index = 0; index < node_count; ++index) {
+      cluster_.add_node(
+          {.failure_domain = fmt::format("domain{}", std::min(node_count - 1 - index, 2))});
+    }
+    cluster_.wait_until_formed();
+    scenario_.get_loop().run_for(5s);
+  }
+  void complete_runs(double retention_days) {
+    submit_runs(scenario_, kRunCount, retention_days);
+    ASSERT_EQ(count_runs_after(1min), kRunCount);
+    ASSERT_EQ(scenario_.sum_statistic(&NodeStatistics::held_record_count), 3 * kRunCount);
+  }
+  // Of five nodes, only the two with the slow clocks confirm the ends.
+  void complete_runs_with_two_slow_clocks() {
+    set_clock_offsets({3, 4}, -kEightDaysMs);
+    pb::Job job = scenario_.get_job();
+    job.set_retention_days(7);
+    for (int index = 0; index < kRunCount; ++index) {
+      // The submission time is a lower bound of the end time.
+      cluster_.execute_request(scenario_.get_node(4),
+                               make_submit_request(fmt::format("run-{}", index), job));
+    }
+    separate_nodes(cluster_, 3);
+    scenario_.get_loop().run_for(1min);
+    cluster_.get_network().unblock_all();
+    ASSERT_EQ(count_runs_after(1min), kRunCount);
+    set_clock_offsets({3, 4}, 0);
+  }
+  void set_clock_offsets(const std::vector<int>& indexes, int64_t offset_ms) {
+    for (const int index : indexes)
+      scenario_.get_node(index).get_faults().wall_clock_offset_ms = offset_ms;
+  }
+  void restart_nodes(const std::vector<int>& indexes) {
+    for (const int index : indexes) scenario_.get_node(index).crash(CrashKind::kProcess);
+    for (const int index : indexes) scenario_.get_node(index).start();
+  }
+  int count_runs_after(Duration duration) {
+    scenario_.get_loop().run_for(duration);
+    return scenario_.sum_statistic(&NodeStatistics::held_record_count) / 3;
+  }
+
+  Scenario scenario_{{.node_count = 0, .problem = kOneSlice}};
+  SimulatedCluster& cluster_ = scenario_.get_cluster();
+};
+
+TEST_F(SmallGroupExpiryTest, TwoOfFiveClocksThatStepForwardExpireNoRun) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/7);
+  set_clock_offsets({3, 4}, kEightDaysMs);
+  EXPECT_EQ(count_runs_after(15min), kRunCount);
+}
+
+TEST_F(SmallGroupExpiryTest, TwoOfFiveNodesThatStartWithFastClocksExpireNoRun) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/7);
+  set_clock_offsets({3, 4}, kEightDaysMs);
+  restart_nodes({3, 4});
+  EXPECT_EQ(count_runs_after(15min), kRunCount);
+  EXPECT_EQ(scenario_.sum_statistic(&NodeStatistics::active_record_count), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, CorrectionOfClocksThatWereSlowAtTheEndExpiresNoRun) {
+  form_cluster(5);
+  complete_runs_with_two_slow_clocks();
+  EXPECT_EQ(count_runs_after(15min), kRunCount);
+}
+
+TEST_F(SmallGroupExpiryTest, RestartOfAllNodesPostponesNoExpiry) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/10.0 / (24 * 60));
+  EXPECT_EQ(count_runs_after(7min), kRunCount);
+  restart_nodes({0, 1, 2, 3, 4});
+  EXPECT_EQ(count_runs_after(90s), kRunCount);
+  EXPECT_EQ(count_runs_after(1min), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, SlowClockPostponesExpiryUntilOnePeriodAfterARestart) {
+  form_cluster(5);
+  complete_runs(/*retention_days=*/5.0 / (24 * 60));
+  set_clock_offsets({4}, -kEightDaysMs);
+  restart_nodes({0, 1, 2, 3, 4});
+  scenario_.get_loop().run_for(270s);
+  EXPECT_EQ(scenario_.sum_statistic(&NodeStatistics::active_record_count), 0);
+  EXPECT_EQ(count_runs_after(1min), 0);
+}
+
+// tests/known_issues/test_expiry.py runs the next two tests, and expects them to fail.
+TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun) {
+  form_cluster(7);
+  complete_runs(/*retention_days=*/7);
+  set_clock_offsets({4, 5, 6}, kEightDaysMs);
+  restart_nodes({4, 5, 6});
+  EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
+}
+
+TEST_F(SmallGroupExpiryTest, DISABLED_RestartAfterSlowClocksAtTheEndExpiresNoRun) {
+  form_cluster(5);
+  complete_runs_with_two_slow_clocks();
+  restart_nodes({3, 4});
+  EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
+}
+
 TEST(RecordMaintenanceTest, AbandonedCreationGetsNoTicksAndCanBeRepeated) {
   Scenario scenario({.node_count = 3, .problem = kOneSlice});
   SimulatedCluster& cluster = scenario.get_cluster();

@@ -1,17 +1,17 @@
 """Runs that expire too late or too early."""
 
-import signal
 import time
 
 from faults import restart_with_clock, set_clock_offset
-from test_record_maintenance import (
-    DAY_S,
-    complete_runs_with_steppable_clocks,
-    submit_runs,
-    wait_until_idle,
-)
+from test_record_maintenance import DAY_S, submit_runs, wait_until_idle
 
-from .support import HEARTBEAT_OPTIONS, assert_promise, known_issue, send_until_acknowledged
+from .support import (
+    HEARTBEAT_OPTIONS,
+    assert_promise,
+    known_issue,
+    run_disabled_simulator_test,
+    send_until_acknowledged,
+)
 
 
 @known_issue("promise-34", is_race=True)
@@ -28,16 +28,17 @@ def test_clocks_that_are_slow_in_turn_postpone_no_expiry(start_cluster):
     assert_promise(not runs, f"run_count={len(runs)}")
 
 
-@known_issue("loss-6", is_race=True)
-def test_clocks_that_alternate_within_one_confirmation_expire_no_run(start_cluster):
-    cluster = start_cluster(3)
-    run_ids = complete_runs_with_steppable_clocks(cluster, retention_days=1)
-    for index in (1, 2):
-        cluster.signal_node(index, signal.SIGSTOP)
-    for fast_index, resumed_index, duration_s in [(0, 0, 1.3), (2, 2, 0.4), (0, 1, 5)]:
-        set_clock_offset(cluster, fast_index, 2 * DAY_S)
-        cluster.signal_node(resumed_index, signal.SIGCONT)
-        time.sleep(duration_s)
-        set_clock_offset(cluster, fast_index, 0)
-    runs = send_until_acknowledged(cluster, 0, "GET", "/v1/runs")["runs"]
-    assert_promise(len(runs) == len(run_ids), f"run_count={len(runs)}")
+@known_issue("loss-6")
+def test_three_of_seven_nodes_that_start_with_fast_clocks_expire_no_run():
+    run_disabled_simulator_test(
+        "SmallGroupExpiryTest.DISABLED_ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun",
+        "a run has expired early",
+    )
+
+
+@known_issue("loss-6")
+def test_restart_after_slow_clocks_at_the_end_expires_no_run():
+    run_disabled_simulator_test(
+        "SmallGroupExpiryTest.DISABLED_RestartAfterSlowClocksAtTheEndExpiresNoRun",
+        "a run has expired early",
+    )

@@ -207,8 +207,7 @@ void RecordReplica::advance() {
            [this](std::optional<int> saved_count) {
              const Runtime& runtime = context_.runtime;
              if (const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
-                 saved_count && expiry_time_ms &&
-                 runtime.get_environment().get_wall_time_ms() >= *expiry_time_ms) {
+                 saved_count && expiry_time_ms && sync_.get_holder_time_ms() >= *expiry_time_ms) {
                expiry_retry_time_ = runtime.get_time() + runtime.get_duration(kExpiryRetryPeriod);
              }
              // Whatever is still due cannot be done now.
@@ -457,7 +456,7 @@ std::optional<int64_t> RecordReplica::compute_expiry_delay_ms() const {
   const std::optional<int64_t> expiry_time_ms = get_expiry_time_ms();
   if (!expiry_time_ms) return {};
   const Runtime& runtime = context_.runtime;
-  int64_t own_delay_ms = *expiry_time_ms - runtime.get_environment().get_wall_time_ms();
+  int64_t own_delay_ms = *expiry_time_ms - sync_.get_holder_time_ms();
   if (expiry_retry_time_) {
     own_delay_ms = std::max<int64_t>(
         own_delay_ms, (*expiry_retry_time_ - runtime.get_time()) / std::chrono::milliseconds(1));

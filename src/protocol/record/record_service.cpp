@@ -86,6 +86,7 @@ void RecordService::recover_votes(const pb::RunSummary& summary) {
 }
 
 void RecordService::handle_tick() {
+  context_.runtime.sample_wall_clock();
   maintenance_.handle_tick();
   if (ticks_.take_invalidation()) {
     for (const std::string& run_id : unpublished_run_ids_) ticks_.resume(run_id);

@@ -16,16 +16,34 @@ RecordSync::RecordSync(NodeContext& context, BlobTable& blobs, RecordState& stat
       is_caught_up_(is_caught_up),
       may_have_lost_record_(!context.is_caught_up) {}
 
+int64_t RecordSync::get_proven_time_ms() const {
+  return state_.get_register().finished_at_ms() + context_.runtime.get_steady_time_ms() -
+         end_observed_at_ms_;
+}
+
+int64_t RecordSync::get_holder_time_ms() const {
+  const int64_t wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
+  if (state_.get_register().finished_at_ms() == 0) return wall_time_ms;
+  return std::min(wall_time_ms,
+                  std::max(context_.runtime.get_lowest_wall_time_ms(), get_proven_time_ms()));
+}
+
+int RecordSync::get_required_clock_count() const {
+  const int holder_count = state_.get_summary().holders_size();
+  const int member_count = static_cast<int>(context_.membership.get_roster().size());
+  return std::min(holder_count, std::max(holder_count, member_count) / 2 + 1);
+}
+
 bool RecordSync::have_clocks_passed(int64_t wall_time_ms) const {
   // Clocks that are wrong one after another, as around a pause of this node, are no majority.
   if (context_.runtime.has_elapsed(confirmation_requested_at_, kQuorumTimeout)) return false;
-  const int64_t own_time_ms =
-      std::min(confirmation_wall_time_ms_, context_.runtime.get_environment().get_wall_time_ms());
+  const int64_t own_time_ms = std::min(confirmation_wall_time_ms_, get_holder_time_ms());
   const pb::RunSummary& summary = state_.get_summary();
   const int count = count_holders(summary, own_time_ms >= wall_time_ms, [&](const Peer& peer) {
     return peer.call_number >= first_confirmed_call_number_ && peer.wall_time_ms >= wall_time_ms;
   });
-  return 2 * count > summary.holders_size();
+  return 2 * count > summary.holders_size() &&
+         (count >= get_required_clock_count() || get_proven_time_ms() >= wall_time_ms);
 }
 
 int64_t RecordSync::get_latest_wall_time_ms() const {
@@ -39,23 +57,25 @@ int64_t RecordSync::get_latest_wall_time_ms() const {
 }
 
 int64_t RecordSync::estimate_majority_time_ms() const {
-  const int64_t own_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   std::vector<int64_t> times_ms;
   for (const pb::NodeReference& holder : state_.get_summary().holders()) {
     int64_t& time_ms = times_ms.emplace_back(0);
-    if (is_same_disk(holder, context_.membership.get_self_reference())) time_ms = own_time_ms;
+    if (is_same_disk(holder, context_.membership.get_self_reference())) {
+      time_ms = get_holder_time_ms();
+    }
     const auto entry = peers_by_disk_id_.find(holder.disk_id());
-    if (entry == peers_by_disk_id_.end() || entry->second.call_number == 0) continue;
+    if (entry == peers_by_disk_id_.end() || entry->second.call_number == 0 ||
+        !context_.membership.is_alive(holder)) {
+      continue;
+    }
     const Peer& peer = entry->second;
-    const int64_t elapsed_ms =
-        (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
-    // A forward step of this node's clock may be one of all clocks, which only a reply can refute.
-    const int64_t own_elapsed_ms =
-        context_.membership.is_alive(holder) ? own_time_ms - peer.own_wall_time_ms : 0;
-    time_ms = peer.wall_time_ms + std::max(elapsed_ms, own_elapsed_ms);
+    time_ms = peer.wall_time_ms +
+              (context_.runtime.get_time() - peer.called_at) / std::chrono::milliseconds(1);
   }
+  if (times_ms.empty()) return 0;
   std::ranges::sort(times_ms, std::greater());
-  return times_ms.empty() ? 0 : times_ms[times_ms.size() / 2];
+  return std::max(times_ms[get_required_clock_count() - 1],
+                  std::min(times_ms[times_ms.size() / 2], get_proven_time_ms()));
 }
 
 int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
@@ -143,7 +163,11 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   const bool has_record = is_holder(summary, context_.membership.get_self_reference()) &&
                           (old_version > 0 || !may_have_lost_record_);
   const uint64_t old_definition_hash = state_.get_definition_hash();
+  const int64_t old_finished_at_ms = state_.get_register().finished_at_ms();
   state_.adopt_register(decided);
+  if (state_.get_register().finished_at_ms() != old_finished_at_ms) {
+    end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
+  }
   if (state_.get_definition_hash() != old_definition_hash) {
     confirmed_count_ = 0;
     for (Confirmation& confirmation : confirmations_) confirmation.saved_count.reset();
@@ -185,7 +209,7 @@ void RecordSync::handle_request(const pb::Envelope& message) {
   sync.set_starts_hash(context_.membership.hash_starts(state_.get_summary().holders()));
   for (const int index : list_missing_inputs()) sync.add_missing_input_indexes(index);
   for (const int index : verify_inputs()) sync.add_unverified_input_indexes(index);
-  sync.set_wall_time_ms(context_.runtime.get_environment().get_wall_time_ms());
+  sync.set_wall_time_ms(get_holder_time_ms());
   reply_when_durable(Caller(message), std::move(reply));
 }
 
@@ -303,7 +327,6 @@ void RecordSync::handle_reply(Peer& peer, uint64_t call_number, const pb::Envelo
       !is_created(state_.get_summary()) ||
       sync.starts_hash() == context_.membership.hash_starts(state_.get_summary().holders());
   peer.wall_time_ms = sync.wall_time_ms();
-  peer.own_wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   peer.unverified_input_indexes.assign(sync.unverified_input_indexes().begin(),
                                        sync.unverified_input_indexes().end());
   peer.missing_input_indexes.assign(sync.missing_input_indexes().begin(),

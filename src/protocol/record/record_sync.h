@@ -34,14 +34,18 @@ class RecordSync {
   bool is_caught_up() const { return is_caught_up_; }
   // The largest saved count that was confirmed here.
   int get_confirmed_count() const { return confirmed_count_; }
+  // The clock that this holder reports. Once the run has ended, it follows no forward step of the
+  // wall clock beyond get_proven_time_ms.
+  int64_t get_holder_time_ms() const;
   // These two use only the replies to the confirmation whose handler is running.
-  // Whether a majority's clocks have passed `wall_time_ms`.
+  // Whether get_required_clock_count clocks have passed `wall_time_ms`, or a majority of the
+  // holders' clocks and get_proven_time_ms have.
   bool have_clocks_passed(int64_t wall_time_ms) const;
   // The latest of the holders' clocks.
   int64_t get_latest_wall_time_ms() const;
 
-  // The time that a majority's clocks have passed, extrapolated from their latest replies. It is 0
-  // if too few have ever answered.
+  // The latest time for which have_clocks_passed would hold, extrapolated from the live holders'
+  // latest replies. It is 0 if too few have ever answered.
   int64_t estimate_majority_time_ms() const;
 
   // Counts the holders of `summary` that have caught up at this version, and have answered within
@@ -92,7 +96,6 @@ class RecordSync {
     bool is_caught_up = false;
     bool knows_same_starts = false;
     int64_t wall_time_ms = 0;
-    int64_t own_wall_time_ms = 0;  // When the reply arrived.
     std::vector<int> missing_input_indexes;
     std::vector<int> unverified_input_indexes;
     Instant called_at = kDistantPast;
@@ -111,6 +114,11 @@ class RecordSync {
     uint64_t write_position = 0;
   };
 
+  // `finished_at_ms` plus the steady time for which this replica has had that value.
+  int64_t get_proven_time_ms() const;
+  // A majority of the holders may be a minority of the roster. This is a majority of both, or all
+  // holders.
+  int get_required_clock_count() const;
   pb::RecordSync describe_state(uint64_t peer_version, std::span<const uint32_t> peer_revisions,
                                 bool include_slices) const;
   void merge(const pb::RecordSync& sync);
@@ -136,6 +144,7 @@ class RecordSync {
   // Replies to earlier calls do not count in the catch-up.
   uint64_t first_catch_up_call_number_ = 1;
   Instant peer_confirmation_time_ = kDistantPast;
+  int64_t end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
   // The first call of the confirmation that ended last.
   uint64_t first_confirmed_call_number_ = 0;
   Instant confirmation_requested_at_ = kDistantPast;

@@ -9,18 +9,15 @@ void TickSchedule::suspend(const std::string& run_id, std::optional<int64_t> del
   if (!delay_ms) return;
   wall_deadline_ms_ = std::min(wall_deadline_ms_,
                                context_.runtime.get_environment().get_wall_time_ms() + *delay_ms);
-  steady_deadline_ms_ = std::min(steady_deadline_ms_, get_steady_time_ms() + *delay_ms);
-}
-
-int64_t TickSchedule::get_steady_time_ms() const {
-  return context_.runtime.get_time() / std::chrono::milliseconds(1);
+  steady_deadline_ms_ =
+      std::min(steady_deadline_ms_, context_.runtime.get_steady_time_ms() + *delay_ms);
 }
 
 bool TickSchedule::take_invalidation() {
   const uint64_t view_version = context_.membership.get_view_version();
   if (std::exchange(view_version_, view_version) == view_version &&
       context_.runtime.get_environment().get_wall_time_ms() < wall_deadline_ms_ &&
-      get_steady_time_ms() < steady_deadline_ms_) {
+      context_.runtime.get_steady_time_ms() < steady_deadline_ms_) {
     return false;
   }
   wall_deadline_ms_ = steady_deadline_ms_ = kNoDeadlineMs;

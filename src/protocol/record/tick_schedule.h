@@ -28,8 +28,6 @@ class TickSchedule {
  private:
   static constexpr int64_t kNoDeadlineMs = std::numeric_limits<int64_t>::max();
 
-  int64_t get_steady_time_ms() const;
-
   NodeContext& context_;
   std::set<std::string> run_ids_;
   uint64_t view_version_ = 0;
