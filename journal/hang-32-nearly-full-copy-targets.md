@@ -39,8 +39,9 @@ although another node had recomputed the state.
 
 **Cause.** A node serves only blobs that it stores, and reported one that did not fit as pending.
 
-**Fix.** It reports that the blob exceeds its free space, and `parareal` asks the live nodes with space.
+**Fix.** It reports that the blob exceeds its free space, and `parareal` asks the live nodes with space. The Python client at first
+lacked this fallback, and raised that error after its retry timeout. It now asks the live nodes in the order of their free space.
 
-**Cost.** The Python client has no such fallback. If it knows only such nodes, it now raises that error after its retry timeout.
+**Cost.** A client contacts nodes that its `api_urls` omit.
 
-**Test.** `tests/test_nearly_full_fetch.py`.
+**Test.** `tests/test_nearly_full_fetch.py`, and `test_state_is_read_from_an_unlisted_node_with_space`.

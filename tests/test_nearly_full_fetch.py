@@ -1,10 +1,12 @@
 """Downloads through nodes that have no space for a state."""
 
+import hashlib
 import re
 import shutil
 import time
 
 import faults
+import parareal
 import pytest
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
@@ -17,7 +19,8 @@ from known_issues.support import (
 )
 
 
-def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_path):
+@pytest.mark.parametrize("client_kind", ["executable", "python"])
+def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_path, client_kind):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, *range(5))
     run_id = complete_on_node(
@@ -36,7 +39,13 @@ def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_pa
         # A state has 2 MiB.
         faults.fill_disk(cluster, index, free_mib=round(reserved_bytes / faults.MIB) + 1)
     kill_nodes(cluster, *holder_indexes)
+    client = cluster.make_client(*full_indexes)
+    if client_kind == "python":
+        run = parareal.Client(client.config_path, retry_timeout_s=5).get_run(run_id)
+        ((_, state),) = run.iterate_states()
+        assert hashlib.sha256(state).hexdigest() == digest
+        return
     arguments = ("fetch", run_id, "--retry-timeout", 5, "--raw", tmp_path / "raw")
-    with start_command(cluster.make_client(*full_indexes), *arguments) as process:
+    with start_command(client, *arguments) as process:
         assert has_exited(process, 2 * RECOVERY_TIMEOUT_S), "fetch still waits"
         assert process.returncode == 0, process.communicate()

@@ -23,6 +23,7 @@ _PROBE_INTERVAL_S = 5.0
 _MIN_ATTEMPT_COUNT = 3
 _RETRY_PAUSE_S = 0.5
 _PENDING_BLOB_DESCRIPTION = "is being fetched or recomputed"
+_OVERSIZED_BLOB_DESCRIPTION = "exceeds the free disk space of this node"
 _RECOMPUTATION_TIMEOUT_S = 86_400.0
 
 _Value = TypeVar("_Value")
@@ -30,6 +31,9 @@ _Value = TypeVar("_Value")
 
 class _NodeError(Exception):
     """A node answered, but another one or a later attempt may do better."""
+
+
+_RETRYABLE_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError, _NodeError)
 
 
 class Transport:
@@ -52,13 +56,36 @@ class Transport:
         return self._retry_on_nodes(attempt, ())
 
     def download_blob(self, target: str, sha256: str, holder_urls: Sequence[str]) -> bytes:
-        def attempt(url: str) -> bytes:
+        def download_from(url: str) -> bytes:
             content = self._send_request(url, "GET", target, None, _RESPONSE_TIMEOUT_S)
             if hashlib.sha256(content).hexdigest() != sha256:
                 raise _NodeError(f"the downloaded bytes do not have sha256={sha256}")
             return content
 
-        return self._retry_on_nodes(attempt, holder_urls)
+        def download_with_fallback(url: str) -> bytes:
+            try:
+                return download_from(url)
+            except _NodeError as error:
+                if not str(error).endswith(_OVERSIZED_BLOB_DESCRIPTION):
+                    raise
+                for other_url in self._list_urls_by_free_space(url):
+                    try:
+                        return download_from(other_url)
+                    except _RETRYABLE_ERRORS as other_error:
+                        # After the second description, the remaining nodes have even less space.
+                        descriptions = (_PENDING_BLOB_DESCRIPTION, _OVERSIZED_BLOB_DESCRIPTION)
+                        if str(other_error).endswith(descriptions):
+                            raise
+                raise
+
+        return self._retry_on_nodes(download_with_fallback, holder_urls)
+
+    def _list_urls_by_free_space(self, url: str) -> list[str]:
+        """Returns the other live nodes that the node at `url` knows, most free space first."""
+        content = self._send_request(url, "GET", "/v1/cluster", None, _RESPONSE_TIMEOUT_S)
+        nodes = [node for node in json.loads(content)["nodes"] if node["alive"]]
+        nodes.sort(key=lambda node: node.get("free_disk_bytes", 0), reverse=True)
+        return [node["api_url"] for node in nodes if node["api_url"] != url]
 
     def _retry_on_nodes(
         self, attempt: Callable[[str], _Value], preferred_urls: Sequence[str]
@@ -72,7 +99,7 @@ class Transport:
             url = min(urls, key=lambda url: self._failure_times.get(url, float("-inf")))
             try:
                 value = attempt(url)
-            except (OSError, http.client.HTTPException, json.JSONDecodeError, _NodeError) as error:
+            except _RETRYABLE_ERRORS as error:
                 now = self._failure_times[url] = time.monotonic()
                 deadline = deadline or now + self._retry_timeout_s
                 failure_count += 1

@@ -158,3 +158,35 @@ def test_submission_waits_for_a_node_that_answers_probes(tmp_path):
         client = make_client(tmp_path, f"http://127.0.0.1:{server.server_port}", retry_timeout_s=0)
         assert client.submit_job({"steps": 1}, request_id="night").run_id == "1234"
         server.shutdown()
+
+
+def test_state_is_read_from_an_unlisted_node_with_space(tmp_path):
+    content = bytes(16)
+    accepted = parareal.AcceptedSlice(0, hashlib.sha256(content).hexdigest(), 0, (), ())
+    details = json.dumps({"state_shape": [2], "problem_sha256": "0" * 64}).encode()
+    oversized, pending = (
+        (503, json.dumps({"error": {"message": f"the blob {description}"}}).encode())
+        for description in (
+            "exceeds the free disk space of this node",
+            "is being fetched or recomputed",
+        )
+    )
+    full_responses = []
+    with (
+        serve_responses(full_responses) as full_url,
+        serve_responses([(502, b""), (502, b"")]) as failing_url,
+        serve_responses([pending, (200, content)]) as spare_url,
+    ):
+        nodes = [
+            {"api_url": url, "alive": True, "free_disk_bytes": free_bytes}
+            for url, free_bytes in ((full_url, 1), (spare_url, 16), (failing_url, 32))
+        ]
+        cluster = (200, json.dumps({"nodes": nodes}).encode())
+        full_responses += [oversized, cluster, oversized, cluster, (200, details)]
+        run = make_client(tmp_path, full_url, retry_timeout_s=0).get_run("a")
+        assert run.read_state(accepted).tolist() == [0, 0]
+
+        cluster = (200, json.dumps({"nodes": nodes[:1]}).encode())
+        full_responses += [oversized, cluster]
+        with pytest.raises(parareal.ClusterUnavailableError, match="exceeds the free disk space"):
+            run.read_state(accepted)
