@@ -84,7 +84,7 @@ class Transport:
         """Returns the other live nodes that the node at `url` knows, most free space first."""
         content = self._send_request(url, "GET", "/v1/cluster", None, _RESPONSE_TIMEOUT_S)
         nodes = [node for node in json.loads(content)["nodes"] if node["alive"]]
-        nodes.sort(key=lambda node: node.get("free_disk_bytes", 0), reverse=True)
+        nodes.sort(key=lambda node: int(node.get("free_disk_bytes", 0)), reverse=True)
         return [node["api_url"] for node in nodes if node["api_url"] != url]
 
     def _retry_on_nodes(
