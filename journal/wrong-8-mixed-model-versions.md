@@ -35,10 +35,10 @@ completed with another result and the same `problem_sha256`: the node recorded i
 **Fix.** Before a submission or the start of a queued continuation, `compare_model_files` has other live nodes compare
 the fingerprint's files with theirs. A node in the minority answers 503, and a tie of all nodes gives 409. These files depend on the job, so the roster cannot list them.
 
-**Cost.** A worker on half of the nodes, or on all after a difference, loads the model for each submission whose fingerprint has files. A live node that does not answer can delay it by 40 heartbeat intervals.
+**Cost.** A worker on half of the nodes, or on all after a difference, loads the model for each submission whose fingerprint has files.
 
-**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks (but see the last section), an outdated cache or
-external data file, and a library that only `create` loads. A node that does not answer in time has no vote, and neither has a dead one.
+**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks (but see "A missing data file"), an outdated cache or
+external data file, and a library that only `create` loads. A dead node has no vote.
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
 
@@ -74,15 +74,34 @@ An independent test of the comparisons, run by a model, found both.
 **Fix.** The fingerprint has a hash of the paths in the model directory. A compared node with other paths creates the Python model, and reports a
 difference if `__init__` reads all of the fingerprint's inputs and another that is no cache.
 
-**Cost.** Where the listings differ or exceed 10,000 entries, a submission runs `__init__` on the compared nodes, outside the solve slots and for
-at most 5 s.
+**Cost.** Where the listings differ or exceed 10,000 entries, a submission runs `__init__` on the compared nodes, outside the solve slots.
 
 **Test.** `test_node_that_lacks_a_data_file_accepts_no_job`.
 
-**Open.**
+## Slow nodes
+
+**Found by.** An independent test of the comparison, run by a model.
+
+**Symptom.** A node that had missed an update of `NAME.d/` decided a result, because the others needed over 30 s to hash it. A missing
+data file went unnoticed if `__init__` took over 5 s. Each job of a batch started a worker on each compared node at once.
+
+**Cause.** A node that timed out, restarted or failed to load the model lost its vote, so the validating node was a majority of one.
+
+**Fix.** A live node that has not answered counts against the job. The request is repeated every 40 intervals and after a restart, and the
+submission gets 503 after 250 s. A comparison's worker has the 120 s of a validation, which does the same work, so a model that is slow
+everywhere is accepted. Nodes that fail to load the model may be at most half, so one broken node of two blocks nothing. `ModelComparer` runs
+two workers per model, and equal queued requests share one. A running worker is never shared, since it may have read a file before an update.
+
+**Cost.** A submission waits for slow nodes, and is refused while most live nodes cannot load the model or half of them hang.
+It still needs more imports than in 8fb0f03. With 6 nodes on 4 cores of a loaded host and an import of 1 CPU second, one submission of 40 jobs took
+114 s and 326 imports before the limit, and 96 s and 252 imports with it. Neither timed out. A cache of results would miss the updates that the comparison must find.
+
+**Tests.** `tests/test_model_comparison.py` and `ModelComparisonTest.NodesThatTimeOutConfirmNothing`.
+
+## Open
 
 | Form | State |
 |---|---|
-| A missing file, if the other nodes lack the job's inputs, `__init__` takes over 5 s, or it reads a substitute | Not attempted. The nodes would have to fetch the inputs before the run exists. A substitute cannot be told from a file that is named after its host. |
+| A missing file, if the other nodes lack the job's inputs, or `__init__` reads a substitute | Not attempted. The nodes would have to fetch the inputs before the run exists. A substitute cannot be told from a file that is named after its host. |
 | An outdated cache or external file | Not attempted. Comparing the other nodes' probes would find a change of the first steps. A later change cannot be told from an archive that has only grown, except by the serial solve. |
 | An unsampled initial value of a perturbation | Not attempted. The client would have to upload the unperturbed state, since digests differ with its mathematical library. |

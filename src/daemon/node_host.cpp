@@ -4,7 +4,6 @@
 
 #include "protocol/core/task_properties.h"
 #include "protocol/core/timing.h"
-#include "worker/model_queries.h"
 
 namespace parareal {
 namespace {
@@ -20,6 +19,8 @@ NodeHost::NodeHost(NodeServices services, NodeConfig config, const StoredState& 
     : services_(std::move(services)),
       trace_(kMaxTraceSpanCount),
       gang_host_(services_.gangs, trace_, [this] { return is_stopped_ ? nullptr : &*node_; }),
+      model_comparer_(services_.event_loop.get_executor(), services_.store,
+                      services_.worker_pool.get_command()),
       tick_timer_(services_.event_loop),
       watchdog_(std::max(
           kMinDiskTimeoutTickCount,
@@ -222,11 +223,9 @@ void NodeHost::cancel_task(TaskId task_id) {
 void NodeHost::compare_model_files(const pb::Problem& problem,
                                    const pb::ModelFingerprint& fingerprint,
                                    const std::function<void(const Result<void>&)>& handler) {
-  query_model_comparison(services_.event_loop.get_executor(), services_.worker_pool.get_command(),
-                         services_.store, problem, fingerprint,
-                         [this, handler](const Result<void>& outcome) {
-                           if (!is_stopped_) handler(outcome);
-                         });
+  model_comparer_.compare_files(problem, fingerprint, [this, handler](const Result<void>& outcome) {
+    if (!is_stopped_) handler(outcome);
+  });
 }
 
 void NodeHost::send_response(RequestId request_id, pb::ClientResponse response) {

@@ -15,6 +15,7 @@
 #include "storage/blob_maintainer.h"
 #include "storage/metadata_committer.h"
 #include "transport/transport.h"
+#include "worker/model_queries.h"
 #include "worker/task_runner.h"
 
 namespace parareal {
@@ -96,6 +97,7 @@ class NodeHost final : private Environment {
   const NodeServices services_;
   TaskTrace trace_;
   GangHost gang_host_;
+  ModelComparer model_comparer_;
   boost::asio::steady_timer tick_timer_;
   DiskWatchdog watchdog_;
   int64_t pending_batch_count_ = 0;

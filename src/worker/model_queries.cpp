@@ -22,6 +22,9 @@ constexpr std::chrono::seconds kProbeTimeout{5};
 // Each worker holds a whole model. The second keeps a model that hangs from blocking other jobs.
 constexpr int kMaxConcurrentCompletionCount = 2;
 constexpr int kMaxWorkerDeathCount = 3;
+constexpr int kMaxRunningComparisonCountPerModel = 2;
+// After this time, the requesting node has given up or repeated its request.
+constexpr std::chrono::seconds kMaxComparisonQueueTime{250};
 
 enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
 using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
@@ -131,27 +134,63 @@ void query_model_identity(const asio::any_io_executor& executor, const WorkerCom
                });
 }
 
-void query_model_comparison(const asio::any_io_executor& executor, const WorkerCommand& command,
-                            const BlobStore& store, const pb::Problem& problem,
-                            const pb::ModelFingerprint& fingerprint,
-                            const std::function<void(const Result<void>&)>& callback) {
+ModelComparer::ModelComparer(asio::any_io_executor executor, const BlobStore& store,
+                             WorkerCommand command)
+    : executor_(std::move(executor)), store_(store), command_(std::move(command)) {}
+
+void ModelComparer::compare_files(const pb::Problem& problem,
+                                  const pb::ModelFingerprint& fingerprint,
+                                  const Callback& callback) {
+  // The members of an ensemble differ in their probes, which are not compared.
   pb::WorkerRequest request;
   request.mutable_compare_model()->set_model_name(problem.model().name());
-  *request.mutable_compare_model()->mutable_fingerprint() = fingerprint;
-  const auto handle_response = [=, &store](const Result<pb::WorkerResponse>& response, QueryEnd) {
+  pb::ModelFingerprint& files = *request.mutable_compare_model()->mutable_fingerprint();
+  *files.mutable_programs() = fingerprint.programs();
+  *files.mutable_data_files() = fingerprint.data_files();
+  files.set_listing_hash(fingerprint.listing_hash());
+  enqueue_query({request}, [=, this](const Result<pb::WorkerResponse>& response) {
     if (!response) return callback(response.error());
-    const Result<std::vector<BlobHandle>> inputs = find_inputs(store, problem);
+    const Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
     if (!response->has_other_listing() || !inputs) return callback({});
-    // The handler's copy of `inputs` keeps their files. A timeout keeps the first result.
-    query_worker(executor, command, {make_creation_request(store, problem, *inputs), request},
-                 kProbeTimeout,
-                 [inputs, callback](const Result<pb::WorkerResponse>& result, QueryEnd end) {
-                   const bool is_conflict = !result && end == QueryEnd::kAnswer &&
-                                            result.error().code == ErrorCode::kConflict;
-                   callback(is_conflict ? result.error() : Result<void>());
+    // The handler's copy of `inputs` keeps their files.
+    enqueue_query({make_creation_request(store_, problem, *inputs), request},
+                  [inputs, callback](const Result<pb::WorkerResponse>& result) {
+                    const bool is_conflict = !result && result.error().code == ErrorCode::kConflict;
+                    callback(is_conflict ? result.error() : Result<void>());
+                  });
+  });
+}
+
+void ModelComparer::enqueue_query(std::vector<pb::WorkerRequest> requests,
+                                  ResponseHandler handler) {
+  const std::string model_name = requests.back().compare_model().model_name();
+  std::string key;
+  for (const pb::WorkerRequest& request : requests) key += request.SerializeAsString();
+  // A running worker is not shared, since it may have read a file before an update.
+  std::deque<Query>& queries = queues_[model_name].queries;
+  auto query = std::ranges::find(queries, key, &Query::key);
+  if (query == queries.end()) query = queries.insert(query, {std::move(key), std::move(requests)});
+  query->handlers.push_back(std::move(handler));
+  query->expiry_time = std::chrono::steady_clock::now() + kMaxComparisonQueueTime;
+  start_queries(model_name);
+}
+
+void ModelComparer::start_queries(const std::string& model_name) {
+  Queue& queue = queues_[model_name];
+  for (; queue.running_count < kMaxRunningComparisonCountPerModel && !queue.queries.empty();
+       queue.queries.pop_front()) {
+    Query& query = queue.queries.front();
+    if (std::chrono::steady_clock::now() > query.expiry_time) continue;
+    ++queue.running_count;
+    query_worker(executor_, command_, query.requests, kCompletionTimeout,
+                 [this, model_name, handlers = std::move(query.handlers)](
+                     const Result<pb::WorkerResponse>& response, QueryEnd end) {
+                   --queues_[model_name].running_count;
+                   start_queries(model_name);
+                   if (end == QueryEnd::kTimeout) return;
+                   for (const ResponseHandler& handler : handlers) handler(response);
                  });
-  };
-  query_worker(executor, command, {request}, kIdentificationTimeout, handle_response);
+  }
 }
 
 void sample_job(const asio::any_io_executor& executor, const BlobStore& store,

@@ -1,8 +1,10 @@
 // Questions about models, each answered by a worker of its own.
 #pragma once
 
+#include <chrono>
 #include <deque>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,13 +22,42 @@ void query_model_identity(const boost::asio::any_io_executor& executor,
                           const WorkerCommand& command, const std::string& name,
                           const std::function<void(const Result<ModelIdentity>&)>& callback);
 
-// Passes the result of compare_source_files to `callback` later. If the model directory has other
-// paths than the validating node's and `store` has the inputs, it also creates the model, and
-// passes kConflict if that reads additional data files.
-void query_model_comparison(const boost::asio::any_io_executor& executor,
-                            const WorkerCommand& command, const BlobStore& store,
-                            const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
-                            const std::function<void(const Result<void>&)>& callback);
+// Compares this node's files with other nodes' fingerprints, few of a model at a time. Equal
+// comparisons that are queued share a worker. Use it on `executor` only.
+class ModelComparer {
+ public:
+  using Callback = std::function<void(const Result<void>&)>;
+
+  ModelComparer(boost::asio::any_io_executor executor, const BlobStore& store,
+                WorkerCommand command);
+
+  // Passes the result of compare_source_files to `callback` later, but nothing after a timeout. If
+  // the model directory has other paths than the validating node's and the store has the inputs, it
+  // also creates the model, and passes kConflict if that reads additional data files.
+  void compare_files(const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
+                     const Callback& callback);
+
+ private:
+  using ResponseHandler = std::function<void(const Result<pb::WorkerResponse>&)>;
+  struct Query {
+    std::string key;  // The serialized requests.
+    std::vector<pb::WorkerRequest> requests;
+    std::vector<ResponseHandler> handlers{};
+    std::chrono::steady_clock::time_point expiry_time{};
+  };
+  struct Queue {
+    std::deque<Query> queries;
+    int running_count = 0;
+  };
+
+  void enqueue_query(std::vector<pb::WorkerRequest> requests, ResponseHandler handler);
+  void start_queries(const std::string& model_name);
+
+  const boost::asio::any_io_executor executor_;
+  const BlobStore& store_;
+  const WorkerCommand command_;
+  std::map<std::string, Queue> queues_;  // By model name.
+};
 
 // Times the solvers of `job`, whose problem is complete, as this node's tasks would take them:
 // with the artificial cost at `cost_scale`. `callback` runs later, on `executor`.

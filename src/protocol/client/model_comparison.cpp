@@ -11,7 +11,10 @@
 namespace parareal {
 namespace {
 
-constexpr Intervals kComparisonTimeout{40};
+// A node may hash files for as long as a validation, after it has waited as long for a worker.
+constexpr std::chrono::seconds kComparisonTimeout{250};
+// A request or its reply may be lost. The earlier calls stay pending.
+constexpr Intervals kRequestRepeatPeriod{40};
 
 // Each request starts a worker that hashes the files. So a minimal majority is asked first, and the
 // other nodes only after a delay or a reply that confirms nothing.
@@ -20,7 +23,9 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   Comparison(NodeContext& context, const pb::Problem& problem,
              const pb::ModelFingerprint& fingerprint,
              std::function<void(const Result<void>&)> handler)
-      : context_(context), handler_(std::move(handler)) {
+      : context_(context),
+        handler_(std::move(handler)),
+        deadline_(context.runtime.get_time() + kComparisonTimeout) {
     const std::string model_id = get_model_id(problem);
     auto& request = *request_.mutable_model_comparison_request();
     *request.mutable_problem() = problem;
@@ -53,22 +58,32 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
  private:
   void send_requests(size_t request_count) {
     for (; handler_ && request_count > 0 && !unasked_names_.empty(); --request_count) {
-      const std::string name = std::move(unasked_names_.back());
+      send_request(unasked_names_.back());
       unasked_names_.pop_back();
-      context_.messenger.call(name, request_,
-                              std::bind_front(&Comparison::handle_reply, shared_from_this(), name),
-                              kComparisonTimeout);
     }
   }
 
+  void send_request(const std::string& name) {
+    if (!handler_ || !pending_names_.contains(name)) return;
+    const std::chrono::duration<double> timeout = kComparisonTimeout;
+    context_.messenger.call(name, request_,
+                            std::bind_front(&Comparison::handle_reply, shared_from_this(), name),
+                            Intervals{timeout / context_.runtime.get_config().heartbeat_interval});
+    context_.messenger.start_timer(
+        kRequestRepeatPeriod, std::bind_front(&Comparison::send_request, shared_from_this(), name));
+  }
+
   void handle_reply(const std::string& name, const pb::Envelope* reply) {
-    pending_names_.erase(name);
-    if (reply && reply->model_comparison_reply().is_equal()) {
+    if (!reply) return send_request(name);  // Before the deadline, the node has restarted.
+    if (pending_names_.erase(name) == 0) return;
+    if (reply->model_comparison_reply().is_equal()) {
       ++equal_count_;
     } else {
-      if (reply && !reply->model_comparison_reply().difference().empty()) {
-        differences_.push_back(
-            fmt::format("on {}, {}", name, reply->model_comparison_reply().difference()));
+      const std::string& difference = reply->model_comparison_reply().difference();
+      if (difference.empty()) {
+        failed_names_.push_back(name);
+      } else {
+        differences_.push_back(fmt::format("on {}, {}", name, difference));
       }
       send_requests(unasked_names_.size());
     }
@@ -82,18 +97,33 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
                                    [self = shared_from_this()] { self->poll_membership(); });
   }
 
-  // Does nothing while the replies of live nodes can change the outcome.
+  // Does nothing while the replies of live nodes can change the outcome, until the deadline.
   void report_final_outcome() {
-    const size_t pending_count = std::ranges::count_if(
-        pending_names_,
+    std::vector<std::string> undecided_names = failed_names_;
+    std::ranges::copy_if(
+        pending_names_, std::back_inserter(undecided_names),
         [&](const std::string& name) { return context_.membership.is_alive(name); });
+    const size_t pending_count = undecided_names.size() - failed_names_.size();
     const size_t other_count = differences_.size() + other_id_count_;
-    const bool is_final = pending_count == 0 || equal_count_ > other_count + pending_count ||
-                          (!differences_.empty() && other_count > equal_count_ + pending_count);
+    // A pending node may have other files. One that cannot load the model does not break a tie.
+    const bool is_confirmed = equal_count_ > other_count + pending_count &&
+                              equal_count_ >= other_count + undecided_names.size();
+    const bool is_final = pending_count == 0 || is_confirmed ||
+                          (!differences_.empty() && other_count > equal_count_ + pending_count) ||
+                          context_.runtime.get_time() >= deadline_;
     if (!handler_ || !is_final) return;
     const auto handler = std::exchange(handler_, nullptr);
     // If only model IDs differ, check_model_files decides.
-    if (equal_count_ > other_count || differences_.empty()) return handler({});
+    if (is_confirmed || (differences_.empty() && undecided_names.empty())) return handler({});
+    if (differences_.empty() || equal_count_ > other_count) {
+      return handler(make_error(
+          ErrorCode::kUnavailable,
+          "only {} of {} live nodes have confirmed the files of model.name={:?}; {} failed to load "
+          "the model and {} did not answer within {} s, such as {}",
+          equal_count_, equal_count_ + other_count + undecided_names.size(),
+          request_.model_comparison_request().problem().model().name(), failed_names_.size(),
+          pending_count, kComparisonTimeout.count(), undecided_names.front()));
+    }
     // A node that has not voted may break a tie later.
     const bool is_conflict =
         equal_count_ == other_count && equal_count_ + differences_.size() >= node_count_;
@@ -105,6 +135,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
 
   NodeContext& context_;
   std::function<void(const Result<void>&)> handler_;  // Null once it has been called.
+  const Instant deadline_;
   pb::Envelope request_;
   std::vector<std::string> unasked_names_;
   std::set<std::string> pending_names_;  // Includes unasked_names_.
@@ -112,6 +143,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   size_t other_id_count_ = 0;
   size_t node_count_ = 0;  // With the problem's model ID, dead ones included.
   std::vector<std::string> differences_;
+  std::vector<std::string> failed_names_;  // Of the nodes that could not load the model.
 };
 
 }  // namespace

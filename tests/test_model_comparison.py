@@ -1,0 +1,120 @@
+"""The comparison of model files with nodes that are slow, broken or busy."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from harness import wait_until
+from model_builders import SLAB_JOB, write_slab_python_model
+from paused_run import HEARTBEAT_OPTIONS
+
+# Each import runs the statements of the file beside the node's model directory.
+IMPORT_HOOK_HEADER = 'exec(DIRECTORY.with_suffix(".hook").read_text())'
+FLUX_SUM_STATEMENT = (
+    'self.flux = sum(np.memmap(path, float)[0] for path in DIRECTORY.glob("*.f64"))'
+)
+
+
+@pytest.fixture
+def start_with_import_hooks(start_cluster, model_environment, tmp_path):
+    """The function returns a cluster, and each node's model directory."""
+
+    def start_nodes(node_count, init_body=""):
+        directories = [tmp_path / f"models-{index}" for index in range(node_count)]
+        cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS, environment=model_environment)
+        cluster.stop_nodes()
+        for node_index, directory in enumerate(directories):
+            write_slab_python_model(directory, init_body=init_body, header=IMPORT_HOOK_HEADER)
+            set_import_hook(directory, "")
+            cluster.configure_node(node_index, model_directory=str(directory))
+        cluster.start_nodes()
+        cluster.wait_until_connected()
+        return cluster, directories
+
+    return start_nodes
+
+
+def set_import_hook(directory, statements):
+    directory.with_suffix(".hook").write_text(statements)
+
+
+@pytest.mark.parametrize("is_updated", [True, False])
+def test_slow_nodes_are_awaited(start_with_import_hooks, is_updated):
+    cluster, directories = start_with_import_hooks(3)
+    for directory in directories[1:]:
+        set_import_hook(directory, "time.sleep(11)")  # Over 40 heartbeat intervals.
+        if is_updated:
+            (directory / "slab.d").mkdir()
+            (directory / "slab.d/river.txt").write_text("1")
+    status, body = cluster.post_job(SLAB_JOB)
+    if is_updated:
+        assert status == 503 and "other model files" in str(body), body
+    else:
+        assert status == 200, body
+
+
+def test_half_of_the_nodes_must_load_the_model(start_with_import_hooks):
+    cluster, directories = start_with_import_hooks(3)
+    for directory in directories[1:]:
+        set_import_hook(directory, "raise OSError")
+    status, body = cluster.post_job(SLAB_JOB)
+    assert status == 503 and "only 1 of 3 live nodes have confirmed" in str(body), body
+    set_import_hook(directories[1], "")
+    cluster.submit_by_http(SLAB_JOB)
+
+
+def test_one_broken_node_of_two_does_not_block_submissions(start_with_import_hooks):
+    cluster, directories = start_with_import_hooks(2)
+    set_import_hook(directories[1], "raise OSError")
+    cluster.submit_by_http(SLAB_JOB)
+
+
+def test_restarted_node_is_asked_again(start_with_import_hooks, tmp_path):
+    cluster, directories = start_with_import_hooks(2, FLUX_SUM_STATEMENT)
+    for flux, directory in enumerate(directories):
+        np.array([flux], float).tofile(directory / "flux.f64")
+    marker_path = tmp_path / "imported"
+    set_import_hook(directories[1], f"open('{marker_path}', 'w'); time.sleep(60)")
+    with ThreadPoolExecutor() as executor:
+        response = executor.submit(cluster.post_job, SLAB_JOB)
+        wait_until(marker_path.exists)
+        set_import_hook(directories[1], "")
+        cluster.kill_node(1)
+        cluster.start_node(1)
+        status, body = response.result()
+    # A slow restart leaves no majority, which is 503.
+    assert status == 503 or (status == 409 and "flux.f64" in str(body)), body
+
+
+def test_slow_constructor_reveals_a_missing_data_file(start_with_import_hooks):
+    init_body = f"{FLUX_SUM_STATEMENT}; time.sleep(6 * self.flux)"
+    cluster, directories = start_with_import_hooks(3, init_body)
+    for directory in directories[1:]:
+        np.ones(1).tofile(directory / "flux.f64")
+    status, body = cluster.post_job(SLAB_JOB)
+    assert status == 503 and "flux.f64" in str(body), body
+
+
+def test_node_runs_two_comparisons_of_a_model_at_a_time(start_with_import_hooks, tmp_path):
+    job_count = 8
+    cluster, directories = start_with_import_hooks(2)
+    log_paths = [tmp_path / f"imports-{index}" for index in range(2)]
+    for directory, log_path in zip(directories, log_paths, strict=True):
+        log_path.touch()
+        statements = f"""
+with open("{log_path}", "a") as log_file: log_file.write("x")
+while DIRECTORY.with_suffix(".paused").exists(): time.sleep(0.01)
+"""
+        set_import_hook(directory, statements)
+    (pause_path := directories[1].with_suffix(".paused")).touch()
+    with ThreadPoolExecutor(job_count) as executor:
+        run_ids = executor.map(cluster.submit_by_http, [SLAB_JOB] * job_count)
+        try:
+            wait_until(lambda: len(log_paths[0].read_text()) >= job_count)
+            wait_until(lambda: len(log_paths[1].read_text()) >= 2)
+            time.sleep(1)
+            assert len(log_paths[1].read_text()) == 2
+        finally:
+            pause_path.unlink()
+        assert len(set(run_ids)) == job_count
