@@ -12,12 +12,13 @@
 An independent test of these fixes, run by a model, found that a long solve now outlived SIGHUP, so an alarm ends it after 2 s. It also mixed two
 series in an existing directory, which was checked only at the start. Each commit now checks it under a lock. A further test blocked that lock with `flock`, so the wait ends after 5 s.
 
-That alarm, like a second SIGINT, leaves the temporary file.
+That alarm, like a second SIGINT, left the temporary file. Their handler now removes the paths in a list that forked processes share. It renames a
+staging directory first, so that a writer cannot commit it with files missing.
 
 **Cost.** None.
 
-**Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file has not been tried: HDF5 opens
-its file by path.
+**Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file from `O_TMPFILE` was tried: `nc_create` of `/proc/self/fd/N` fails, because HDF5
+resolves that link with `realpath`. A `--raw` directory cannot be unnamed at all.
 
 **Tests.** `tests/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.
 `tests/known_issues/test_output_files.py` shows the open part.

@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from harness import Client, wait_until
-from known_issues.support import start_command
+from known_issues.support import TINY_JOB, has_exited, start_command
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 
@@ -126,3 +126,31 @@ def test_lock_of_the_caller_does_not_block_raw_output(client, make_job, tmp_path
     finally:
         os.close(descriptor)
     assert len(list(tmp_path.glob("*.f64"))) == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("is_plugin", [False, True])
+def test_signal_within_a_long_solve_leaves_no_temporary_output(
+    start_paused_solve, client, make_job, tmp_path, signal_number, is_plugin
+):
+    output_directory = tmp_path / "results"
+    output_directory.mkdir()
+    (output_directory / "result.nc").write_text("an earlier result")
+    options = ["--output", output_directory / "result.nc", "--raw", output_directory / "raw"]
+    with contextlib.ExitStack() as stack:
+        if is_plugin:
+            process = start_paused_solve(*options)
+        else:
+            job_path = make_job(**TINY_JOB | {"steps": 10**9})
+            process = stack.enter_context(start_command(client, "serial", job_path, *options))
+            wait_until(
+                lambda: any(path.stat().st_size for path in output_directory.glob("result*.tmp"))
+            )
+        (staging_directory,) = output_directory.glob(".parareal*")
+        (staging_directory / "slice_00000.f64").touch()
+        process.send_signal(signal_number)
+        while signal_number != signal.SIGHUP and not has_exited(process, 0.5):
+            process.send_signal(signal_number)
+        assert process.wait(timeout=30) != 0
+    assert [path.name for path in output_directory.iterdir()] == ["result.nc"]
+    assert (output_directory / "result.nc").read_text() == "an earlier result"

@@ -1,8 +1,5 @@
 #include "cli/results/local_solve.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <future>
 
@@ -10,7 +7,7 @@
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
-#include "common/file.h"
+#include "cli/support/temporary_paths.h"
 #include "job/certificate_json.h"
 #include "job/initial_error.h"
 #include "scheme/oracles/in_process_executor.h"
@@ -172,29 +169,6 @@ Result<nlohmann::json> write_in_process_result(const LoadedJob& job, ResultOutpu
   return status;
 }
 
-// Each path ends with a null character.
-Result<void> write_temporary_paths(const FileDescriptor& path_list, const ResultOutput& output) {
-  for (const std::filesystem::path& path : output.list_temporary_paths()) {
-    if (!write_exactly(path_list.get(),
-                       std::as_bytes(std::span(path.c_str(), path.native().size() + 1))))
-      return make_errno_error("write", "the list of temporary paths");
-  }
-  return {};
-}
-
-void remove_temporary_paths(const FileDescriptor& path_list) {
-  lseek(path_list.get(), 0, SEEK_SET);
-  std::string path;
-  for (char character = 0; read(path_list.get(), &character, 1) == 1;) {
-    if (character != 0) {
-      path += character;
-      continue;
-    }
-    std::error_code ignored_error;
-    std::filesystem::remove_all(std::exchange(path, {}), ignored_error);
-  }
-}
-
 Result<nlohmann::json> solve_in_model_process(
     LoadedJob& job, const OutputOptions& options, bool is_in_process,
     const std::function<Result<nlohmann::json>(LoadedJob&, ResultOutput&)>& write_result) {
@@ -205,20 +179,16 @@ Result<nlohmann::json> solve_in_model_process(
   RETURN_IF_ERROR(model);
   ResultSource source{job, &*model, "", job.get_problem().slice_count()};
   source.is_in_process = is_in_process;
-  // A model that dies runs no destructor, so this process removes its incomplete output.
-  FileDescriptor path_list(memfd_create("temporary-paths", MFD_CLOEXEC));
-  if (path_list.get() < 0) return make_errno_error("create", "the list of temporary paths");
   Result<nlohmann::json> summary = run_in_model_process(job, [&]() -> Result<nlohmann::json> {
     // The output comes first, because the model may change the working directory.
     const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(options, source);
     RETURN_IF_ERROR(output);
-    // Closes the descriptor, so that the model cannot write to it.
-    RETURN_IF_ERROR(write_temporary_paths(FileDescriptor(path_list.release()), **output));
     RETURN_IF_ERROR(load_unedited_model(job.get_problem().model(), get_default_model_directory(),
                                         job.thread_variables));
     return write_result(job, **output);
   });
-  if (!summary && path_list.get() >= 0) remove_temporary_paths(path_list);
+  // A model that dies runs no destructor, so this process removes its incomplete output.
+  if (!summary) remove_temporary_paths();
   return summary;
 }
 

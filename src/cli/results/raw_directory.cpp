@@ -11,6 +11,7 @@
 
 #include "cli/support/interrupt.h"
 #include "cli/support/stopwatch.h"
+#include "cli/support/temporary_paths.h"
 #include "cli/support/uncached_file.h"
 #include "common/atomic_file.h"
 #include "common/file.h"
@@ -67,6 +68,7 @@ Result<std::unique_ptr<RawDirectory>> RawDirectory::create(const fs::path& path,
   if (!is_new) RETURN_IF_ERROR(check_no_other_states(destination, file_names, is_single_step));
   const fs::path staging_path =
       add_temporary_suffix((is_new ? destination.parent_path() : destination) / ".parareal");
+  register_temporary_path(staging_path);
   RETURN_IF_ERROR(create_directories_durably(staging_path));
   return std::unique_ptr<RawDirectory>(new RawDirectory(destination, staging_path, is_single_step));
 }

@@ -7,6 +7,7 @@
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "cli/support/temporary_paths.h"
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "scheme/certificate/inherited_error.h"
@@ -138,14 +139,6 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   return output;
 }
 
-std::vector<std::filesystem::path> ResultOutput::list_temporary_paths() const {
-  std::vector<std::filesystem::path> paths;
-  if (raw_directory_) paths.push_back(raw_directory_->get_staged_path(""));
-  for (const auto& [series, file] : netcdf_files_)
-    paths.push_back(file.writer->get_temporary_path());
-  return paths;
-}
-
 Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
   if (raw_directory_) {
     RETURN_IF_ERROR(raw_directory_->write_file(get_file_name(record.slice_index, record.step_index),
@@ -269,6 +262,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
          .is_in_process = source.is_in_process},
         options_.netcdf_selection);
     RETURN_IF_ERROR(file);
+    register_temporary_path(file->writer->get_temporary_path());
     netcdf_files_.emplace(series, *std::move(file));
   }
   if (netcdf_files_.contains(netcdf::Series::kStates)) return {};

@@ -75,8 +75,6 @@ class ResultOutput {
   // A destination may need the states, the diagnostics of the job's [output], or both.
   bool needs_states() const { return raw_directory_ || !assembler_; }
   bool needs_diagnostics() const { return assembler_.has_value(); }
-  // The absolute paths of the files and directories that the destructor removes.
-  std::vector<std::filesystem::path> list_temporary_paths() const;
 
   // Each selected state is passed to `prepare`, on any thread and in any order, and then to
   // `append`, one at a time and in step order.

@@ -9,6 +9,7 @@
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "cli/support/temporary_paths.h"
 
 namespace parareal::cli {
 namespace {
@@ -155,6 +156,7 @@ int run_command_line(int argument_count, char** arguments,
   }
 
   reserve_standard_output();
+  create_temporary_path_list();
   install_interrupt_handlers();
   // An inherited SIG_IGN would reap a model's processes before their status is read.
   std::signal(SIGCHLD, SIG_DFL);

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/support/temporary_paths.h"
+
 namespace parareal::cli {
 namespace {
 
@@ -13,21 +15,38 @@ constexpr unsigned kHangupTimeoutS = 2;
 
 std::atomic<int> pending_signal = 0;
 
+// A further signal ends the process even if the removal blocks.
+void install_fatal_handler(int signal_number) {
+  struct sigaction action{};
+  action.sa_handler = [](int received_signal) {
+    remove_temporary_paths();
+    std::raise(received_signal);
+  };
+  action.sa_flags = SA_RESETHAND | SA_NODEFER;
+  sigaction(signal_number, &action, nullptr);
+}
+
 }  // namespace
 
 void install_interrupt_handlers(bool is_second_signal_fatal) {
   struct sigaction action{};
   action.sa_handler = [](int signal_number) { pending_signal = signal_number; };
-  action.sa_flags = is_second_signal_fatal ? SA_RESETHAND | SA_RESTART : SA_RESTART;
+  if (is_second_signal_fatal) {
+    action.sa_handler = [](int signal_number) {
+      install_fatal_handler(signal_number);
+      pending_signal = signal_number;
+    };
+  }
+  action.sa_flags = SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
   // nohup ignores SIGHUP. A closing terminal may send it twice and nobody sends a later one, so
   // SIGALRM ends a command that is within a long solve.
   action.sa_handler = [](int signal_number) {
     pending_signal = signal_number;
+    install_fatal_handler(SIGALRM);
     alarm(kHangupTimeoutS);
   };
-  action.sa_flags = SA_RESTART;
   if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) sigaction(SIGHUP, &action, nullptr);
 }
 

@@ -1,5 +1,6 @@
 // SIGINT, SIGTERM and SIGHUP become an error that unwinds the command, so that it removes its
-// temporary files and processes. A second SIGINT or SIGTERM ends the process at once.
+// temporary files and processes. A second SIGINT or SIGTERM removes the temporary output and ends
+// the process at once.
 #pragma once
 
 #include <chrono>

@@ -1,0 +1,86 @@
+#include "cli/support/temporary_paths.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdio>
+#include <cstring>
+#include <string_view>
+
+namespace parareal::cli {
+namespace {
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+struct PathList {
+  std::atomic<size_t> size_bytes;
+  std::array<char, size_t{4} << 20> characters;  // Each path ends with a null character.
+};
+
+PathList* path_list = nullptr;
+pid_t owner_process_id = 0;
+
+void remove_files(int directory) {
+  alignas(dirent64) std::array<char, 4096> entries{};
+  ssize_t size_bytes = 0;
+  while ((size_bytes = getdents64(directory, entries.data(), entries.size())) > 0) {
+    for (ssize_t offset = 0; offset < size_bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + offset);
+      unlinkat(directory, entry->d_name, 0);
+      offset += entry->d_reclen;
+    }
+  }
+}
+
+void remove_path(std::string_view path) {
+  std::array<char, PATH_MAX + kTemporarySuffix.size()> new_path{};
+  // A model may have overwritten part of the list.
+  if (!path.ends_with(kTemporarySuffix) || path.size() >= PATH_MAX) return;
+  std::ranges::copy(path, new_path.begin());
+  if (unlink(new_path.data()) == 0) return;
+  const auto old_path = new_path;
+  // After this rename, a writer that still runs cannot commit a directory that lacks files.
+  std::ranges::copy(kTemporarySuffix, new_path.begin() + path.size());
+  if (std::rename(old_path.data(), new_path.data()) != 0) return;
+  const int directory = open(new_path.data(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  if (directory < 0) return;
+  remove_files(directory);
+  close(directory);
+  rmdir(new_path.data());
+}
+
+}  // namespace
+
+void create_temporary_path_list() {
+  void* address =
+      mmap(nullptr, sizeof(PathList), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return;
+  path_list = static_cast<PathList*>(address);
+  owner_process_id = getpid();
+}
+
+void register_temporary_path(const std::filesystem::path& path) {
+  if (path_list == nullptr) return;
+  const size_t size_bytes = path.native().size() + 1;
+  const size_t offset = path_list->size_bytes.fetch_add(size_bytes);
+  if (offset + size_bytes <= path_list->characters.size())
+    std::memcpy(&path_list->characters[offset], path.c_str(), size_bytes);
+}
+
+void remove_temporary_paths() {
+  if (getpid() != owner_process_id) return;
+  std::string_view paths(path_list->characters.data(),
+                         std::min(path_list->size_bytes.load(), path_list->characters.size()));
+  for (size_t end = paths.find('\0'); end != std::string_view::npos; end = paths.find('\0')) {
+    remove_path(paths.substr(0, end));
+    paths.remove_prefix(end + 1);
+  }
+}
+
+}  // namespace parareal::cli
