@@ -43,6 +43,9 @@ disks and those files. `test_member_list_of_any_seed_prevents_a_second_founding`
 
 **A late member list.** `test_old_disk_of_sole_survivor_waits_for_later_members` failed once on a loaded machine. In a repetition, the old disk
 served clients alone, because the node had stopped before it wrote its list: the write waited for a tick, and then for the transfer thread,
-which has a low priority. A node now stores the list when it joins and when it learns of its first peer. If it has joined before and the file
-names no present member, it writes on the event loop, which costs one file replacement there. Other writes stay asynchronous, so a crash can lose
-the list of a first join, or a later addition. `test_sole_survivor_lists_later_members_although_transfer_thread_starves` shows the fix.
+which has a low priority. A node now stores the list when it joins and when it learns of its first peer. `test_sole_survivor_lists_later_members_although_transfer_thread_starves` shows the fix.
+
+That fix wrote on the event loop only if the file named no present member. A review, run by a model, found that a crash could still lose the list of
+a first join, or a later addition, after the node had acknowledged that roster. The metadata committer now writes the file, before the batch with the same
+change, and the special case is gone. The cost is one file replacement before such a commit. A list of 16 or more addresses follows a rumor only at the next tick.
+`test_crash_loses_no_stored_member_from_member_file` shows the fix.

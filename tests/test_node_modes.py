@@ -155,6 +155,29 @@ def test_sole_survivor_lists_later_members_although_transfer_thread_starves(
     assert cluster.send_request(1, "GET", "/v1/runs").status == 503
 
 
+def test_crash_loses_no_stored_member_from_member_file(start_cluster, tmp_path):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    # Threads of low priority call nice() first, and so never run.
+    source = """#include <sys/syscall.h>
+        #include <unistd.h>
+        int nice(int increment) {
+          while (syscall(SYS_gettid) != getpid()) pause();
+          return increment;
+        }"""
+    compile_library(tmp_path / "blocking_nice.so", source)
+    cluster.kill_node(0)
+    cluster.start_node(0, {"LD_PRELOAD": tmp_path / "blocking_nice.so"})
+    try:
+        cluster.start_nodes("--nodes", 3, *HEARTBEAT_OPTIONS)
+        address = get_member(cluster, 2, observer_index=2)["address"]
+        cluster.kill_node(2)
+        # The majority for this change includes node 0, which has then fsynced node 2's entry.
+        wait_until(lambda: set_mode(cluster, 0, 2, "draining").status == 200)
+    finally:
+        cluster.kill_node(0)
+    assert address in (cluster.directory / "node-0/node.toml.members").read_text().split()
+
+
 def test_node_with_failed_disk_answers_mode_change(start_cluster):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))

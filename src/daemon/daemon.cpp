@@ -3,12 +3,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <cstdlib>
-#include <mutex>
 #include <random>
 #include <thread>
 #include <utility>
@@ -80,8 +78,6 @@ class Daemon {
     StoredState stored_state;
     RETURN_IF_ERROR(open_storage(stored_state));
     RETURN_IF_ERROR(load_member_list(stored_state));
-    member_list_ = stored_state.member_list;
-    has_joined_ = stored_state.metadata.contains(kJoinKey);
     const auto refusal = find_running_original(config_, stored_state, *tls_context_, *store_);
     RETURN_IF_ERROR(refusal);
     if (!refusal->empty()) {
@@ -116,7 +112,7 @@ class Daemon {
       transfer_loop_.run();
     });
     event_loop_.run();
-    // A write of the member file may be queued.
+    // File operations that are already queued still run.
     asio::post(transfer_loop_, [this] { transfer_loop_.stop(); });
     return exit_status_;
   }
@@ -292,26 +288,15 @@ class Daemon {
     return store_result(api::Server::start(event_loop_, server_config, *backend_), server_);
   }
 
+  // The file is fsynced before the roster rows of the same event.
   void store_member_list(MemberList member_list) {
-    // While the file names no present member, an old disk of this node could serve clients alone.
-    // No such disk exists at the first join.
-    const bool is_synchronous =
-        std::exchange(has_joined_, true) && !member_list.addresses.empty() &&
-        std::ranges::find_first_of(member_list.addresses, member_list_.addresses) ==
-            member_list.addresses.end();
-    member_list_ = member_list;
-    auto write_list = [this, version = ++member_file_version_,
-                       member_list = std::move(member_list)] {
-      const std::lock_guard lock(member_file_mutex_);
-      if (version != member_file_version_) return;  // A later write supersedes this one.
+    metadata_committer_->submit_file_write([this, member_list = std::move(member_list)] {
       const Result<void> written = write_member_file(config_.member_file, member_list);
       if (written) return;
       logger_.write_log(LogLevel::kWarning,
                         "with an empty data directory, this node could found a second cluster: " +
                             written.error().message);
-    };
-    if (is_synchronous) return write_list();
-    asio::post(transfer_loop_, std::move(write_list));
+    });
   }
 
   void retire_node(const std::string& reason) {
@@ -323,10 +308,6 @@ class Daemon {
   const DaemonConfig& config_;
   Logger& logger_;
   ExitStatus exit_status_;
-  bool has_joined_ = false;
-  MemberList member_list_;  // The latest, whose write may still be queued.
-  std::mutex member_file_mutex_;
-  std::atomic<uint64_t> member_file_version_ = 0;
 
   // The loops' pending handlers own sockets, files and workers, which need these until the end.
   FileDescriptor directory_lock_;

@@ -23,13 +23,23 @@ void MetadataCommitter::submit_batch(uint64_t batch_id, std::vector<MetadataWrit
   condition_.notify_one();
 }
 
+void MetadataCommitter::submit_file_write(std::function<void()> write_file) {
+  const std::lock_guard lock(mutex_);
+  queued_file_write_ = std::move(write_file);
+  condition_.notify_one();
+}
+
 void MetadataCommitter::run(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  const auto has_batches = [this] { return !queued_group_.batch_ids.empty(); };
-  while (condition_.wait(lock, stop_token, has_batches) && !stop_token.stop_requested()) {
+  const auto has_work = [this] { return !queued_group_.batch_ids.empty() || queued_file_write_; };
+  while (condition_.wait(lock, stop_token, has_work)) {
     Group group = std::exchange(queued_group_, {});
+    const std::function<void()> write_file = std::exchange(queued_file_write_, nullptr);
     lock.unlock();
-    if (const auto outcome = commit_changes(group.changes); outcome) {
+    if (write_file) write_file();
+    if (group.batch_ids.empty() || stop_token.stop_requested()) {
+      lock.lock();
+    } else if (const auto outcome = commit_changes(group.changes); outcome) {
       handlers_.handle_written(std::move(group.batch_ids));
       lock.lock();
     } else {

@@ -30,6 +30,9 @@ class MetadataCommitter {
                     Handlers handlers);
 
   void submit_batch(uint64_t batch_id, std::vector<MetadataWrite> writes);
+  // Calls `write_file` on the committer's thread, before it commits any later batch or ends.
+  // Replaces an earlier `write_file` that has not started.
+  void submit_file_write(std::function<void()> write_file);
 
   // Whether the latest commit failed.
   bool is_failing() const { return is_failing_; }
@@ -52,7 +55,8 @@ class MetadataCommitter {
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
-  Group queued_group_;  // Guarded by `mutex_`.
+  Group queued_group_;                       // Guarded by `mutex_`.
+  std::function<void()> queued_file_write_;  // Guarded by `mutex_`.
   std::jthread thread_;
 };
 

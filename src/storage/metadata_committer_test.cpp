@@ -75,6 +75,18 @@ class MetadataCommitterTest : public testing::Test {
   std::optional<MetadataCommitter> committer_;
 };
 
+TEST_F(MetadataCommitterTest, FileWritePrecedesLaterBatchesAndTheDestructor) {
+  // Each write records an ID that no batch has.
+  committer_->submit_file_write([this] { written_batch_ids_.add_value(100); });
+  ASSERT_TRUE(wait_for_batches(1));
+  committer_->submit_file_write([this] { written_batch_ids_.add_value(200); });
+  committer_->submit_batch(1, {{"key", "value"}});
+  ASSERT_TRUE(wait_for_batches(3));
+  committer_->submit_file_write([this] { written_batch_ids_.add_value(300); });
+  committer_.reset();
+  EXPECT_THAT(written_batch_ids_.get_values(), ElementsAre(100, 200, 1, 300));
+}
+
 TEST_F(MetadataCommitterTest, RestartReadsTheFoldOfAllBatches) {
   std::minstd_rand generator(1);
   std::map<std::string, std::string> expected_values;

@@ -405,7 +405,8 @@ void Gossip::merge_rumors(const pb::Envelope& message, bool should_spread) {
   for (const pb::Member& member : rumors.members()) {
     merge_member(message.sender(), member, should_spread);
   }
-  if (stored_member_list_.addresses.empty()) store_member_list();
+  // In a large cluster, a pass over the roster for each rumor would be too costly.
+  if (stored_member_list_.addresses.size() < kMaxListedMemberCount) store_member_list();
   for (const pb::RunSummary& summary : rumors.runs()) {
     context_.catalog.merge(summary, should_spread);
   }
