@@ -1,15 +1,16 @@
 #include "worker/worker_directories.h"
 
 #include <boost/asio/post.hpp>
+#include <random>
 
 #include "common/digest.h"
-#include "common/file.h"
 #include "worker/model_environment.h"
 
 namespace parareal {
 namespace {
 
 constexpr size_t kNodeKeyDigitCount = 12;
+constexpr size_t kRandomCharacterCount = 8;
 
 }  // namespace
 
@@ -25,7 +26,14 @@ WorkerDirectories::WorkerDirectories(std::filesystem::path parent, std::string_v
 WorkerDirectories::~WorkerDirectories() { remove_directories(); }
 
 std::filesystem::path WorkerDirectories::make_path() const {
-  return add_temporary_suffix(parent_ / name_prefix_);
+  // The name is short, because the path of a Unix socket in it may have only 107 bytes.
+  constexpr std::string_view kAlphabet =
+      "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+  std::random_device device;
+  std::string name = name_prefix_ + ".";
+  for (size_t index = 0; index < kRandomCharacterCount; ++index)
+    name += kAlphabet[device() % kAlphabet.size()];
+  return parent_ / name;
 }
 
 // What cannot be removed now is tried again when the node stops or starts.

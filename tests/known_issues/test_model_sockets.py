@@ -13,7 +13,7 @@ def test_model_may_start_a_process_manager(
 ):
     init_body = "import multiprocessing; multiprocessing.Manager().shutdown()"
     write_slab_python_model(model_directory, init_body=init_body)
-    with tempfile.TemporaryDirectory(dir="/tmp", prefix="x" * 27) as directory:
+    with tempfile.TemporaryDirectory(dir="/tmp", prefix="x" * 32) as directory:
         cluster = start_cluster(2, environment=model_environment | {"TMPDIR": directory})
         process = cluster.run("submit", make_job(**SLAB_JOB), exit_code=None)
         cluster.stop_nodes()
