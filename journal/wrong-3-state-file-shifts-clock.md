@@ -35,3 +35,8 @@ state's digest excludes a stale one. Test: `test_state_file_keeps_its_clock_with
 **Open: `cp -r` from a file system with attributes.** Such a copy keeps only names and bytes, so every `--raw` directory would need a further
 entry. Programs written for 8fb0f03 read all entries as states, as its own tests do with `sorted(directory.iterdir())`, and would take the record
 for the first state. So a fix exists, but it breaks those programs.
+
+That fix was tried. With the hidden file always written, two of the 82 tests in the files `test_result_commands.py`, `test_run_commands.py` and
+`test_output.py` of 8fb0f03 failed, which pass without it: `test_netcdf_and_raw_files_hold_same_states` and `test_raw_directory_never_mixes_two_results`.
+It was not kept. A record beside the directory is not copied by `cp -r`. The mode bits are the only other part of a file that `cp` keeps, and they
+cannot hold a clock.

@@ -21,6 +21,7 @@ A file that is used at another step still has its norm. If either job has `[tole
 (`test_given_bound_of_a_moved_state_file_is_converted`). A first fix required at least the file's bound; an independent test, run by a model, gave the
 printed one, which was rounded down. It also showed that a job of 8fb0f03 lost its request ID, so a job whose ID has such a run keeps its bound.
 Without the attribute no fix exists: a number in the wrong norm and a correct one give the same job.
+A record that survives `cp -r` was tried, and broke readers of the directory ([wrong-3](wrong-3-state-file-shifts-clock.md)).
 
 **Cost.** Jobs that relied on the two exemptions need `inherited_error_bound`. The status of a continuation of 156272f
 takes one more quorum read.
