@@ -64,7 +64,7 @@ An independent test of the comparisons, run by a model, found both.
   a node had advertised a new model ID. Now every plug-in's job is compared. **Cost:** each submission loads the model on half of the nodes.
   Test: `test_node_that_missed_an_update_of_running_nodes_accepts_no_job`.
 - A perturbed job started from a client's ozone that was 100 times the nodes', because all variables shared one absolute tolerance. Each now
-  has its own. **Cost:** a variable whose samples are mostly rounding noise is refused if the client's mathematical library rounds differently.
+  has its own.
   Test: `test_outdated_variable_of_small_magnitude_is_refused`.
 
 ## A missing data file
@@ -97,6 +97,25 @@ It still needs more imports than in 8fb0f03. With 6 nodes on 4 cores of a loaded
 114 s and 326 imports before the limit, and 96 s and 252 imports with it. Neither timed out. A cache of results would miss the updates that the comparison must find.
 
 **Tests.** `tests/test_model_comparison.py` and `ModelComparisonTest.NodesThatTimeOutConfirmNothing`.
+
+## Files of the initial state, and rounding noise
+
+**Found by.** Independent tests of the comparisons, each run by a model.
+
+**Symptom.** A perturbation started from a client's outdated file that only `get_initial_state` reads, if the 32 samples agreed or the first steps
+could not be probed. Conversely, the tolerance per variable refused equal files if a variable was only rounding noise.
+
+**Cause.** The samples were the only evidence, and they came with the probe. No tolerance separates noise from an outdated trace gas.
+
+**Fix.** The client and the node call `SolverProbe::describe_initial_state`, which needs no probe, and traces `get_initial_state` like a constructor.
+An edited file of the model directory refuses the job. If all traced files are equal, external ones included, the samples may differ by
+10⁻¹² max(1, largest magnitude). A compiled model is not traced, and gets this allowance only if `create` and `write_initial_state` call no `read` and run no program.
+
+**Cost.** The node computes the initial state twice for each member, for up to 120 s, since the samples of a random state are dropped. A file of the
+model directory needs equal bytes, no longer only close values. The allowance also hides an outdated variable below that bound if its file is not noticed:
+one that a compiled model only maps or reads in another thread, or one in a Python installation or a directory `.cache`.
+
+**Tests.** `tests/test_perturbed_initial_states.py`. The tests of the samples in `tests/test_initial_files.py` now read external files, which only the samples cover.
 
 ## Open
 

@@ -114,18 +114,19 @@ def test_perturbation_compares_the_sampled_values(
         config.add_variable("heat", {"x": VALUE_COUNT})
 
     def get_initial_state(self):
-        return {"heat": np.resize(np.loadtxt(DIRECTORY / "initial.txt"), VALUE_COUNT)}
+        return {"heat": np.resize(np.loadtxt(f"{DIRECTORY}.txt"), VALUE_COUNT)}
 """
     write_slab_python_model(model_directory, step_body, header=header, members=members)
-    (model_directory / "initial.txt").write_text(node_values)
+    model_directory.with_suffix(".txt").write_text(node_values)
     cluster = start_cluster(2, environment=model_environment)
     client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
     client = Client(
         cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
     )
     job_path = make_job(**SLAB_JOB, ensemble={"perturbation": {"count": 2, "amplitude": 0.1}})
+    client_directory.with_suffix(".txt").write_text(node_values)
     client.run("submit", job_path)
-    (client_directory / "initial.txt").write_text(client_values)
+    client_directory.with_suffix(".txt").write_text(client_values)
     assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
 
 
@@ -188,14 +189,14 @@ def test_outdated_variable_of_small_magnitude_is_refused(
         config.add_variable("ozone", {"x": 64})
 
     def get_initial_state(self):
-        ozone = np.full(64, np.loadtxt(DIRECTORY / "ozone.txt"))
+        ozone = np.full(64, np.loadtxt(f"{DIRECTORY}.txt"))
         return {"heat": np.linspace(1e5, 2e5, 64), "ozone": ozone}
 """
     write_slab_python_model(model_directory, members=members)
-    (model_directory / "ozone.txt").write_text("1e-9")
+    model_directory.with_suffix(".txt").write_text("1e-9")
     cluster = start_cluster(2, environment=model_environment)
     client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
-    (client_directory / "ozone.txt").write_text("1e-7")
+    client_directory.with_suffix(".txt").write_text("1e-7")
     client = Client(
         cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
     )
@@ -203,7 +204,7 @@ def test_outdated_variable_of_small_magnitude_is_refused(
         **SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": {"heat": 0.1}}}
     )
     assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
-    (client_directory / "ozone.txt").write_text("1.000000000001e-9")
+    client_directory.with_suffix(".txt").write_text("1.000000000001e-9")
     client.run("submit", job_path)
 
 

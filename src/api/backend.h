@@ -75,7 +75,9 @@ class Backend {
                             std::function<void(pb::ClientResponse)> callback) = 0;
   // Creates the model in a worker process and applies complete_problem. Fails with kInvalidArgument
   // if the model is unknown or refuses the job, or if an input blob is not in the store.
-  virtual void complete_problem(const pb::Problem& problem,
+  // With `describes_initial_state`, the fingerprint is that of SolverProbe::describe_initial_state,
+  // unless that fails.
+  virtual void complete_problem(const pb::Problem& problem, bool describes_initial_state,
                                 Callback<CompletedProblem> callback) = 0;
   // Times the solvers of `job`, whose problem is complete, in a worker process of this node.
   virtual void sample_solvers(const pb::Job& job, Callback<SolverSample> callback) = 0;

@@ -21,7 +21,8 @@ class FakeBackend final : public Backend {
     callback(answer_request(request));
   }
 
-  void complete_problem(const pb::Problem& problem, Callback<CompletedProblem> callback) override {
+  void complete_problem(const pb::Problem& problem, bool /*describes_initial_state*/,
+                        Callback<CompletedProblem> callback) override {
     if (defers_validations) return deferred_validations.push_back(std::move(callback));
     if (problem.model().name() != get_test_model().name) {
       return callback(Error{ErrorCode::kInvalidArgument, "unknown model"});

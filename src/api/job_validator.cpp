@@ -63,19 +63,22 @@ Error attribute_validation_error(const Error& error, const std::string& model_na
 }
 
 void complete_and_check_problem(Backend& backend, const pb::Problem& submitted_problem,
-                                const Callback<CompletedProblem>& callback) {
+                                const Callback<CompletedProblem>& callback,
+                                bool describes_initial_state = false) {
   const std::string model_name = submitted_problem.model().name();
-  backend.complete_problem(submitted_problem, [&backend, model_name,
-                                               callback](Result<CompletedProblem> problem) {
-    if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
-    get_cluster_status(backend, [problem, model_name,
-                                 callback](const Result<pb::ClusterStatus>& cluster) {
-      if (!problem)
-        return callback(cluster ? attribute_validation_error(problem.error(), model_name, *cluster)
+  backend.complete_problem(
+      submitted_problem, describes_initial_state,
+      [&backend, model_name, callback](Result<CompletedProblem> problem) {
+        if (problem && problem->problem.slots_per_solve() <= 1) return callback(std::move(problem));
+        get_cluster_status(backend, [problem, model_name,
+                                     callback](const Result<pb::ClusterStatus>& cluster) {
+          if (!problem)
+            return callback(cluster
+                                ? attribute_validation_error(problem.error(), model_name, *cluster)
                                 : problem.error());
-      callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
-    });
-  });
+          callback(cluster ? check_slots_per_solve(*problem, *cluster) : cluster.error());
+        });
+      });
 }
 
 // `create` may require the initial state after step 0. A queued job that has none yet is then
@@ -106,43 +109,70 @@ bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFinge
   return std::ranges::any_of(left.data_files(), [&](const File& file) {
     // A cache may differ in a timestamp.
     if (file.is_written() || file.is_solver_output() || file.source_hash() != 0) return false;
+    if (file.path_hash() == 0) return false;  // It is outside the model directory.
     const auto other = std::ranges::find(right.data_files(), file.path_hash(), &File::path_hash);
     return other != right.data_files().end() && other->content_hash() != file.content_hash();
   });
 }
 
-// Compares the samples of one variable. Two hosts' mathematical libraries may differ in the last
-// bits.
-bool are_samples_close(std::span<const double> left, std::span<const double> right) {
-  // The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
-  std::set<double> magnitudes;
-  for (const double value : right) {
-    if (std::isfinite(value)) magnitudes.insert(std::abs(value));
-  }
-  const double median_magnitude =
-      magnitudes.empty() ? 0 : *std::next(magnitudes.begin(), (std::ssize(magnitudes) - 1) / 2);
-  return std::ranges::equal(left, right, [&](double value, double other) {
-    return std::abs(value - other) <= 1e-6 * std::abs(value) + 1e-9 * median_magnitude;
-  });
+// Whether both models are known to have read the same files.
+bool have_equal_inputs(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
+  const auto list_hashes = [](const pb::ModelFingerprint& fingerprint) {
+    std::set<std::pair<uint64_t, uint64_t>> hashes;
+    for (const pb::ModelFingerprint::File& file : fingerprint.data_files()) {
+      if (!file.is_written() || !file.is_unread())
+        hashes.emplace(file.path_hash(), file.content_hash());
+    }
+    return hashes;
+  };
+  const auto hashes = list_hashes(left);
+  // An empty entry stands for unknown files.
+  return !hashes.contains({0, 0}) && hashes == list_hashes(right);
 }
 
-// Covers a file that the model reads after `create`.
+// The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
+double compute_median_magnitude(std::span<const double> values) {
+  std::set<double> magnitudes;
+  for (const double value : values) {
+    if (std::isfinite(value)) magnitudes.insert(std::abs(value));
+  }
+  return magnitudes.empty() ? 0 : *std::next(magnitudes.begin(), (std::ssize(magnitudes) - 1) / 2);
+}
+
+// Covers files that are not traced or not in the model directory. Two hosts' mathematical libraries
+// may differ in the last bits.
 bool has_other_state_samples(const pb::ModelFingerprint& expected, const CompletedProblem& actual) {
-  const auto& actual_samples = actual.state_description.fingerprint().state_samples();
-  std::span<const double> left(expected.state_samples().data(), expected.state_samples_size());
-  std::span<const double> right(actual_samples.data(), actual_samples.size());
+  const pb::ModelFingerprint& fingerprint = actual.state_description.fingerprint();
+  const std::span<const double> left(expected.state_samples().data(),
+                                     expected.state_samples_size());
+  const std::span<const double> right(fingerprint.state_samples().data(),
+                                      fingerprint.state_samples_size());
   if (left.empty() || right.empty()) return false;
   if (left.size() != right.size()) return true;
   const std::vector<VariableSpan> variables = list_variable_spans(
       actual.problem, actual.problem.state_size_bytes() / int64_t{sizeof(double)});
-  for (const VariableSpan& variable : variables) {
-    const size_t sample_count = std::min<size_t>(
-        count_state_samples(variable.value_count, std::ssize(variables)), left.size());
-    if (!are_samples_close(left.first(sample_count), right.first(sample_count))) return true;
-    left = left.subspan(sample_count);
-    right = right.subspan(sample_count);
+  std::vector<double> magnitudes;  // Of each sample's variable.
+  const auto add_magnitudes = [&](size_t sample_count) {
+    const std::span<const double> rest = right.subspan(magnitudes.size());
+    const std::span<const double> samples = rest.first(std::min(sample_count, rest.size()));
+    magnitudes.insert(magnitudes.end(), samples.size(), compute_median_magnitude(samples));
+  };
+  for (const VariableSpan& variable : variables)
+    add_magnitudes(count_state_samples(variable.value_count, std::ssize(variables)));
+  add_magnitudes(right.size());
+  // A variable may be only rounding noise. Its samples cannot distinguish that from an outdated
+  // variable of small magnitude, but the files can.
+  const double noise_bound = have_equal_inputs(expected, fingerprint)
+                                 ? 1e-12 * std::max(1.0, std::ranges::max(magnitudes))
+                                 : 0;
+  for (size_t index = 0; index < left.size(); ++index) {
+    const double tolerance = 1e-6 * std::abs(left[index]) + 1e-9 * magnitudes[index] + noise_bound;
+    const bool is_close = std::isfinite(left[index])
+                              ? std::abs(left[index] - right[index]) <= tolerance
+                              : !std::isfinite(right[index]);
+    if (!is_close) return true;
   }
-  return !are_samples_close(left, right);
+  return false;
 }
 
 // Clears the expected_data_files of `job`, which outlives `callback`, if they match. A model may
@@ -156,7 +186,8 @@ void check_files_and_complete(Backend& backend, pb::Job& job,
     if (input.name() != kInitialStateInputName) *problem.mutable_model()->add_inputs() = input;
   }
   complete_and_check_problem(
-      backend, problem, [&backend, &job, callback](const Result<CompletedProblem>& result) {
+      backend, problem,
+      [&backend, &job, callback](const Result<CompletedProblem>& result) {
         if (!result && result.error().code != ErrorCode::kInvalidArgument) return callback(result);
         const pb::ModelFingerprint& expected = job.expected_data_files();
         if (result && !has_edited_data_file(expected, result->state_description.fingerprint()) &&
@@ -164,7 +195,8 @@ void check_files_and_complete(Backend& backend, pb::Job& job,
           job.clear_expected_data_files();
         }
         complete_job_problem(backend, job, callback);
-      });
+      },
+      /*describes_initial_state=*/true);
 }
 
 }  // namespace

@@ -94,9 +94,10 @@ void ApiBackend::send_request(const pb::ClientRequest& request,
   services_.host.handle_client_request(request, std::move(callback));
 }
 
-void ApiBackend::complete_problem(const pb::Problem& problem,
+void ApiBackend::complete_problem(const pb::Problem& problem, bool describes_initial_state,
                                   api::Callback<CompletedProblem> callback) {
-  services_.problem_completer.complete_problem(problem, std::move(callback));
+  services_.problem_completer.complete_problem(problem, std::move(callback),
+                                               describes_initial_state);
 }
 
 Result<std::unique_ptr<api::BlobUpload>> ApiBackend::create_blob_upload(const Digest& digest,

@@ -28,7 +28,7 @@ class ApiBackend final : public api::Backend {
   bool is_ready() const override;
   void send_request(const pb::ClientRequest& request,
                     std::function<void(pb::ClientResponse)> callback) override;
-  void complete_problem(const pb::Problem& problem,
+  void complete_problem(const pb::Problem& problem, bool describes_initial_state,
                         api::Callback<CompletedProblem> callback) override;
   Result<std::unique_ptr<api::BlobUpload>> create_blob_upload(const Digest& digest,
                                                               int64_t size_bytes) override;

@@ -19,6 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileSizeBytes = size_t{2} << 30;
+constexpr int kMaxTracedEntryCount = 10'000;  // A job's JSON has at most 1 MiB.
 constexpr int kMaxListedEntryCount = 10'000;
 
 const std::time_t kProcessStartTime = std::time(nullptr);
@@ -370,6 +371,44 @@ pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
     entry.set_is_unread(!file.is_read || file.is_optional);
   }
   return fingerprint;
+}
+
+void ModelFiles::add_traced_inputs(const FileAccesses& accesses,
+                                   pb::ModelFingerprint& fingerprint) const {
+  const auto [local_accesses, external_accesses] = locate_files(accesses, directory_);
+  const auto is_input = [](const FileAccess& access) {
+    return access.is_read && !access.is_created && !access.is_written;
+  };
+  HashBudget budget;
+  std::string remaining_digests;  // These share one entry.
+  for (const auto& [path, access] : local_accesses) {
+    if (!is_input(access) || files_.contains(path) || snapshot_paths_.contains(path)) continue;
+    const Result<Digest> digest = compute_data_digest(path, budget.add_file(path));
+    if (!digest) continue;  // A temporary file.
+    if (fingerprint.data_files_size() >= kMaxTracedEntryCount) {
+      remaining_digests += *digest;
+      continue;
+    }
+    const FileOrigin origin = read_file_origin(path, name_);
+    pb::ModelFingerprint::File& entry = *fingerprint.add_data_files();
+    entry.set_path_hash(truncate_digest(compute_path_digest(path)));
+    entry.set_content_hash(
+        truncate_digest(get_portable_digest({Role::kData, "", "", *digest, is_elf_file(path)})));
+    entry.set_source_hash(origin.source_hash);
+    entry.set_is_solver_output(origin.is_solver_output);
+  }
+  std::set<fs::path> external_paths = external_data_paths_;
+  for (const auto& [path, access] : external_accesses) {
+    if (is_input(access) && !is_platform_file(path) && !is_python_file(path))
+      external_paths.insert(path);
+  }
+  for (const fs::path& path : external_paths) {
+    if (const Result<Digest> digest = compute_data_digest(path, budget.add_file(path)))
+      remaining_digests += *digest;
+  }
+  if (!remaining_digests.empty())
+    fingerprint.add_data_files()->set_content_hash(
+        truncate_digest(compute_digest(remaining_digests)));
 }
 
 Result<void> ModelFiles::compare_contents(const pb::ModelFingerprint& expected) const {

@@ -41,6 +41,8 @@ struct LoadedModel {
   std::vector<std::string> coarse_versions{};  // One for each of ModelIdentity::model_ids.
   // The rounding, flushing and traps that the model has set, which apply only during its calls.
   std::fenv_t floating_point_environment{};
+  std::optional<FileAccesses> traced_accesses{};  // Set during trace_used_files.
+  bool has_untraced_inputs = false;               // Of a compiled model's `create` or traced call.
 };
 
 // Guards get_loaded_models().
@@ -175,16 +177,24 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   const auto start_time = std::chrono::file_clock::now();
   const std::fenv_t service_environment =
       exchange_floating_point_environment(&model->floating_point_environment);
+  std::optional<FileUseDetector> detector;
+  if (model->used_files == nullptr && (is_creation || model->traced_accesses)) detector.emplace();
   lock.unlock();
   const int32_t status = call_function();
   lock.lock();
+  if (detector && detector->may_have_used_files()) model->has_untraced_inputs = true;
   model->floating_point_environment = exchange_floating_point_environment(&service_environment);
   if (is_creation) {
     exit_on_failure(model->files.add_used_files(model->used_files == nullptr
                                                     ? find_new_libraries(library_paths, start_time)
                                                     : std::exchange(*model->used_files, {})));
   } else if (model->used_files != nullptr && !model->used_files->accesses.empty()) {
-    model->files.mark_solver_outputs(std::exchange(*model->used_files, {}).accesses);
+    FileAccesses accesses = std::exchange(*model->used_files, {}).accesses;
+    if (model->traced_accesses) {
+      model->traced_accesses->insert(accesses.begin(), accesses.end());
+      std::erase_if(accesses, [](const auto& entry) { return !entry.second.is_created; });
+    }
+    model->files.mark_solver_outputs(accesses);
   }
   if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_unwritten());
   return status;
@@ -296,6 +306,25 @@ Result<void> check_file_fingerprint(const PararealModel& model,
                                     const pb::ModelFingerprint& expected) {
   const LoadedModel* plugin = find_loaded_model(model);
   return plugin == nullptr ? Result<void>() : plugin->files.check_fingerprint(expected);
+}
+
+Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
+                                              const std::function<Result<void>()>& call_model) {
+  LoadedModel* plugin = find_loaded_model(model);
+  if (plugin == nullptr) {
+    RETURN_IF_ERROR(call_model());
+    return pb::ModelFingerprint();
+  }
+  plugin->traced_accesses.emplace();
+  set_input_tracing(true);
+  const Result<void> outcome = call_model();
+  set_input_tracing(false);
+  const FileAccesses accesses = *std::exchange(plugin->traced_accesses, std::nullopt);
+  RETURN_IF_ERROR(outcome);
+  pb::ModelFingerprint fingerprint = plugin->files.compute_fingerprint();
+  plugin->files.add_traced_inputs(accesses, fingerprint);
+  if (plugin->has_untraced_inputs) fingerprint.add_data_files();
+  return fingerprint;
 }
 
 Result<void> compare_source_files(const PararealModel& model,

@@ -4,6 +4,7 @@
 #include <parareal/model.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,7 +42,12 @@ ModelIdentity get_model_identity(const PararealModel& model);
 pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model);
 Result<void> check_file_fingerprint(const PararealModel& model,
                                     const pb::ModelFingerprint& expected);
-// The part of that check which needs no call of `create`.
+// Runs `call_model`, which makes one call of the model. Returns compute_file_fingerprint with the
+// data files of ModelFiles::add_traced_inputs, or, if a compiled model may have read any in
+// `create` or in that call, with an empty entry.
+Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
+                                              const std::function<Result<void>()>& call_model);
+// The part of check_file_fingerprint which needs no call of `create`.
 Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
 Result<void> check_no_additional_inputs(const PararealModel& model,
                                         const pb::ModelFingerprint& expected);

@@ -57,6 +57,26 @@ void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady
   });
 }
 
+// Replaces the fingerprint of `response` if `worker` computes the initial state in time, and ends
+// the worker. Only the client may have the state's files.
+void add_initial_state_description(WorkerProcess& worker,
+                                   const std::shared_ptr<asio::steady_timer>& timer,
+                                   const pb::WorkerResponse& response,
+                                   const QueryHandler& handle_response) {
+  pb::WorkerRequest request;
+  request.mutable_describe_initial_state();
+  worker.send_request(request, [=, &worker](const Result<pb::WorkerResponse>& description) {
+    pb::WorkerResponse merged_response = response;
+    if (description) {
+      *merged_response.mutable_state_description()->mutable_fingerprint() =
+          description->state_description().fingerprint();
+    }
+    timer->cancel();
+    worker.terminate();
+    handle_response(std::move(merged_response), QueryEnd::kAnswer);
+  });
+}
+
 // Sends `requests` to a new worker, and passes its last response to `handle_response` later.
 void query_worker(const asio::any_io_executor& executor, const WorkerCommand& command,
                   const std::vector<pb::WorkerRequest>& requests, std::chrono::seconds timeout,
@@ -71,18 +91,25 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
   for (size_t index = 0; index + 1 < requests.size(); ++index) {
     worker->send_request(requests[index], [](auto&&) {});
   }
+  const bool describes_initial_state = requests.back().complete_problem().describes_initial_state();
   // The worker calls its handlers, so it outlives them.
-  worker->send_request(requests.back(), [executor, worker = worker.get(), timer,
-                                         handle_response](Result<pb::WorkerResponse> response) {
-    const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
-    const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
-    if (response && response->has_problem() && !has_proved_model(response->problem())) {
-      return add_probe_digests(*worker, start_query_timer(executor, *worker, kProbeTimeout),
-                               *response, handle_response);
-    }
-    worker->terminate();
-    handle_response(std::move(response), end);
-  });
+  worker->send_request(
+      requests.back(), [executor, worker = worker.get(), timer, describes_initial_state,
+                        handle_response](Result<pb::WorkerResponse> response) {
+        const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
+        const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
+        if (response && response->has_problem() && !has_proved_model(response->problem())) {
+          if (describes_initial_state) {
+            return add_initial_state_description(
+                *worker, start_query_timer(executor, *worker, kCompletionTimeout), *response,
+                handle_response);
+          }
+          return add_probe_digests(*worker, start_query_timer(executor, *worker, kProbeTimeout),
+                                   *response, handle_response);
+        }
+        worker->terminate();
+        handle_response(std::move(response), end);
+      });
 }
 
 Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {
@@ -215,7 +242,8 @@ ProblemCompleter::ProblemCompleter(asio::any_io_executor executor, const BlobSto
                                    WorkerCommand command)
     : executor_(std::move(executor)), store_(store), command_(std::move(command)) {}
 
-void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback callback) {
+void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback callback,
+                                        bool describes_initial_state) {
   if (std::ssize(queued_submissions_) >= kMaxActiveRunCount) {
     return callback(make_error(ErrorCode::kResourceExhausted,
                                "{} jobs are waiting for validation on this node; retry later",
@@ -223,7 +251,8 @@ void ProblemCompleter::complete_problem(const pb::Problem& problem, Callback cal
   }
   Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
   if (!inputs) return callback(inputs.error());
-  queued_submissions_.push_back({problem, *std::move(inputs), std::move(callback)});
+  queued_submissions_.push_back(
+      {problem, *std::move(inputs), std::move(callback), describes_initial_state});
   start_submissions();
 }
 
@@ -237,7 +266,8 @@ void ProblemCompleter::start_submissions() {
 
 void ProblemCompleter::start_attempt(const Submission& submission) {
   pb::WorkerRequest completion_request;
-  completion_request.mutable_complete_problem();
+  completion_request.mutable_complete_problem()->set_describes_initial_state(
+      submission.describes_initial_state);
   const auto handle_response = [this, submission](const Result<pb::WorkerResponse>& response,
                                                   QueryEnd end) {
     if (end == QueryEnd::kWorkerDeath) return handle_worker_death(submission, response.error());

@@ -76,7 +76,9 @@ class ProblemCompleter {
   // Fails with kInvalidArgument if an input is not in the store, or if the model is unknown,
   // refuses the job or crashes repeatedly. Fails with kUnavailable if the worker hangs, or if one
   // without the job dies too. `callback` may run before the function returns.
-  void complete_problem(const pb::Problem& problem, Callback callback);
+  // `describes_initial_state` is as in api::Backend.
+  void complete_problem(const pb::Problem& problem, Callback callback,
+                        bool describes_initial_state = false);
   const WorkerCommand& get_command() const { return command_; }
 
  private:
@@ -84,6 +86,7 @@ class ProblemCompleter {
     pb::Problem problem;
     std::vector<BlobHandle> inputs;
     Callback callback;
+    bool describes_initial_state;
     int worker_death_count = 0;
   };
 

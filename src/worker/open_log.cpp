@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -76,7 +77,27 @@ void add_access(const fs::path& path, int flags, pid_t child_process_id,
   access.is_writable |= (flags & O_RDWR) != 0;
 }
 
+// The read calls of this thread before this function's own one, plus the page faults of the ended
+// child processes. Empty if the kernel does not count the former.
+std::optional<int64_t> count_file_uses() {
+  constexpr std::string_view kLabel = "syscr: ";
+  const Result<FileDescriptor> file = open_file("/proc/thread-self/io", O_RDONLY);
+  std::string text(256, '\0');
+  if (!file || read(file->get(), text.data(), text.size()) <= 0) return std::nullopt;
+  const size_t offset = text.find(kLabel);
+  if (offset == std::string::npos) return std::nullopt;
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return std::stoll(text.substr(offset + kLabel.size())) + usage.ru_minflt;
+}
+
 }  // namespace
+
+FileUseDetector::FileUseDetector() : use_count_(count_file_uses()) {}
+
+bool FileUseDetector::may_have_used_files() const {
+  return !use_count_ || count_file_uses() != *use_count_ + 1;
+}
 
 OpenLog::OpenLog() : file_(memfd_create("open_log", MFD_CLOEXEC)) {}
 

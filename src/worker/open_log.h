@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -46,6 +47,17 @@ class OpenLog {
 
  private:
   FileDescriptor file_;
+};
+
+// For code that is not traced: whether this thread has called `read`, or a child process has ended,
+// since the construction.
+class FileUseDetector {
+ public:
+  FileUseDetector();
+  bool may_have_used_files() const;  // Call it once.
+
+ private:
+  std::optional<int64_t> use_count_;
 };
 
 // The files with executable mappings in `memory_map`, which has lines of /proc/PID/maps.

@@ -541,7 +541,8 @@ class ModelServer:
         instance = self._instances[request["handle"]]
         if method_name == "describe_fields":
             return {"fields": instance.config.fields}, instance.config.coordinate_values
-        return {}, getattr(instance, method_name)(values, *request["arguments"])
+        with trace_child_processes() if request["traces_inputs"] else contextlib.nullcontext():
+            return {}, getattr(instance, method_name)(values, *request["arguments"])
 
     def _create_instance(self, config: Config) -> Instance:
         try:

@@ -26,6 +26,7 @@ struct ModelClass {
 
 std::array<ModelClass*, kMaxModelCount> model_classes{};
 thread_local bool exits_on_host_fault = true;
+thread_local bool traces_inputs = false;
 
 struct Instance {
   ModelClass& model_class;
@@ -36,10 +37,11 @@ struct Instance {
                             std::span<const double> values = {}) const {
     const std::lock_guard lock(model_class.mutex);
     const PythonProcess& process = model_class.process;
-    process.get_open_log().start_tracing(/*is_solver=*/true);
+    process.get_open_log().start_tracing(/*is_solver=*/!traces_inputs);
     PythonMessage reply = process.exchange_messages({{"method", method},
                                                      {"handle", handle},
                                                      {"arguments", arguments},
+                                                     {"traces_inputs", traces_inputs},
                                                      {"exits_on_host_fault", exits_on_host_fault}},
                                                     values);
     model_class.used_files = {process.get_open_log().stop_tracing()};
@@ -211,6 +213,8 @@ int32_t describe_fields(void* instance, PararealFieldCallback callback, void* ho
 }  // namespace
 
 void set_exit_on_host_fault(bool is_enabled) { exits_on_host_fault = is_enabled; }
+
+void set_input_tracing(bool is_enabled) { traces_inputs = is_enabled; }
 
 Result<PythonModel> load_python_model(const std::string& name, const std::filesystem::path& path) {
   const size_t index = std::ranges::find(model_classes, nullptr) - model_classes.begin();

@@ -27,4 +27,8 @@ Result<PythonModel> load_python_model(const std::string& name, const std::filesy
 // With is_enabled=false, the call returns a failure instead.
 void set_exit_on_host_fault(bool is_enabled);
 
+// By default, `used_files` has only the files that a method of this thread creates. With
+// is_enabled=true, it has all that the method or its child processes open, as for `create`.
+void set_input_tracing(bool is_enabled);
+
 }  // namespace parareal

@@ -1,38 +1,20 @@
 #include "worker/solver_probe.h"
 
-#include <fcntl.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <numeric>
-#include <optional>
 #include <thread>
 #include <utility>
 
-#include "common/file.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
+#include "worker/model_loader.h"
+#include "worker/open_log.h"
 #include "worker/python_model.h"
 
 namespace parareal {
 namespace {
 
 constexpr int64_t kMaxProbeStepCount = 3;
-
-// The read calls of this thread before this function's own one, plus the page faults of the ended
-// child processes. Empty if the kernel does not count the former.
-std::optional<int64_t> count_file_uses() {
-  constexpr std::string_view kLabel = "syscr: ";
-  const Result<FileDescriptor> file = open_file("/proc/thread-self/io", O_RDONLY);
-  std::string text(256, '\0');
-  if (!file || read(file->get(), text.data(), text.size()) <= 0) return std::nullopt;
-  const size_t offset = text.find(kLabel);
-  if (offset == std::string::npos) return std::nullopt;
-  rusage usage{};
-  getrusage(RUSAGE_CHILDREN, &usage);
-  return std::stoll(text.substr(offset + kLabel.size())) + usage.ru_minflt;
-}
 
 }  // namespace
 
@@ -44,10 +26,10 @@ Result<SolverProbe::State> SolverProbe::make_initial_state() {
 
 Result<Digest> SolverProbe::solve_first_steps(State state) {
   const StepRange steps = get_step_range(problem_, 0);
-  const std::optional<int64_t> use_count = count_file_uses();
+  const FileUseDetector detector;
   RETURN_IF_ERROR(model_.advance_fine_checked(state, steps.first_step_index,
                                               std::min(steps.step_count, kMaxProbeStepCount)));
-  has_used_files_ |= !use_count || count_file_uses() != *use_count + 1;
+  has_used_files_ |= detector.may_have_used_files();
   return compute_digest(state);
 }
 
@@ -104,6 +86,16 @@ Result<pb::ModelFingerprint> SolverProbe::sample_state(std::span<const double> s
     fingerprint.add_state_samples(state[offset + extent / 2]);
     offset += extent;
   }
+  return fingerprint;
+}
+
+Result<pb::ModelFingerprint> SolverProbe::describe_initial_state(std::span<double> state) {
+  Result<pb::ModelFingerprint> fingerprint =
+      trace_used_files(model_.get_model(), [&] { return model_.write_initial_state(state); });
+  RETURN_IF_ERROR(fingerprint);
+  const Result<pb::ModelFingerprint> samples = sample_state(state);
+  RETURN_IF_ERROR(samples);
+  fingerprint->MergeFrom(*samples);
   return fingerprint;
 }
 

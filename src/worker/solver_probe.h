@@ -16,8 +16,8 @@ class SolverProbe {
 
   // The probe_digest, initial_state_digest and state_samples. Fails unless two solves agree.
   Result<pb::ModelFingerprint> probe_initial_state();
-  // Only the state_samples of `state`.
-  Result<pb::ModelFingerprint> sample_state(std::span<const double> state);
+  // Writes the initial state to `state`. Returns the result of trace_used_files with state_samples.
+  Result<pb::ModelFingerprint> describe_initial_state(std::span<double> state);
   // Only the sample_probe_digest. A solver may reject the state that the samples describe.
   Result<pb::ModelFingerprint> probe_state_samples();
   // Fails with kConflict if the solver gives other bits.
@@ -30,6 +30,8 @@ class SolverProbe {
 
   Result<State> make_initial_state();
   Result<Digest> solve_first_steps(State state);
+  // Only the state_samples of `state`.
+  Result<pb::ModelFingerprint> sample_state(std::span<const double> state);
   // The count of consecutive state values for which each of the state_samples stands.
   Result<std::vector<int64_t>> list_sample_extents();
   Result<Digest> solve_from_samples(const pb::ModelFingerprint& fingerprint);

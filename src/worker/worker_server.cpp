@@ -152,6 +152,8 @@ class WorkerServer {
         return run_task(request.run_task(), response);
       case pb::WorkerRequest::kProbeSolver:
         return probe_solver(request.probe_solver(), response);
+      case pb::WorkerRequest::kDescribeInitialState:
+        return describe_initial_state(response);
       case pb::WorkerRequest::kCompleteProblem:
         return complete_and_describe_problem(response);
       case pb::WorkerRequest::kSampleSolvers:
@@ -246,6 +248,20 @@ class WorkerServer {
     Result<pb::ModelFingerprint> fingerprint =
         request.uses_state_samples() ? probe.probe_state_samples() : probe.probe_initial_state();
     RETURN_IF_ERROR(fingerprint);
+    *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
+    return {};
+  }
+
+  Result<void> describe_initial_state(pb::WorkerResponse& response) {
+    RETURN_IF_ERROR(model_);
+    SolverProbe probe(**model_, problem_);
+    std::vector<double> state((*model_)->get_info().value_count);
+    Result<pb::ModelFingerprint> fingerprint = probe.describe_initial_state(state);
+    RETURN_IF_ERROR(fingerprint);
+    // The samples of a random state say nothing about its files.
+    const Digest digest = compute_digest(state);
+    if (!(*model_)->write_initial_state(state) || compute_digest(state) != digest)
+      fingerprint->clear_state_samples();
     *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
     return {};
   }

@@ -10,20 +10,20 @@ from .support import assert_promise, known_issue
 
 
 @known_issue("wrong-8")
-def test_one_outdated_initial_value_is_refused(
+def test_one_outdated_value_of_an_external_file_is_refused(
     start_cluster, model_directory, model_environment, make_job, tmp_path
 ):
     members = """
     def get_initial_state(self):
-        return {"heat": np.zeros(2), "salt": np.loadtxt(DIRECTORY / "initial.txt")}
+        return {"heat": np.zeros(2), "salt": np.loadtxt(f"{DIRECTORY}.txt")}
 """
     write_slab_python_model(
         model_directory, init_body='config.add_variable("salt", {"y": 1000})', members=members
     )
-    np.savetxt(model_directory / "initial.txt", np.zeros(1000))
+    np.savetxt(model_directory.with_suffix(".txt"), np.zeros(1000))
     cluster = start_cluster(2, environment=model_environment)
     client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
-    np.savetxt(client_directory / "initial.txt", np.arange(1000) == 0)
+    np.savetxt(client_directory.with_suffix(".txt"), np.arange(1000) == 0)
     client = Client(
         cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
     )

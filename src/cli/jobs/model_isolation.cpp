@@ -111,14 +111,10 @@ Result<ModelDescription> describe_model_in_this_process(LoadedJob& job,
   if (!fields) return job.attribute_error(fields.error());
   std::vector<double> state;
   if (includes_initial_state) {
-    *job.job.mutable_state_description()->mutable_fingerprint() =
-        compute_file_fingerprint(model.get_model());
     state.resize(model.get_info().value_count);
-    if (const Result<void> written = model.write_initial_state(state); !written)
-      return job.attribute_error(written.error());
-    const auto samples = SolverProbe(model, job.get_problem()).sample_state(state);
-    if (!samples) return job.attribute_error(samples.error());
-    job.job.mutable_state_description()->mutable_fingerprint()->MergeFrom(*samples);
+    const auto fingerprint = SolverProbe(model, job.get_problem()).describe_initial_state(state);
+    if (!fingerprint) return job.attribute_error(fingerprint.error());
+    *job.job.mutable_state_description()->mutable_fingerprint() = *fingerprint;
   }
   return ModelDescription{get_model_id(model.get_model()), model.get_info().step_duration_s,
                           model.get_value_range(), std::move(state), *std::move(fields)};
