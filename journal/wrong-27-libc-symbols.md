@@ -36,13 +36,14 @@ A conflicting thread-local variable with `-ftls-model=initial-exec` or `-mtls-di
 | The linker resolves a library's `extern double time` to libc's function, so it read code. | Refused by name, since a function pointer looks the same. |
 | A library's function `gamma` stayed libm's if the plug-in had a variable of that name, and its variable became the plug-in's function. | Each library keeps its own. |
 
-An independent test of the binding, run by a model, found four more:
+An independent test of the binding, run by a model, found five more:
 
 | Form | Now |
 |---|---|
 | `dlerror` reported the binder's failed lookup after a successful `dlopen`, unlike in 8fb0f03. | The binder clears it. |
 | After `dlclose`, a reopened library counted as bound if it got its earlier address, so its dependency used libc's variable. | The first hook of a `dlopen` resets all of its libraries. |
 | `-Wl,-init` replaces `_init`, so nothing was bound. | As with `-nostartfiles`. Neither is refused if a dependency's hook came first. |
+| A library that was linked with `-lm` called libm's `gamma` instead of the plug-in's. | Refused by name, as for the Bessel functions, unless the library is under `/usr/lib` or `/lib`. |
 | `double signgam` was libc's `int`. | Only a variable of libc's size is shared. |
 
 The refusals also apply to a library that 8fb0f03 ran correctly: one that reads a `timezone` without `extern` after `localtime`, or
@@ -53,10 +54,11 @@ uses a function of libc only through a pointer while the plug-in has a variable 
 - `int daylight;` or an 8-byte `timezone` without a value stays libc's in a library that calls `tzset`. That is how C code without `extern` reads them, which works in 8fb0f03.
 - The client, unlike a worker, ignores a replaced `operator new`, because it has loaded libstdc++ before. Rebinding the plug-in's `new` and `delete`
   was tried: with an allocator that adds a header, a `std::string` aborted with "free(): invalid pointer", since libstdc++ allocates what
-  inline code frees. Rebinding libstdc++ too would do the same to the client's own strings.
+  inline code frees. Rebinding libstdc++ too would do the same to the client's own strings. A refusal would stop `submit` for a plug-in that nodes run correctly.
 - A library without `-lm` crashes if it calls `j0` only through a pointer, as clang's loops do under `-fno-plt`, and the plug-in has a variable `j0`.
   Such a reference equals `extern double j0`, for which the other choice would give a wrong value.
-- A library that calls `gamma` and was linked with `-lm`, but not with the plug-in's definition, calls libm's. Its import equals that of a library that needs libm's.
+- A library that calls any other function of libc or libm, and was not linked with the plug-in's definition of that name, calls libc's. A refusal would
+  include every plug-in that has its own `error` or `erf` and links a library that needs libc's.
 - A library linked with `-nostartfiles` or `-init` that the model opens itself is rebound only when another library is initialized.
 
 **Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for each open form.

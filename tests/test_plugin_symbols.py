@@ -354,3 +354,14 @@ void set_up(void) { first_step = step; }
 @pytest.mark.parametrize("name", ["signgam", "tzname", "optind"])
 def test_variable_with_another_size_is_not_that_of_libc(evaluate_in_library, name):
     assert evaluate_in_library(f"double {name} = 7;", f"return {name};") == 7
+
+
+def test_function_that_the_linker_resolved_to_libm_is_refused(
+    model_directory, tmp_path, read_refusal
+):
+    source = "double gamma(double); double get_value(void) { return gamma(10); }"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    header = "double gamma(double height) { return 7; } double get_value(void);"
+    options = ["-fno-builtin", "-xnone", library_path]
+    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
+    assert 'the function "gamma"' in read_refusal()

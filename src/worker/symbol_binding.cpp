@@ -283,6 +283,15 @@ bool calls_initialization_hook(const link_map* library) {
   });
 }
 
+// C does not reserve these names of libm, so the linker may have resolved a call of the model's
+// function to libm. A library of the system calls no model.
+bool may_import_model_function(const link_map* library, std::string_view name) {
+  constexpr std::array kNames = {"gamma", "j0", "j1", "jn", "y0", "y1", "yn"};
+  const std::string_view path = library->l_name;
+  return std::ranges::count(kNames, name) > 0 && !path.starts_with("/lib") &&
+         !path.starts_with("/usr/lib");
+}
+
 Error make_conflict_error(std::string_view kind, std::string_view name, const link_map* library,
                           const link_map* owner, std::string_view alternative) {
   return make_error(ErrorCode::kInvalidArgument,
@@ -325,7 +334,13 @@ Result<void> bind_references(link_map* library, const Definitions& definitions,
     // The version names the library that the linker chose.
     const bool is_versioned_import =
         symbol.st_shndx == SHN_UNDEF && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
-    if (is_versioned_import && !has_unversioned_definition(owner, name)) continue;
+    if (is_versioned_import && !has_unversioned_definition(owner, name)) {
+      if (!is_function(*definition.symbol) || !may_import_model_function(library, name)) continue;
+      return make_conflict_error(
+          "function", name, definition.library, owner,
+          fmt::format("link {} to its definition first if it calls that function",
+                      library->l_name));
+    }
     if (!value) {
       return make_conflict_error("thread-local variable", name, library, owner,
                                  "link with -Wl,-Bsymbolic");

@@ -64,12 +64,12 @@ double get_value(void) { return function(0); }
 
 
 @known_issue("wrong-27")
-def test_library_with_libm_calls_function_of_plugin(
+def test_library_calls_function_of_plugin_with_name_in_libc(
     model_environment, model_directory, make_job, tmp_path
 ):
-    source = "double gamma(double); double get_value(void) { return gamma(10); }"
-    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
-    header = "double gamma(double height) { return 7; } double get_value(void);"
+    source = "int ffs(int); double get_value(void) { return ffs(1); }"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin")
+    header = "int ffs(int layer_index) { return 7; } double get_value(void);"
     options = ["-fno-builtin", "-xnone", library_path]
     compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
     value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
