@@ -86,3 +86,16 @@ class Model:
 """
     directory.mkdir(exist_ok=True)
     (directory / "slab.model.py").write_text(source)
+
+
+def make_slow_cache_header(path_expression, is_kept_open=True):
+    """Defines load_flux(), which returns 12 from a cache. That holds 1 for its first 6 s."""
+    return f"""
+def load_flux():
+    if not (path := {path_expression}).exists():
+        path.write_text("1")
+        file = open(path, "a") if {is_kept_open} else None
+        time.sleep(6)
+        path.write_text("12")
+    return float(path.read_text())
+"""

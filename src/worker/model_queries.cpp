@@ -17,8 +17,6 @@ namespace asio = boost::asio;
 constexpr std::chrono::seconds kIdentificationTimeout{30};
 constexpr std::chrono::seconds kCompletionTimeout{120};
 constexpr std::chrono::seconds kSampleTimeout{30};
-// A slower model delays each of its submissions by this much, and gets no probe_digest.
-constexpr std::chrono::seconds kProbeTimeout{5};
 // Each worker holds a whole model. The second keeps a model that hangs from blocking other jobs.
 constexpr int kMaxConcurrentCompletionCount = 2;
 constexpr int kMaxWorkerDeathCount = 3;
@@ -39,8 +37,9 @@ std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executo
   return timer;
 }
 
-// Adds the probes that `worker` finishes in time to `response`, and ends the worker. A solver that
-// fails here is left to fail the run, which reports the slice and retries elsewhere.
+// Adds the probes that `worker` finishes in the time of its ProbeWatchdog to `response`, and ends
+// the worker. A solver that fails here is left to fail the run, which reports the slice and retries
+// elsewhere.
 void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady_timer>& timer,
                        const pb::WorkerResponse& response, const QueryHandler& handle_response,
                        bool uses_state_samples = false) {
@@ -93,23 +92,23 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
   }
   const bool describes_initial_state = requests.back().complete_problem().describes_initial_state();
   // The worker calls its handlers, so it outlives them.
-  worker->send_request(
-      requests.back(), [executor, worker = worker.get(), timer, describes_initial_state,
-                        handle_response](Result<pb::WorkerResponse> response) {
-        const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
-        const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
-        if (response && response->has_problem() && !has_proved_model(response->problem())) {
-          if (describes_initial_state) {
-            return add_initial_state_description(
-                *worker, start_query_timer(executor, *worker, kCompletionTimeout), *response,
-                handle_response);
-          }
-          return add_probe_digests(*worker, start_query_timer(executor, *worker, kProbeTimeout),
-                                   *response, handle_response);
-        }
-        worker->terminate();
-        handle_response(std::move(response), end);
-      });
+  worker->send_request(requests.back(), [executor, worker = worker.get(), timer,
+                                         describes_initial_state,
+                                         handle_response](Result<pb::WorkerResponse> response) {
+    const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
+    const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
+    if (response && response->has_problem() && !has_proved_model(response->problem())) {
+      if (describes_initial_state) {
+        return add_initial_state_description(
+            *worker, start_query_timer(executor, *worker, kCompletionTimeout), *response,
+            handle_response);
+      }
+      return add_probe_digests(*worker, start_query_timer(executor, *worker, kCompletionTimeout),
+                               *response, handle_response);
+    }
+    worker->terminate();
+    handle_response(std::move(response), end);
+  });
 }
 
 Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {

@@ -87,6 +87,26 @@ void unbind_descendants(pid_t process_id) {
     sched_setaffinity(thread_id, sizeof(allowed_cores), &allowed_cores);
 }
 
+std::set<std::filesystem::path> list_writable_open_files() {
+  namespace fs = std::filesystem;
+  std::set<fs::path> paths;
+  const auto add_files = [&](pid_t process_id) {
+    std::error_code error;
+    for (fs::directory_iterator link(fmt::format("/proc/{}/fd", process_id), error), end;
+         !error && link != end; link.increment(error)) {
+      std::error_code ignored_error;
+      // The permissions of the link show the descriptor's access mode.
+      const fs::perms permissions = fs::symlink_status(*link, ignored_error).permissions();
+      if ((permissions & fs::perms::owner_write) == fs::perms::none) continue;
+      const fs::path path = fs::read_symlink(*link, ignored_error);
+      if (path.is_absolute() && fs::is_regular_file(path, ignored_error)) paths.insert(path);
+    }
+  };
+  add_files(getpid());
+  visit_descendants(getpid(), add_files);
+  return paths;
+}
+
 ProcessTreeUsage measure_process_tree() {
   ProcessTreeUsage usage{.cpu_time_s =
                              get_cpu_time_s(RUSAGE_SELF) + get_cpu_time_s(RUSAGE_CHILDREN)};

@@ -26,10 +26,16 @@ Result<SolverProbe::State> SolverProbe::make_initial_state() {
 
 Result<Digest> SolverProbe::solve_first_steps(State state) {
   const StepRange steps = get_step_range(problem_, 0);
+  const auto check_deadline = [this]() -> Result<void> {
+    if (std::chrono::steady_clock::now() < deadline_) return {};
+    return make_error(ErrorCode::kUnavailable, "the probe has timed out");
+  };
+  RETURN_IF_ERROR(check_deadline());
   const FileUseDetector detector;
   RETURN_IF_ERROR(model_.advance_fine_checked(state, steps.first_step_index,
                                               std::min(steps.step_count, kMaxProbeStepCount)));
   has_used_files_ |= detector.may_have_used_files();
+  RETURN_IF_ERROR(check_deadline());
   return compute_digest(state);
 }
 

@@ -1,6 +1,7 @@
 // Identifies a fine solver by its output, which also depends on files that no search finds.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "common/digest.h"
@@ -11,8 +12,12 @@ namespace parareal {
 // Solves a job's first steps. `model` and `problem` must outlive it.
 class SolverProbe {
  public:
-  SolverProbe(ModelInstance& model, const pb::Problem& problem)
-      : model_(model), problem_(problem) {}
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  // A solve that begins or ends after `deadline` fails.
+  SolverProbe(ModelInstance& model, const pb::Problem& problem,
+              TimePoint deadline = TimePoint::max())
+      : model_(model), problem_(problem), deadline_(deadline) {}
 
   // The probe_digest, initial_state_digest and state_samples. Fails unless two solves agree.
   Result<pb::ModelFingerprint> probe_initial_state();
@@ -38,6 +43,7 @@ class SolverProbe {
 
   ModelInstance& model_;
   const pb::Problem& problem_;
+  const TimePoint deadline_;
   bool has_used_files_ = false;
   bool uses_samples_ = false;
 };

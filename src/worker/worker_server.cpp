@@ -27,6 +27,7 @@
 #include "worker/model_loader.h"
 #include "worker/nice_values.h"
 #include "worker/ocean_job_checks.h"
+#include "worker/probe_watchdog.h"
 #include "worker/process_tree.h"
 #include "worker/solver_probe.h"
 #include "worker/solver_sampling.h"
@@ -244,9 +245,20 @@ class WorkerServer {
   Result<void> probe_solver(const pb::WorkerRequest::ProbeSolver& request,
                             pb::WorkerResponse& response) {
     RETURN_IF_ERROR(model_);
-    SolverProbe probe(**model_, problem_);
-    Result<pb::ModelFingerprint> fingerprint =
-        request.uses_state_samples() ? probe.probe_state_samples() : probe.probe_initial_state();
+    if (!probe_watchdog_) probe_watchdog_.emplace(model_directory_, temporary_directory_);
+    SolverProbe probe(**model_, problem_, probe_watchdog_->get_deadline());
+    Result<pb::ModelFingerprint> fingerprint = pb::ModelFingerprint();
+    probe_watchdog_->watch_probe(
+        [&] {
+          fingerprint = request.uses_state_samples() ? probe.probe_state_samples()
+                                                     : probe.probe_initial_state();
+        },
+        [this] {
+          // The daemon ends the worker and its descendants after a failed probe.
+          pb::WorkerResponse failure;
+          failure.set_error_code(static_cast<int>(ErrorCode::kUnavailable));
+          channel_.write_response(failure);
+        });
     RETURN_IF_ERROR(fingerprint);
     *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
     return {};
@@ -366,6 +378,7 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
   std::optional<SolverProbe> probe_;  // Use it only while `model_` is valid.
+  std::optional<ProbeWatchdog> probe_watchdog_;
   GangRoles gang_roles_;
 };
 

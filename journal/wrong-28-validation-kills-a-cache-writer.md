@@ -1,0 +1,28 @@
+# wrong-28: validation killed a model that was writing its cache
+
+**Found by.** An independent test of plug-ins, run by a model.
+
+**Symptom.** A solver needed 8 s to write a cache to its final path. The run completed with `error_bound = 0` and wrong slices, and the
+cache stayed truncated. A constructor's cache was truncated likewise on the compared nodes, or its lock directory stayed. No fault was needed.
+
+**Cause.** The probe and the comparison's `create` ended their workers with SIGKILL after 5 s. Release 8fb0f03 had neither.
+
+**Fix.** A comparison has the 120 s of a validation ([wrong-8](wrong-8-mixed-model-versions.md#slow-nodes)). `ProbeWatchdog` interrupts a
+probe after 5 s only if the model directory has no new path, and the worker's processes have no further file open for writing outside `TMPDIR`.
+Otherwise the submission waits for the current call. It gets no probe digest in either case.
+
+**Rejected.**
+
+| Option | Reason |
+|---|---|
+| Answering after 5 s while the worker finishes | The run's first worker would read the incomplete cache. |
+| Always waiting for the call | Each submission of a model with slow steps would take up to 120 s, in one of the node's two validation slots. |
+| Waiting without a limit | Two solvers that hang would block every submission to the node. |
+
+**Cost.** A slow model that writes such files delays its submission by one call of three steps, up to 120 s. Each validation lists up to 10,000 paths.
+
+**Open.** The model is still killed after 120 s, and after 5 s if its only output is closed at that moment and is no new path of the model directory.
+As in 8fb0f03, so is a cancelled solve, and the sample of `plan` after 30 s. The service cannot tell an incomplete file from a complete one, so only
+a rename by the model is safe.
+
+**Tests.** `tests/test_slow_cache_writers.py`, and `tests/known_issues/test_incomplete_caches.py` for the open part.
