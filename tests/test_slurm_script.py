@@ -80,3 +80,13 @@ def test_unwritten_result_survives_an_outage(make_job, tmp_path):
     assert (tmp_path / "outage").exists()
     paths = [path for path in tmp_path.glob("results/*.nc") if path.is_file()]
     assert sorted(xarray.load_dataset(path).title for path in paths) == ["blocked", "other"]
+
+
+def test_allocation_ends_although_its_log_is_unwritable(make_job, tmp_path):
+    (tmp_path / "results/blocked.nc").mkdir(parents=True)
+    mocks = MOCKS | {"scancel": f"touch {tmp_path}/ended"}
+    (tmp_path / "startup.sh").write_text("[[ $0 != *.sbatch ]] || exec > /dev/full\n")
+    jobs = [make_job(name="blocked"), make_job(name="other")]
+    with start_night(tmp_path, mocks, jobs, BASH_ENV=str(tmp_path / "startup.sh")):
+        wait_until((tmp_path / "ended").exists)
+    assert sum(path.is_file() for path in tmp_path.glob("results/*.nc")) == 2

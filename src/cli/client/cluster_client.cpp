@@ -98,7 +98,7 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
       if (is_recomputing || !time_since_first_failure) time_since_first_failure.emplace();
       const double elapsed_s =
           (is_recomputing ? recomputation_time : time_since_first_failure)->get_elapsed_s();
-      if (elapsed_s > (is_recomputing ? kRecomputationTimeoutS : retry_timeout_s_)) {
+      if (elapsed_s > (is_recomputing ? kRecomputationTimeoutS : get_retry_timeout_s())) {
         return describe_exhaustion(*error, elapsed_s);
       }
       if (is_connected && ++connected_attempt_count >= kAttemptCountBeforeBackoff) {

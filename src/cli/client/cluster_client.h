@@ -1,6 +1,7 @@
 // Requests to a cluster, with failover between its nodes.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -27,6 +28,11 @@ class ClusterClient {
   Result<void> retry_on_nodes(const Attempt& attempt,
                               const std::vector<std::string>& preferred_urls = {});
 
+  double get_retry_timeout_s() const { return retry_timeout_s_; }
+  void set_retry_timeout_s(double timeout_s) { retry_timeout_s_ = timeout_s; }
+  // Whether any node has accepted a connection so far.
+  bool has_connected() const { return has_connected_; }
+
   // The configured nodes, in an order that is random but fixed.
   const std::vector<std::string>& get_node_urls() const { return config_.api_urls; }
 
@@ -47,10 +53,10 @@ class ClusterClient {
   bool record_attempt(const std::string& node_url, const Result<void>& result);
 
   ClientConfig config_;
-  double retry_timeout_s_;
+  std::atomic<double> retry_timeout_s_;
   std::mutex mutex_;
   std::map<std::string, Stopwatch> time_since_failure_;
-  bool has_connected_ = false;
+  std::atomic<bool> has_connected_ = false;
 };
 
 }  // namespace parareal::cli

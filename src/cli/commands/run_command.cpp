@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "cli/client/connection.h"
@@ -151,24 +152,30 @@ struct RunCommand {
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     }));
     // A write error is deferred, because returning stops a temporary cluster with the other runs.
-    Result<void> write_outcome;
-    const auto write_result = [&](size_t index, json& status) {
-      if (status.at("state") != "complete" || !outputs[index].require_destination()) return;
+    std::map<size_t, Error> write_errors;  // By job index.
+    const auto write_result = [&](size_t index, json& status) -> Result<void> {
+      if (status.at("state") != "complete" || !outputs[index].require_destination()) return {};
       const Result<json> summary =
           fetch_result(*connection.get_run(run_ids[index]), read_options[index], outputs[index]);
-      if (summary) return status.update(*summary);
-      write_outcome = jobs[index].attribute_error(summary.error());
-      if (jobs.size() > 1) print_note("warning: " + write_outcome.error().message);
+      if (summary) {
+        status.update(*summary);
+        write_errors.erase(index);
+        return {};
+      }
+      const Error error = jobs[index].attribute_error(summary.error());
+      const bool is_first_error = write_errors.insert_or_assign(index, error).second;
+      if (is_first_error && jobs.size() > 1) print_note("warning: " + error.message);
+      return error;
     };
     cluster.set_has_unwritten_results(true);  // Also if an exception follows.
     const Result<std::vector<json>> statuses = wait_for_runs(connection, run_ids, write_result);
     // An interrupt abandons the runs that are still active.
-    cluster.set_has_unwritten_results(!write_outcome || (!statuses && check_interrupt()));
+    cluster.set_has_unwritten_results(!write_errors.empty() || (!statuses && check_interrupt()));
     RETURN_IF_ERROR(statuses);
 
     ExitCode exit_code = ExitCode::kSuccess;
     for (const json& status : *statuses) report_outcome(status, exit_code);
-    RETURN_IF_ERROR(write_outcome);
+    if (!write_errors.empty()) return write_errors.rbegin()->second;
     return exit_code;
   }
 };

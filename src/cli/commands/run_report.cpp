@@ -1,8 +1,11 @@
 #include "cli/commands/run_report.h"
 
 #include <algorithm>
+#include <chrono>
+#include <optional>
 
 #include "cli/support/console.h"
+#include "cli/support/interrupt.h"
 #include "cli/support/progress_bars.h"
 
 namespace parareal::cli {
@@ -14,6 +17,12 @@ using nlohmann::json;
 constexpr double kMinRefreshIntervalS = 0.5;
 constexpr double kRefreshIntervalPerRunS = 0.05;
 constexpr double kMaxRefreshIntervalS = 20;
+constexpr double kRetryTimeoutPerRunS = 5;  // While other runs await their turn.
+constexpr double kHandlerRetryDelayS = 10;
+
+bool is_unavailable_error(const Result<void>& result) {
+  return !result && result.error().code == ErrorCode::kUnavailable;
+}
 
 bool is_active(const json& status) {
   return status.is_null() || !is_final_state(status.at("state").get<std::string>());
@@ -29,41 +38,113 @@ Progress describe_progress(const json& status) {
           fmt::format("{}, {}", status.at("state").get<std::string>(), format_measures(status))};
 }
 
+struct AwaitedRun {
+  RemoteRun run;
+  json status = nullptr;  // Null until the run has answered.
+  bool is_unavailable = false;
+  bool is_handled = false;
+  std::optional<Stopwatch> time_since_handler_error = std::nullopt;
+
+  bool is_pending() const { return is_active(status) || is_unavailable; }
+
+  bool needs_poll() const {
+    return is_pending() || (!is_handled && time_since_handler_error &&
+                            time_since_handler_error->get_elapsed_s() >= kHandlerRetryDelayS);
+  }
+
+  // Returns only those errors of `handle_outcome` that are kUnavailable.
+  Result<void> poll(size_t index, const OutcomeHandler& handle_outcome) {
+    if (is_active(status)) {
+      Result<json> new_status = run.get_status();
+      RETURN_IF_ERROR(new_status);
+      status = *std::move(new_status);
+      if (is_active(status)) return {};
+    }
+    Result<void> result = handle_outcome ? handle_outcome(index, status) : Result<void>();
+    if (is_unavailable_error(result)) return result;
+    is_handled = static_cast<bool>(result);
+    time_since_handler_error.emplace();
+    return {};
+  }
+};
+
+// Returns when a run that answers has ended, or after the refresh interval.
+Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
+  const auto is_running = [](const AwaitedRun& run) {
+    return is_active(run.status) && !run.is_unavailable;
+  };
+  const auto running = std::ranges::find_if(runs, is_running);
+  if (running == runs.end()) {
+    if (std::ranges::none_of(runs, &AwaitedRun::is_pending)) return {};
+    return sleep_interruptibly(std::chrono::seconds(1));
+  }
+  const double interval_s =
+      std::clamp(kRefreshIntervalPerRunS * std::ranges::count_if(runs, is_running),
+                 kMinRefreshIntervalS, kMaxRefreshIntervalS);
+  // No slice has this index.
+  RETURN_IF_ERROR(running->run.list_slices(running->status.at("slice_count"), interval_s));
+  return {};
+}
+
+Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
+                       const OutcomeHandler& handle_outcome) {
+  ProgressBars progress;
+  std::optional<Stopwatch> outage_time;
+  // Fails unless the error of `result` is to be retried in a later round.
+  const auto check_result = [&](const Result<void>& result) -> Result<void> {
+    if (result) outage_time.reset();
+    if (!is_unavailable_error(result) || !client.has_connected()) return result;
+    if (client.get_retry_timeout_s() == retry_timeout_s) return result;
+    if (!outage_time) outage_time.emplace();
+    if (outage_time->get_elapsed_s() + kRetryTimeoutPerRunS < retry_timeout_s) return {};
+    return make_error(ErrorCode::kUnavailable, "no run has answered for {:.0f} s; last error: {}",
+                      retry_timeout_s, result.error().message);
+  };
+  while (std::ranges::any_of(runs, &AwaitedRun::is_pending)) {
+    std::vector<Progress> bars;
+    for (size_t index = 0; index < runs.size(); ++index) {
+      AwaitedRun& run = runs[index];
+      if (run.needs_poll()) {
+        const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
+        client.set_retry_timeout_s(is_last ? retry_timeout_s
+                                           : std::min(retry_timeout_s, kRetryTimeoutPerRunS));
+        // A retry of the handler that fails locally says nothing about the cluster.
+        const bool was_pending = run.is_pending();
+        const Result<void> result = run.poll(index, handle_outcome);
+        run.is_unavailable = !result;
+        if (was_pending) RETURN_IF_ERROR(check_result(result));
+      }
+      if (!run.status.is_null()) bars.push_back(describe_progress(run.status));
+    }
+    progress.update(std::move(bars));
+    if (const Result<void> result = wait_for_refresh(runs); !result) {
+      RETURN_IF_ERROR(check_result(result));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<json>> wait_for_runs(Connection& connection,
                                         const std::vector<std::string>& run_ids,
-                                        const std::function<void(size_t, json&)>& handle_outcome) {
-  std::vector<RemoteRun> runs;
+                                        const OutcomeHandler& handle_outcome) {
+  const Result<ClusterClient*> client = connection.get_client();
+  RETURN_IF_ERROR(client);
+  std::vector<AwaitedRun> runs;
   for (const std::string& run_id : run_ids) {
     Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);
-    runs.push_back(*std::move(run));
+    runs.push_back({.run = *std::move(run)});
   }
-  std::vector<json> statuses(runs.size());
-  ProgressBars progress;
-  while (true) {
-    std::vector<Progress> bars;
-    for (size_t index = 0; index < runs.size(); ++index) {
-      if (is_active(statuses[index])) {
-        Result<json> status = runs[index].get_status();
-        RETURN_IF_ERROR(status);
-        statuses[index] = *std::move(status);
-        if (handle_outcome && !is_active(statuses[index])) handle_outcome(index, statuses[index]);
-      }
-      bars.push_back(describe_progress(statuses[index]));
-    }
-    progress.update(std::move(bars));
-
-    const auto active = std::ranges::find_if(statuses, is_active);
-    if (active == statuses.end()) return statuses;
-    // No slice has this index, so the request returns when the run ends or the interval is over.
-    const double interval_s =
-        std::clamp(kRefreshIntervalPerRunS * std::ranges::count_if(statuses, is_active),
-                   kMinRefreshIntervalS, kMaxRefreshIntervalS);
-    RETURN_IF_ERROR(
-        runs[active - statuses.begin()].list_slices(active->at("slice_count"), interval_s));
-  }
+  const double retry_timeout_s = (*client)->get_retry_timeout_s();
+  const Result<void> result = poll_runs(**client, retry_timeout_s, runs, handle_outcome);
+  (*client)->set_retry_timeout_s(retry_timeout_s);
+  std::vector<json> statuses;
+  statuses.reserve(runs.size());
+  for (AwaitedRun& run : runs) statuses.push_back(std::move(run.status));
+  if (std::ranges::any_of(statuses, is_active)) return result.error();
+  return statuses;
 }
 
 std::string format_run_summary(const json& status) {

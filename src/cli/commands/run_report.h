@@ -10,11 +10,16 @@
 
 namespace parareal::cli {
 
+// Gets a run's index and final status, which it may extend.
+using OutcomeHandler = std::function<Result<void>(size_t, nlohmann::json&)>;
+
 // Shows a progress bar per run, and returns their final statuses in the order of `run_ids`.
-// `handle_outcome` gets each run's index and final status as soon as it ends, and may extend it.
-Result<std::vector<nlohmann::json>> wait_for_runs(
-    Connection& connection, const std::vector<std::string>& run_ids,
-    const std::function<void(size_t, nlohmann::json&)>& handle_outcome = {});
+// An unavailable run does not block the others: the retry timeout starts once no run answers.
+// `handle_outcome` is called as soon as a run ends. If it fails, it is called again until the other
+// runs have ended or, for kUnavailable, until that timeout. Its errors are not returned.
+Result<std::vector<nlohmann::json>> wait_for_runs(Connection& connection,
+                                                  const std::vector<std::string>& run_ids,
+                                                  const OutcomeHandler& handle_outcome = {});
 
 std::string format_run_summary(const nlohmann::json& status);
 

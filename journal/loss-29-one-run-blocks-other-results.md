@@ -1,0 +1,20 @@
+# loss-29: one run kept `run` from writing the others, and the time limit deleted them
+
+**Found by.** An independent test of the operator's tools, run by a model.
+
+**Symptom.** Under `night.sbatch`, whose nodes have the only copies:
+
+- 8 of 32 hosts were lost with the record of the first run. Five other runs completed, and none was written.
+- The output file system was full for 1 s as a run completed. Its result was not tried again while another run was active.
+- With an unwritable batch log, the script wrote the same result every 10 s until the time limit.
+
+**Cause.** `wait_for_runs` polled the runs in order, each with the whole `--retry-timeout`, which the fix of
+[loss-28](loss-28-slurm-outage.md) raised to 1,000,000 s. It called the writer once per run. The script took a failure to print the
+summary of `fetch` for a failure to write.
+
+**Fix.** While several runs are outstanding, each request is retried for 5 s, and the next run follows. The whole timeout counts from when no
+run answers. A failed write is repeated every 10 s while another run is active. The script captures the summary.
+
+**Cost.** Each unavailable run delays the others' results by 5 s. An outage of over 5 s restarts a write that is in progress.
+
+**Tests.** `tests/test_independent_results.py`, `test_allocation_ends_although_its_log_is_unwritable`.

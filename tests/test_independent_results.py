@@ -1,0 +1,91 @@
+"""`run` writes each complete result, whatever happens to the command's other runs."""
+
+import contextlib
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from harness import SLOW_JOB, Client, format_toml, wait_until
+
+
+class OutageHandler(BaseHTTPRequestHandler):
+    """Forwards requests to a node, but gives 503 for `failing_path` of the first run."""
+
+    def do_GET(self):
+        server = self.server
+        content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        run_id = self.path.removeprefix("/v1/runs/")[:16] if "/runs/" in self.path else None
+        if self.command == "GET" and run_id:
+            server.first_run_id = server.first_run_id or run_id
+        prefix = f"/v1/runs/{server.first_run_id}{server.failing_path}"
+        if self.path.startswith(prefix) and not server.is_recovered:
+            status, body = 503, {"error": {"message": "most record holders are down"}}
+        else:
+            body = json.loads(content) if content else None
+            status, body = server.cluster.send_request(0, self.command, self.path, body)
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode() if isinstance(body, dict) else body)
+
+    def do_POST(self):
+        self.do_GET()
+
+
+@contextlib.contextmanager
+def start_proxy(cluster, directory, failing_path):
+    with ThreadingHTTPServer(("127.0.0.1", 0), OutageHandler) as proxy:
+        proxy.cluster, proxy.failing_path = cluster, failing_path
+        proxy.first_run_id, proxy.is_recovered = None, False
+        config = {
+            "api_urls": [f"http://127.0.0.1:{proxy.server_port}"],
+            "token_file": str(cluster.directory / "token"),
+        }
+        (directory / "client.toml").write_text(format_toml(config))
+        threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+        try:
+            yield proxy, Client(directory / "client.toml")
+        finally:
+            proxy.shutdown()
+
+
+@contextlib.contextmanager
+def start_run(client, *arguments):
+    with client.start("run", *arguments) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("failing_path", ["", "/slices"], ids=["status", "slices"])
+def test_unavailable_run_does_not_block_the_others(cluster, make_job, tmp_path, failing_path):
+    jobs = [make_job(name="first"), make_job(name="second")]
+    with (
+        start_proxy(cluster, tmp_path, failing_path) as (proxy, client),
+        start_run(client, *jobs, "--output", tmp_path, "--retry-timeout", 1000) as process,
+    ):
+        wait_until((tmp_path / "second.nc").exists)
+        assert not (tmp_path / "first.nc").exists()
+        proxy.is_recovered = True
+        assert process.wait(60) == 0
+    assert (tmp_path / "first.nc").exists()
+
+
+def test_wait_for_unavailable_runs_ends_after_the_retry_timeout(cluster, make_job, tmp_path):
+    run_id = cluster.complete_run(make_job())
+    with start_proxy(cluster, tmp_path, "") as (_, client):
+        error = client.run("wait", run_id, run_id, "--retry-timeout", 8, exit_code=3).stderr
+    assert "no run has answered for 8 s" in error
+    assert "most record holders are down" in error
+
+
+def test_failed_write_is_retried_while_another_run_is_active(start_cluster, make_job, tmp_path):
+    output_path = tmp_path / "short.nc"
+    output_path.mkdir()
+    jobs = [make_job(name="short"), make_job(name="long", **SLOW_JOB)]
+    with start_run(start_cluster(3), *jobs, "--output", tmp_path) as process:
+        assert any("warning" in line and "short.nc" in line for line in process.stderr)
+        output_path.rmdir()
+        wait_until(output_path.is_file)
+        assert not (tmp_path / "long.nc").exists()
