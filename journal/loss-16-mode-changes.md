@@ -60,3 +60,18 @@ counts like a silent one (`test_error_response_outside_the_roster_prevents_remov
 
 If the client knows no later member either, node and client see exactly what the last survivor of a cluster that never grew sees, and its
 removal must succeed. Only refusing every join while a member is absent would exclude that, and a dead node could then not be replaced.
+
+## A refused removal took effect
+
+**Found by** independent tests, run by models.
+
+**Symptom.** With 1 of 3 or 2 of 5 nodes down, `cluster remove` of a running node exited with 3. That node stopped for good nevertheless, and every run answered 503.
+
+**Cause.** The leaving node voted in the first round, but not in the second, which follows the write. A failure of the second round was certain, and came too late.
+
+**Fix.** The first round also needs a majority of the remaining nodes. The condition for an acknowledgement is unchanged. A fault between the rounds can still fail
+a change that takes effect, so each error says which round failed, and `cluster remove` reports such an attempt even if a later one was refused.
+
+**Cost.** None.
+
+**Tests.** `test_refused_removal_of_a_running_node_has_no_effect` and `test_failed_removal_says_whether_it_may_take_effect`.

@@ -16,6 +16,7 @@ from known_issues.support import (
 )
 from model_builders import compile_library
 from outdated_roster import grow_without_first_node
+from test_record_maintenance import wait_until_idle
 
 
 def set_mode(cluster, node_index, member_index, mode, **keys):
@@ -297,6 +298,36 @@ def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):
     kill_nodes(cluster, 2, 3)
     keys = {"additional_node_names": ["node-3"], "permanently_lost": True}
     wait_until(lambda: set_mode(cluster, 0, 2, "removed", **keys).status == 200)
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_refused_removal_of_a_running_node_has_no_effect(start_cluster, node_count):
+    """The nodes that run are a majority, but would be none without node 1."""
+    cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    absent_indexes = range(node_count // 2 + 1, node_count)
+    kill_nodes(cluster, *absent_indexes)
+    arguments = ["cluster", "remove", "node-1"]
+    error = cluster.make_client(0, 1).run(*arguments, "--retry-timeout", 1, exit_code=3).stderr
+    assert get_member(cluster, 1)["mode"] == "active"
+    assert "no mode was changed" in error
+    assert "may still take effect" not in error
+    cluster.wait_for_state(run_id, "complete")
+    cluster.start_node(absent_indexes[0])
+    cluster.make_client(0).run(*arguments)
+
+
+def test_failed_removal_says_whether_it_may_take_effect(start_cluster):
+    cluster = start_cluster(3)
+    complete_on_node(cluster, 0)
+    wait_until_idle(cluster)
+    # Node 1 answers until it has something to store, which is normally the removal. Every later
+    # attempt then fails before its write.
+    resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))
+    arguments = ["cluster", "remove", "node-2", "--retry-timeout", 1]
+    error = cluster.make_client(0).run(*arguments, exit_code=3).stderr
+    cluster.kill_node(1)
+    assert ("may still take effect" in error) == (get_member(cluster, 2)["mode"] == "removed")
 
 
 def test_quorum_removes_a_dead_node_over_http(start_cluster):

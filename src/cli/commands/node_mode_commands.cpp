@@ -9,6 +9,7 @@
 #include "cli/support/interrupt.h"
 #include "cli/support/parallel.h"
 #include "cli/support/progress_bars.h"
+#include "protocol/client/mode_outcome.h"
 
 namespace parareal::cli {
 namespace {
@@ -241,9 +242,13 @@ struct RemoveCommand : NodeModeCommand {
                             const std::vector<std::string>& names) const {
     const bool is_local_cluster =
         is_cluster_directory(std::filesystem::path(connection.get_config_path()).parent_path());
-    RETURN_IF_ERROR(client.retry_on_nodes([&](const std::string& url) -> Result<void> {
+    bool may_take_effect = false;
+    std::optional<Error> refusal;
+    const Result<void> outcome = client.retry_on_nodes([&](const std::string& url) -> Result<void> {
       const Result<nlohmann::json> view = client.call_node(url, "GET", "/v1/cluster");
       RETURN_IF_ERROR(view);
+      // A node always refuses its own removal, which would hide the reason of the others.
+      if (refusal && view->value("answering_node", "") == names[0]) return *refusal;
       RETURN_IF_ERROR(probe.check_view(*view, names[0]));
       const std::string unknown_url =
           probe.find_unknown_url(*view, client.get_node_urls(), is_local_cluster);
@@ -252,6 +257,9 @@ struct RemoveCommand : NodeModeCommand {
           {{"mode", "removed"},
            {"additional_node_names", names},
            {"permanently_lost", !probe.is_running(names[0]) && unknown_url.empty()}});
+      may_take_effect |= !response && (response.error().code == ErrorCode::kIo ||
+                                       response.error().message.starts_with(kUncertainModePrefix));
+      if (!response && response.error().code == ErrorCode::kUnavailable) refusal = response.error();
       if (!response && !unknown_url.empty() &&
           response.error().message.find("permanently_lost") != std::string::npos) {
         return make_error(
@@ -262,7 +270,12 @@ struct RemoveCommand : NodeModeCommand {
       }
       RETURN_IF_ERROR(response);
       return {};
-    }));
+    });
+    // The last attempt may have been refused for another reason.
+    if (!outcome && may_take_effect) {
+      print_note("the removal may still take effect; check `parareal cluster status`");
+    }
+    RETURN_IF_ERROR(outcome);
     for (const std::string& name : names) {
       print_result({{"name", name}, {"mode", "removed"}}, name + " is removed");
     }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "protocol/client/mode_outcome.h"
 #include "protocol/core/failure.h"
 
 namespace parareal {
@@ -36,20 +37,33 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   // The node must answer, unless the others include a quorum.
   void require_answer(const std::string& name) { required_names_.insert(name); }
 
-  void start_calls(const std::function<bool(const std::string& name)>& is_voter) {
+  // The nodes of `leaving_names` vote only while they are alive, and the other voters must be a
+  // majority without them too.
+  void start_calls(std::set<std::string> leaving_names) {
+    leaving_names_ = std::move(leaving_names);
     for (const pb::Member* member : context_.membership.get_roster()) {
       const bool is_alive = context_.membership.is_alive(*member);
       if (!is_alive) dead_names_.push_back(member->name());
-      if (!is_voter(member->name())) continue;
-      ++voter_count_;
+      const bool is_leaving = leaving_names_.contains(member->name());
+      if (is_leaving && !is_alive) continue;
+      ++votes_.voter_count;
+      remaining_votes_.voter_count += !is_leaving;
       if (is_alive) unasked_names_.push_back(member->name());
     }
     advance_calls();
   }
 
  private:
+  struct Votes {
+    size_t voter_count = 0;
+    size_t answer_count = 0;
+
+    bool has_majority() const { return 2 * answer_count > voter_count; }
+  };
+
   void advance_calls() {
-    if (2 * answer_count_ > voter_count_ && (required_names_.empty() || quorum_.is_met())) {
+    if (votes_.has_majority() && remaining_votes_.has_majority() &&
+        (required_names_.empty() || quorum_.is_met())) {
       return std::exchange(handler_, nullptr)({});
     }
     for (; !unasked_names_.empty() && pending_count_ < kMaxPendingCallCount; ++pending_count_) {
@@ -72,14 +86,17 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
       required_names_.erase(name);
       quorum_.add_answer(reply->sender(), /*is_caught_up=*/true);
       // A majority of an outdated roster need not be one of the present roster.
-      answer_count_ +=
-          exchange.roster_change_count() <= message_.mode_exchange().roster_change_count();
+      if (exchange.roster_change_count() <= message_.mode_exchange().roster_change_count()) {
+        ++votes_.answer_count;
+        remaining_votes_.answer_count += !leaving_names_.contains(name);
+      }
     }
     advance_calls();
   }
 
   Error describe_failure() const {
-    if (2 * answer_count_ > voter_count_) {
+    const Votes& votes = votes_.has_majority() ? remaining_votes_ : votes_;
+    if (votes.has_majority()) {
       return make_error(
           ErrorCode::kUnavailable,
           "node {} did not confirm its removal; without it, expected a majority of "
@@ -89,8 +106,9 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
     }
     return make_error(
         ErrorCode::kUnavailable,
-        "only {} of {} nodes confirmed the mode change to node {}; expected a majority{}",
-        answer_count_, voter_count_, context_.runtime.get_name(),
+        "only {} of {} {}nodes confirmed the mode change to node {}; expected a majority{}",
+        votes.answer_count, votes.voter_count, votes_.has_majority() ? "remaining " : "",
+        context_.runtime.get_name(),
         dead_names_.empty()
             ? ""
             : fmt::format(". Restart or reconnect the others or, only if they are permanently "
@@ -105,9 +123,10 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   std::vector<std::string> dead_names_;
   std::set<std::string> required_names_;
   Quorum quorum_ = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
-  size_t voter_count_ = 0;
+  std::set<std::string> leaving_names_;
+  Votes votes_;
+  Votes remaining_votes_;  // Without `leaving_names_`.
   size_t pending_count_ = 0;
-  size_t answer_count_ = 0;
 };
 
 class ModeChange : public std::enable_shared_from_this<ModeChange> {
@@ -131,9 +150,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     for (const std::string& name : names_) {
       if (is_leaving(name) && may_be_running(name)) round->require_answer(name);
     }
-    round->start_calls([&](const std::string& name) {
-      return !is_leaving(name) || context_.membership.is_alive(name);
-    });
+    round->start_calls(mode_ == pb::NODE_MODE_REMOVED ? names_ : std::set<std::string>());
   }
 
  private:
@@ -162,11 +179,20 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
 
   void write_modes(const Result<void>& read_outcome) {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
-    if (!read_outcome) return send_response(read_outcome);
+    if (!read_outcome) return send_failure(kUnchangedModePrefix, read_outcome.error());
     for (const std::string& name : names_) context_.membership.set_mode(name, mode_);
     std::make_shared<ModeRound>(context_, names_,
-                                std::bind_front(&ModeChange::send_response, shared_from_this()))
-        ->start_calls([&](const std::string& name) { return !is_leaving(name); });
+                                std::bind_front(&ModeChange::handle_write, shared_from_this()))
+        ->start_calls(/*leaving_names=*/{});
+  }
+
+  void handle_write(const Result<void>& outcome) {
+    if (!outcome) return send_failure(kUncertainModePrefix, outcome.error());
+    send_response({});
+  }
+
+  void send_failure(std::string_view prefix, const Error& error) {
+    send_response(make_error(error.code, "{}{}", prefix, error.message));
   }
 
   void send_response(const Result<void>& outcome) {
