@@ -17,3 +17,6 @@ stream whole and in fragments, and sends each frame again with compression. It d
 **Queued continuations.** The simulator omitted them. A quarter of its runs now get one, and `SimulatedStarter` sends the requests of the daemon's
 `ContinuationStarter`. Of the first 120 seeds, 59 queue a run and 40 start one. They found no bug in 1,500 seeds. Validation, refusals and
 inherited error bounds are left to the end-to-end tests.
+
+Seed 7101609 then failed for an error of the check. A queued run started after the last read of a client, and the check of the disks
+required two copies of its provisional initial state, which nothing reads after the start. It now requires those of the started run's inputs.

@@ -63,6 +63,17 @@ bool has_stored_outcome(SimulatedNode& node, const std::string& run_id) {
          pb::RUN_STATE_RUNNING;
 }
 
+// A queued run may have replaced its provisional problem since a client last saw it.
+const ReferenceRun& get_stored_reference(SimulatedCluster& cluster, const std::string& run_id,
+                                         const HistoryChecker::RunHistory& run) {
+  const bool has_started = std::ranges::any_of(cluster.get_nodes(), [&](SimulatedNode& node) {
+    const auto record = read_row<pb::StoredRecord>(node, kRecordKeyPrefix + run_id);
+    return record.decided().definition().job().has_replaced_state_digest();
+  });
+  return has_started && run.reference == run.provisional_reference ? *run.started_reference
+                                                                   : *run.reference;
+}
+
 std::string find_unattended_run(SimulatedCluster& cluster,
                                 const std::set<std::string>& excluded_names) {
   for (const auto& [run_id, run] : cluster.get_checker().get_runs()) {
@@ -84,7 +95,8 @@ std::string find_unattended_run(SimulatedCluster& cluster,
     }
     pb::RunStatus status;
     status.set_run_id(run_id);
-    *status.mutable_job()->mutable_problem() = run.reference->get_problem();
+    *status.mutable_job()->mutable_problem() =
+        get_stored_reference(cluster, run_id, run).get_problem();
     for (int index = 0; index < run.knowledge.accepted_count; ++index) {
       *status.add_slices()->mutable_certificate() = run.reference->get_certificates()[index];
     }
