@@ -17,10 +17,12 @@ smaller states, so it caps the reported space for 60 s after a failure.
 
 **Tests.** `tests/test_data_directories.py`: no free inodes, a file size limit, and a quota that is simulated in `write` and `fsync`.
 
-**Open.** An independent test, run by a model, set `RLIMIT_FSIZE` above four states but below a slice's diagnostics. The node does not count as full, and
-keeps its slices until the stall timeout: 17 s instead of 0.6 s, at a heartbeat of 250 ms. Reporting no space instead would also stop the smaller runs that need
-this node. A fix needs placement by a run's largest file: see the [second attempt](hang-35-input-does-not-fit.md#second-attempt) at hang-35.
-`tests/known_issues/test_single_node_faults.py` shows it.
+## A file size limit below the diagnostics
+
+An independent test, run by a model, set `RLIMIT_FSIZE` above four states but below a slice's diagnostics. The node did not count as full, and
+kept its slices until the stall timeout: 17 s instead of 0.6 s, at a heartbeat of 250 ms. Reporting no space instead would also stop the smaller runs that need
+this node. It now declines those slices, by the [fix](hang-35-input-does-not-fit.md#fix) of hang-35.
+`test_slices_leave_node_that_cannot_store_their_diagnostics` tests it.
 
 ## A failing rename or directory fsync
 

@@ -1,6 +1,6 @@
 # hang-35: a slice waits on a node that cannot store its input
 
-**Found by** an independent test of run records, run by a model. It is open, and 8fb0f03 has it too.
+**Found by** an independent test of run records, run by a model. 8fb0f03 has it too.
 
 **Symptom.** One of three nodes had 15 MiB free and owned a slice of a run with a 29 MB input. The run took 481 s instead of a few,
 since only the stall timeout moved the slice.
@@ -23,7 +23,7 @@ remain ([loss-7](loss-7-full-holder-blocks-repair.md)).
 stores, so this would also exclude nodes that have just stored the input, possibly all of them. The node itself must decline
 that run's slices.
 
-**Tests.** `tests/known_issues/test_input_storage.py` shows the delay. `NearlyFullHolderTest.RunsCompleteIfEachInputIsMissingOnAnotherNode`
+**Tests.** `NearlyFullHolderTest.RunsCompleteIfEachInputIsMissingOnAnotherNode`
 and `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` fail with the undone mechanism.
 
 ## Second attempt
@@ -35,4 +35,19 @@ That test appears to depend on this bug. Its nodes have one slot each, and its r
 only while that run is stalled. Without the change, the last run times out too if `n2` has space for the input, and completes once
 "large" is cancelled.
 
-The change was not merged. It needs that test replaced, and a test in which every node lacks the space.
+The change was not merged.
+
+## Fix
+
+Once per heartbeat interval, the owner of an unsaved slice checks whether a required input, a gang's output or a blob of the
+certificate is missing and exceeds its free space. If so, it declines that slice, with the existing `DeclinedSlice` and no stall cause.
+It declines only once, so a slice that fits nowhere stops moving, and then stalls as before. No message has changed.
+
+**Cost.** Each such slice waits up to one interval and adds an update of the roster entry. A solve whose output did not fit is repeated.
+A node that has regained space does not get its declined slices back.
+
+**Tests.** `tests/test_declined_slices.py` and `NearlyFullHolderTest.SlicesLeaveTheNode` fail without the fix.
+`RunResumesAfterEveryActiveNodeHasDeclinedASlice` covers a lack of space on every node.
+
+**A changed test.** The last run of `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` is now urgent; its timeout is the same. At equal
+priority it waits for a one-hour solve of "large", which no longer stalls. That wait is hang-17: it also occurs if every node has space.

@@ -119,7 +119,6 @@ TEST_F(NearlyFullHolderTest, RunsCompleteIfEachInputIsMissingOnAnotherNode) {
   submit_job("first", make_job_with_parts(references_, 1, 1'500'000, std::chrono::seconds(30)));
   cluster_.get_node("n1").get_disk().set_free_bytes(2 << 20);
   submit_job("second", make_job_with_parts(references_, 1, 500'000, std::chrono::seconds(30)));
-  // The timeout includes the stall timeouts of DISABLED_SlicesLeaveTheNode.
   expect_completion("first", std::chrono::hours(1));
   expect_completion("second", std::chrono::hours(1));
 }
@@ -143,12 +142,14 @@ TEST_F(NearlyFullHolderTest, MissingInputBlocksNoRepairOrSubmissionOfOtherRuns) 
           << "name=" << name;
     }
   }
-  submit_job("next", job_without_inputs);
+  // At equal priority it would wait for a solve of "large", which has the only slot of n0.
+  pb::Job urgent_job = job_without_inputs;
+  urgent_job.set_priority(pb::PRIORITY_URGENT);
+  submit_job("next", urgent_job);
   expect_completion("next", std::chrono::minutes(1));
 }
 
-// tests/known_issues/test_input_storage.py runs the disabled tests, and expects them to fail.
-TEST_F(NearlyFullHolderTest, DISABLED_SlicesLeaveTheNode) {
+TEST_F(NearlyFullHolderTest, SlicesLeaveTheNode) {
   for (const char* request_id : {"first", "second", "third"}) {
     submit_job(request_id, job_);
     cluster_.get_loop().run_for(std::chrono::seconds(50));
@@ -158,6 +159,24 @@ TEST_F(NearlyFullHolderTest, DISABLED_SlicesLeaveTheNode) {
   }
 }
 
+TEST_F(NearlyFullHolderTest, RunResumesAfterEveryActiveNodeHasDeclinedASlice) {
+  submit_job("large", make_job(job_.problem(), std::chrono::seconds(10)));
+  SimulatedNode& added_node = cluster_.add_node();
+  added_node.get_disk().set_free_bytes(8 << 20);
+  cluster_.wait_until_formed();
+  for (const char* name : {"n0", "n1"}) {
+    cluster_.execute_request(make_mode_request(name, pb::NODE_MODE_DRAINING));
+  }
+  cluster_.get_loop().run_for(std::chrono::minutes(2));
+  EXPECT_NE(cluster_.execute_request(make_get_request(compute_run_id("large"))).run().state(),
+            pb::RUN_STATE_COMPLETE);
+  for (SimulatedNode* node : {&cluster_.get_node("n2"), &added_node}) {
+    node->get_disk().set_free_bytes(1 << 30);
+  }
+  expect_completion("large", std::chrono::minutes(2));
+}
+
+// tests/known_issues/test_input_storage.py runs this test, and expects it to fail.
 TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesTheInput) {
   store_ended_run();
   expect_copy_after_node_loss(cluster_.add_node({.failure_domain = "n0"}),

@@ -29,13 +29,6 @@ def test_added_nodes_admit_job_with_input_while_most_are_full(start_cluster):
     assert_promise(is_accepted, cluster.post_job(job, node_index=3))
 
 
-@known_issue("hang-35")
-def test_slices_leave_node_without_space_for_input():
-    run_disabled_simulator_test(
-        "NearlyFullHolderTest.DISABLED_SlicesLeaveTheNode", "the run is incomplete"
-    )
-
-
 @known_issue("loss-7")
 def test_spare_node_in_domain_of_last_copy_copies_input():
     run_disabled_simulator_test(

@@ -1,14 +1,10 @@
 """Faults of one node that refuse or fail a job which the other nodes could solve."""
 
-import resource
-
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 from .support import (
     FINAL_STATES,
-    TINY_JOB,
     assert_promise,
-    assert_run_completes,
     known_issue,
     submit_to_node,
 )
@@ -30,12 +26,3 @@ def test_status_of_one_faulty_host_does_not_fail_run(
     run_id = submit_to_node(cluster, 0, SLAB_JOB | {"steps": 800})
     status = cluster.wait_for_state(run_id, *FINAL_STATES)
     assert_promise(status["state"] == "complete", status.get("error"))
-
-
-@known_issue("hang-31", is_race=True)
-def test_file_size_limit_below_the_diagnostics_does_not_stall_run(start_cluster):
-    """RLIMIT_FSIZE admits four states of 0.3 MB, but not a slice's diagnostics of 9.8 MB."""
-    cluster = start_cluster(4)
-    resource.prlimit(cluster.nodes[2]["pid"], resource.RLIMIT_FSIZE, (6_000_000,) * 2)
-    job = TINY_JOB | {"steps": 240, "slices": 8, "model": {"grid": [64, 64, 10]}}
-    assert_run_completes(cluster, submit_to_node(cluster, 0, job | {"output": {"snapshots": 1}}))

@@ -56,6 +56,7 @@ class TaskExecution {
   bool has_plain_task() const { return task_id_ != 0; }
   // Whether a gang reports that the task advances, however long it takes.
   bool is_advancing() const { return answer_.state == pb::SweepReply::STATE_SOLVING; }
+  bool lacks_space_for_output() const { return answer_.lacks_space_for_output; }
   // Sets the phase, and the gang or the run for which the task waits. Does nothing if the task has
   // not been started.
   void describe_phase(pb::SliceActivity& activity) const;

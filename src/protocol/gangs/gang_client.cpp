@@ -23,11 +23,13 @@ GangAnswer GangClient::request_task(const std::shared_ptr<Run>& run,
   Request& entry = requests_[key];
   entry.notify = call.make_requester();
   entry.needed_at = context_.runtime.get_time();
+  bool lacks_space_for_output = false;
   if (entry.answer.result) {
     FetchState state = FetchState::kPresent;
     for (const pb::Blob& output : entry.answer.result->outputs()) {
       const FetchState output_state = exchange_.fetch(output.digest(), {entry.leader_name}, call);
       if (state == FetchState::kPresent) state = output_state;
+      lacks_space_for_output |= run->lacks_space_for_blob(output);
     }
     if (state == FetchState::kPresent) return requests_.extract(key).mapped().answer;
     if (state == FetchState::kExhausted) entry.answer = {};
@@ -51,7 +53,7 @@ GangAnswer GangClient::request_task(const std::shared_ptr<Run>& run,
     *message.mutable_sweep_request() = request;
     context_.messenger.send(leader_name, std::move(message));
   }
-  return {std::nullopt, entry.answer.state, entry.answer.gang_size};
+  return {std::nullopt, entry.answer.state, entry.answer.gang_size, lacks_space_for_output};
 }
 
 void GangClient::remove_abandoned_requests() {

@@ -132,6 +132,19 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
   return has_inputs;
 }
 
+bool Run::lacks_space_for_blob(const pb::Blob& blob) const {
+  const Environment& environment = context_.runtime.get_environment();
+  return !blobs_.contains(blob.digest()) && blob.size_bytes() > environment.get_free_disk_bytes() &&
+         !environment.has_blob_file(blob.digest());
+}
+
+bool Run::lacks_space_for_input() const {
+  return std::ranges::any_of(get_problem().model().inputs(), [&](const pb::ModelInput& input) {
+    return (!is_later_part(input.name()) || part_request_times_.contains(input.blob().digest())) &&
+           lacks_space_for_blob(input.blob());
+  });
+}
+
 FetchState Run::fetch_part(const Digest& digest, DeferredCall& call) {
   // A gang's members need a part at the same time, and ask different holders.
   std::vector<std::string> names = get_holder_names();

@@ -54,6 +54,10 @@ class Run {
   // are here. `source_name`, if not empty, is a node that probably has them. A later part of a
   // split input counts only once a worker has waited for it in vain.
   bool fetch_job(const std::string& source_name, DeferredCall& call);
+  // Whether `blob` is missing here, has no transfer in progress, and exceeds the free disk space.
+  bool lacks_space_for_blob(const pb::Blob& blob) const;
+  // The same for any input that fetch_job requires. Needs has_definition.
+  bool lacks_space_for_input() const;
 
   const pb::RunProgress& get_progress() const { return progress_; }
   void merge_progress(const pb::RunProgress& progress);

@@ -88,6 +88,10 @@ void Slice::handle_tick() {
   retain_blobs();
   store_log();
   if (!computation_) return;
+  if (!is_saved() && run_->get_owner_name(slice_index_) == context_.runtime.get_name() &&
+      lacks_disk_space()) {
+    supervisor_.decline_for_disk_space();
+  }
   detect_stall();
   renew_former_owners();
   run_->poll_progress(computation_->get_output().certificate ? kAcceptedPollPeriod : kPollPeriod);
@@ -207,6 +211,14 @@ bool Slice::should_await_placed_node() const {
   // A node that has just returned is alive, but is bypassed as late until the next tick.
   return context_.membership.is_expected_to_return(name) ||
          (context_.membership.has_just_restarted() && run_->should_bypass(name));
+}
+
+bool Slice::lacks_disk_space() const {
+  const auto& certificate = computation_->get_output().certificate;
+  if (!certificate) return run_->lacks_space_for_input() || computation_->lacks_space_for_output();
+  return std::ranges::any_of(list_blob_roles(*certificate), [&](BlobRole role) {
+    return run_->lacks_space_for_blob(get_blob(*certificate, role));
+  });
 }
 
 void Slice::detect_stall() {

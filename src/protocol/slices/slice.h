@@ -49,6 +49,8 @@ class Slice {
   bool is_progress_unknown() const;
   // Whether the node that has this slice's log will probably own the slice again soon.
   bool should_await_placed_node() const;
+  // Whether this node lacks the disk space for a blob that it needs to solve or to save the slice.
+  bool lacks_disk_space() const;
   void detect_stall();
   void renew_former_owners();
   void serve_blob_requests();

@@ -99,6 +99,11 @@ bool SliceComputation::has_advancing_gang() const {
   });
 }
 
+bool SliceComputation::lacks_space_for_output() const {
+  return std::ranges::any_of(std::views::values(executions_),
+                             &TaskExecution::lacks_space_for_output);
+}
+
 // A chain task is shown before a solve, and either before a task that is queued.
 void SliceComputation::describe_phase(pb::SliceActivity& activity) const {
   using Activity = pb::SliceActivity;

@@ -51,6 +51,8 @@ class SliceComputation : private TaskSource {
   bool has_tasks() const;
   // Ignores recomputations, which may repeat for ever.
   bool has_advancing_gang() const;
+  // Whether an output of a gang's task does not fit this node's disk.
+  bool lacks_space_for_output() const;
   pb::SliceActivity::Phase get_phase() const;
   // Sets the phase, and the gang or the other run for which the slice waits.
   void describe_phase(pb::SliceActivity& activity) const;

@@ -57,6 +57,16 @@ std::optional<pb::Failure> SliceSupervisor::get_failure() const {
   return failure_;
 }
 
+void SliceSupervisor::decline_for_disk_space() {
+  pb::DeclinedSlice decline = get_own_decline();
+  if (decline.decline_count() > 0) return;
+  decline.set_decline_count(1);
+  context_.runtime.write_log(LogLevel::kWarning,
+                             "run_id={}: declining slice_index={} for lack of disk space",
+                             run_.get_id(), slice_index_);
+  context_.health.decline_slice(std::move(decline));
+}
+
 void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocking) {
   const Runtime& runtime = context_.runtime;
   const Duration interval = runtime.get_time() - std::exchange(checked_at_, runtime.get_time());

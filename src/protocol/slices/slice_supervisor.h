@@ -18,6 +18,8 @@ class SliceSupervisor {
   // Set for a while after workers have died on several nodes. It expires because it cannot end a
   // run that has ended already, whose replay must still succeed.
   std::optional<pb::Failure> get_failure() const;
+  // Declines only once, so a slice for which no node has space comes to rest, and then stalls.
+  void decline_for_disk_space();
 
   // Call one of these once per kRetryPeriod. Only a slice that `is_blocking` something stalls.
   void record_progress() { progressed_at_ = checked_at_ = context_.runtime.get_time(); }
