@@ -37,8 +37,7 @@ the fingerprint's files with theirs. A node in the minority answers 503, and a t
 
 **Cost.** A worker on half of the nodes, or on all after a difference, loads the model for each submission whose fingerprint has files.
 
-**Open.** The other nodes lack the job's inputs, so they do not call `create`. They miss a file that the validating node lacks (but see "A missing data file"), an outdated cache or
-external data file, and a library that only `create` loads. A dead node has no vote.
+**Open.** The other nodes call `create` only in the cases of the later sections, so they can miss an external data file, and a library that only `create` loads. A dead node has no vote.
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
 
@@ -117,10 +116,30 @@ one that a compiled model only maps or reads in another thread, or one in a Pyth
 
 **Tests.** `tests/test_perturbed_initial_states.py`. The tests of the samples in `tests/test_initial_files.py` now read external files, which only the samples cover.
 
+## Caches, substitutes and jobs with inputs
+
+**Symptom.** A node decided its jobs if it had an outdated cache, read a substitute or an obsolete further file, or lacked a data file of a job with inputs.
+The README listed these forms but the third, which a review of the comparison found.
+
+**Cause.** A compared node ran `__init__` only for other paths and only if it had the inputs, and it reported only a superset of the fingerprint's files.
+
+**Fix.** It also runs `__init__` if a cache has other sources, and first fetches the inputs from the validating node. After a successful `__init__`, it votes as
+its workers would decide (`check_fingerprint`), unless it has read the same bytes.
+
+**Rejected.** Zero-filled inputs would need no transfer, but a constructor could store a cache that it has derived from them.
+
+**Cost.** Where paths or caches differ, the inputs are copied to the compared nodes, and the model is imported once more. A job whose files half of the nodes would
+refuse is now refused, although the validating node could solve it alone. That includes files that are named after their host and have other bytes.
+
+**Tests.** `tests/test_model_comparison.py`.
+
 ## Open
 
-| Form | State |
+`tests/known_issues/test_model_digests.py` and `test_perturbed_states.py` have a test of each form.
+
+| Form | Why it stays |
 |---|---|
-| A missing file, if the other nodes lack the job's inputs, or `__init__` reads a substitute | Not attempted. The nodes would have to fetch the inputs before the run exists. A substitute cannot be told from a file that is named after its host. |
-| An outdated cache or external file | Not attempted. Comparing the other nodes' probes would find a change of the first steps. A later change cannot be told from an archive that has only grown, except by the serial solve. |
-| An unsampled initial value of a perturbation | Not attempted. The client would have to upload the unperturbed state, since digests differ with its mathematical library. |
+| An outdated file outside the model directory | The traced files there include valid per-host ones, such as host files, licences and archives that only grow, so their bytes cannot decide. Comparing the nodes' probes would cover only three steps, run the solver on half of the nodes for every job, and refuse clusters whose libm differs. |
+| An input with the same bytes under another name | A node's trace is the same for `flux.txt` renamed to `sink.txt`, and for copies that are named after their hosts, which 8fb0f03 accepted. |
+| A missing data file, if a compared node cannot fetch the inputs within 30 intervals or they exceed half of its free space | That node confirms the files that it could compare. Otherwise one full disk of two would refuse every such job. |
+| An unsampled initial value of a perturbation, from an external or a compiled model's file | External files may validly differ, and a compiled model is not traced. No digest of the state tolerates another libm, so the client would have to upload the unperturbed state, which needs a new key of the job. |

@@ -1,11 +1,12 @@
 """The comparison of model files with nodes that are slow, broken or busy."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import wait_until
+from harness import Client, wait_until
 from model_builders import SLAB_JOB, write_slab_python_model
 from paused_run import HEARTBEAT_OPTIONS
 
@@ -94,6 +95,74 @@ def test_slow_constructor_reveals_a_missing_data_file(start_with_import_hooks):
         np.ones(1).tofile(directory / "flux.f64")
     status, body = cluster.post_job(SLAB_JOB)
     assert status == 503 and "flux.f64" in str(body), body
+
+
+def test_missing_data_file_is_found_if_only_the_validating_node_has_the_input(
+    start_with_import_hooks,
+):
+    cluster, directories = start_with_import_hooks(3, FLUX_SUM_STATEMENT)
+    for directory in directories[1:]:
+        np.ones(1).tofile(directory / "flux.f64")
+
+    def post_job(value):
+        inputs = {"initial_state": cluster.upload_array([value, value])}
+        return cluster.post_job(SLAB_JOB | {"model": {"name": "slab", "inputs": inputs}})
+
+    status, body = post_job(1)
+    assert status == 503 and "flux.f64" in str(body), body
+    np.ones(1).tofile(directories[0] / "flux.f64")
+    (directories[0] / "unread.txt").touch()
+    status, body = post_job(2)
+    assert status == 200, body
+
+
+@pytest.mark.parametrize(
+    "own_fluxes, other_fluxes, expected_status",
+    [
+        pytest.param({"2026.f64": 100}, {"2027.f64": 1}, 503, id="substitute"),
+        pytest.param({"1.f64": 1, "2.f64": 100}, {"1.f64": 1}, 503, id="obsolete_file"),
+        pytest.param({"host-0.f64": 1}, {"host-1.f64": 1}, 200, id="equal_bytes"),
+    ],
+)
+def test_node_that_reads_other_data_files_accepts_no_job(
+    start_with_import_hooks, own_fluxes, other_fluxes, expected_status
+):
+    cluster, directories = start_with_import_hooks(3, FLUX_SUM_STATEMENT)
+    for directory, fluxes in zip(directories, [own_fluxes] + 2 * [other_fluxes], strict=True):
+        for name, flux in fluxes.items():
+            np.array([flux], float).tofile(directory / name)
+    status, body = cluster.post_job(SLAB_JOB)
+    assert status == expected_status, body
+    assert status == 200 or "other model files" in str(body), body
+
+
+def test_node_with_an_outdated_cache_accepts_no_job(
+    start_with_import_hooks, model_environment, make_job, tmp_path
+):
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError as error:
+        pytest.skip(f"{tmp_path} has no extended attributes: {error}")
+    init_body = (
+        '(path := DIRECTORY / "cache.f64").exists()'
+        ' or np.append(np.memmap(DIRECTORY / "flux.f64", float), time.time()).tofile(path)'
+        "; self.flux = np.memmap(path, float)[0]"
+    )
+    cluster, directories = start_with_import_hooks(3, init_body)
+
+    def fill_cache(directory, flux):
+        np.array([flux], float).tofile(directory / "flux.f64")
+        (directory / "cache.f64").unlink(missing_ok=True)
+        client = Client(environment=model_environment | {"PARAREAL_MODEL_DIRECTORY": directory})
+        client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / f"{directory.name}-{flux}")
+
+    for directory, flux in zip(directories, [100, 1, 1], strict=True):
+        fill_cache(directory, flux)
+    np.ones(1).tofile(directories[0] / "flux.f64")
+    status, body = cluster.post_job(SLAB_JOB)
+    assert status == 503 and "cache.f64" in str(body), body
+    fill_cache(directories[0], 1)
+    cluster.submit_by_http(SLAB_JOB)
 
 
 def test_node_runs_two_comparisons_of_a_model_at_a_time(start_with_import_hooks, tmp_path):

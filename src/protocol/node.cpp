@@ -4,6 +4,7 @@
 #include "common/run_id.h"
 #include "protocol/client/client_service.h"
 #include "protocol/client/copy_releaser.h"
+#include "protocol/client/model_comparison.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
 #include "protocol/record/record_service.h"
@@ -53,6 +54,7 @@ struct Node::Components {
         handover(context, neighbours, records),
         lister(context, neighbours, records),
         clients(context, gossip, blobs, copies, loads, lister) {
+    serve_model_comparisons(context, exchange);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
                               *heartbeat.mutable_offer() = delegator.get_announced_offer();

@@ -471,21 +471,32 @@ Result<void> ModelFiles::compare_source_files(const pb::ModelFingerprint& expect
   return compare_contents(sources);
 }
 
-Result<void> ModelFiles::check_no_additional_inputs(const pb::ModelFingerprint& expected) const {
+bool ModelFiles::has_other_caches(const pb::ModelFingerprint& expected) const {
+  pb::ModelFingerprint caches;
+  for (const auto& entry : expected.data_files()) {
+    if (entry.source_hash() != 0 && !entry.is_written()) *caches.add_data_files() = entry;
+  }
+  return !compare_contents(caches);
+}
+
+Result<void> ModelFiles::compare_inputs(const pb::ModelFingerprint& expected,
+                                        bool is_created) const {
   using Entry = pb::ModelFingerprint::File;
-  const auto list_input_hashes = [](const pb::ModelFingerprint& fingerprint) {
-    std::set<uint64_t> path_hashes;
+  const auto list_input_hashes = [is_created](const pb::ModelFingerprint& fingerprint) {
+    std::multiset<uint64_t> hashes;
     for (const Entry& entry : fingerprint.data_files()) {
       if (!entry.is_written() && !entry.is_unread() && !entry.is_solver_output() &&
-          entry.source_hash() == 0)
-        path_hashes.insert(entry.path_hash());
+          (is_created || entry.source_hash() == 0))
+        hashes.insert(entry.content_hash());
     }
-    return path_hashes;
+    return hashes;
   };
-  const std::set<uint64_t> actual_hashes = list_input_hashes(compute_fingerprint());
-  const std::set<uint64_t> expected_hashes = list_input_hashes(expected);
-  if (actual_hashes == expected_hashes || !std::ranges::includes(actual_hashes, expected_hashes))
+  const std::multiset<uint64_t> actual_hashes = list_input_hashes(compute_fingerprint());
+  const std::multiset<uint64_t> expected_hashes = list_input_hashes(expected);
+  if (actual_hashes == expected_hashes ||
+      (!is_created && !std::ranges::includes(actual_hashes, expected_hashes))) {
     return {};
+  }
   return check_fingerprint(expected);
 }
 

@@ -50,8 +50,12 @@ class ModelFiles {
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
   // Compares only contents, and omits caches, which a constructor might refresh.
   Result<void> compare_source_files(const pb::ModelFingerprint& expected) const;
-  // Fails if the constructor has read all inputs of `expected` and a further one that is no cache.
-  Result<void> check_no_additional_inputs(const pb::ModelFingerprint& expected) const;
+  // Whether a cache that the constructor of `expected` has read is here with other sources.
+  bool has_other_caches(const pb::ModelFingerprint& expected) const;
+  // As check_fingerprint, but accepts inputs with the contents of the expected ones under any path.
+  // A constructor that has failed differs only if it has read all expected inputs and a further
+  // one.
+  Result<void> compare_inputs(const pb::ModelFingerprint& expected, bool is_created) const;
   // Of the paths in the model directory. Returns 0 if they cannot all be listed.
   uint64_t compute_listing_hash() const;
   // A link has no target, or NAME.d/ or a directory in it is empty, as before a mount.

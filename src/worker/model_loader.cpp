@@ -350,10 +350,15 @@ std::optional<uint64_t> compute_listing_hash(const PararealModel& model) {
   return plugin->files.compute_listing_hash();
 }
 
-Result<void> check_no_additional_inputs(const PararealModel& model,
-                                        const pb::ModelFingerprint& expected) {
+bool has_other_caches(const PararealModel& model, const pb::ModelFingerprint& expected) {
   const LoadedModel* plugin = find_loaded_model(model);
-  return plugin == nullptr ? Result<void>() : plugin->files.check_no_additional_inputs(expected);
+  return plugin != nullptr && plugin->files.has_other_caches(expected);
+}
+
+Result<void> compare_inputs(const PararealModel& model, const pb::ModelFingerprint& expected,
+                            bool is_created) {
+  const LoadedModel* plugin = find_loaded_model(model);
+  return plugin == nullptr ? Result<void>() : plugin->files.compare_inputs(expected, is_created);
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

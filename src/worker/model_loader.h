@@ -49,8 +49,10 @@ Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
                                               const std::function<Result<void>()>& call_model);
 // The part of check_file_fingerprint which needs no call of `create`.
 Result<void> compare_source_files(const PararealModel& model, const pb::ModelFingerprint& expected);
-Result<void> check_no_additional_inputs(const PararealModel& model,
-                                        const pb::ModelFingerprint& expected);
+// Both are as in ModelFiles.
+bool has_other_caches(const PararealModel& model, const pb::ModelFingerprint& expected);
+Result<void> compare_inputs(const PararealModel& model, const pb::ModelFingerprint& expected,
+                            bool is_created);
 // Empty unless `model` is a Python model, since the data files of others are not traced.
 std::optional<uint64_t> compute_listing_hash(const PararealModel& model);
 

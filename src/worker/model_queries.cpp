@@ -174,11 +174,12 @@ void ModelComparer::compare_files(const pb::Problem& problem,
   *files.mutable_programs() = fingerprint.programs();
   *files.mutable_data_files() = fingerprint.data_files();
   files.set_listing_hash(fingerprint.listing_hash());
+  // The handlers' copies of `inputs` keep their files.
+  const Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
   enqueue_query({request}, [=, this](const Result<pb::WorkerResponse>& response) {
     if (!response) return callback(response.error());
-    const Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
-    if (!response->has_other_listing() || !inputs) return callback({});
-    // The handler's copy of `inputs` keeps their files.
+    if (!response->needs_constructor()) return callback({});
+    if (!inputs) return callback(inputs.error());
     enqueue_query({make_creation_request(store_, problem, *inputs), request},
                   [inputs, callback](const Result<pb::WorkerResponse>& result) {
                     const bool is_conflict = !result && result.error().code == ErrorCode::kConflict;

@@ -32,8 +32,8 @@ class ModelComparer {
                 WorkerCommand command);
 
   // Passes the result of compare_source_files to `callback` later, but nothing after a timeout. If
-  // the model directory has other paths than the validating node's and the store has the inputs, it
-  // also creates the model, and passes kConflict if that reads additional data files.
+  // the model directory has other paths or caches than the validating node's, it also creates the
+  // model and applies compare_inputs, or passes an error that ends with kMissingInputDescription.
   void compare_files(const pb::Problem& problem, const pb::ModelFingerprint& fingerprint,
                      const Callback& callback);
 

@@ -321,11 +321,13 @@ class WorkerServer {
     const auto model = load_model(request.model_name(), model_directory_);
     RETURN_IF_ERROR(model);
     // A constructor that has refused the job has reported its files too.
-    if (problem_.has_model()) return check_no_additional_inputs(**model, request.fingerprint());
+    if (problem_.has_model())
+      return compare_inputs(**model, request.fingerprint(), static_cast<bool>(model_));
     const std::optional<uint64_t> listing_hash = compute_listing_hash(**model);
-    response.set_has_other_listing(
-        listing_hash &&
-        (*listing_hash == 0 || *listing_hash != request.fingerprint().listing_hash()));
+    response.set_needs_constructor(listing_hash &&
+                                   (*listing_hash == 0 ||
+                                    *listing_hash != request.fingerprint().listing_hash() ||
+                                    has_other_caches(**model, request.fingerprint())));
     return compare_source_files(**model, request.fingerprint());
   }
 

@@ -1,10 +1,11 @@
 """Changes that a model's digest and a job's fingerprint miss."""
 
-import numpy as np
+import faults
+import pytest
 from model_builders import SLAB_JOB, write_slab_python_model
 from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
 
-from .support import RECOVERY_TIMEOUT_S, assert_promise, known_issue
+from .support import assert_promise, fill_disk_until_noticed, known_issue
 
 
 @known_issue("wrong-10")
@@ -21,24 +22,34 @@ def test_external_data_file_that_changes_only_later_steps_fails_the_run(
 
 
 @known_issue("wrong-8")
-def test_node_that_lacks_a_data_file_accepts_no_job_with_an_input(
-    start_cluster, model_environment, model_directory, make_job, tmp_path
+@pytest.mark.parametrize("form", ["external_file", "renamed_input", "uncopied_input"])
+def test_outdated_node_accepts_no_job(
+    start_cluster, model_environment, model_directory, tmp_path, form
 ):
     other_directory = tmp_path / "other-models"
-    init_body = 'self.flux = sum(np.memmap(path, float)[0] for path in DIRECTORY.glob("*.f64"))'
-    for directory in (model_directory, other_directory):
-        write_slab_python_model(directory, "heat += self.flux", init_body)
-    np.ones(1).tofile(model_directory / "flux.f64")
-    cluster = start_cluster(3, environment=model_environment)
+    pattern = 'f"{DIRECTORY}.txt"' if form == "external_file" else 'f"{DIRECTORY}/*.txt"'
+    init_body = f"self.fluxes = {{path: np.loadtxt(path) for path in glob.glob({pattern})}}"
+    step_body = (
+        'heat += sum(-flux if "sink" in path else flux for path, flux in self.fluxes.items())'
+    )
+    for directory, flux in ((model_directory, 1), (other_directory, 100)):
+        write_slab_python_model(directory, step_body, init_body, "import glob")
+        directory.with_suffix(".txt").write_text(str(flux))
+    (model_directory / "flux.txt").write_text("1")
+    if form == "renamed_input":
+        (other_directory / "sink.txt").write_text("1")
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS, environment=model_environment)
     cluster.kill_node(2)
     cluster.configure_node(2, model_directory=str(other_directory))
     cluster.start_nodes()
+    model = {"name": "slab"}
+    if form == "uncopied_input":
+        faults.mount_small_disks(cluster, 0)
+        fill_disk_until_noticed(cluster, 0)
+        model["inputs"] = {"initial_state": cluster.upload_array([0, 0], 2)}
     cluster.wait_until_connected()
-    np.zeros(2).tofile(tmp_path / "state.f64")
-    job_path = make_job(**SLAB_JOB, continue_from={"path": "state.f64", "step": 0})
-    arguments = ["submit", job_path, "--retry-timeout", RECOVERY_TIMEOUT_S]
-    process = cluster.make_client(2).run(*arguments, exit_code=None)
-    assert_promise(process.returncode != 0, "the outdated node accepted the job")
+    response = cluster.post_job(SLAB_JOB | {"model": model}, node_index=2)
+    assert_promise(response.status != 200, "the outdated node accepted the job")
 
 
 @known_issue("promise-29")

@@ -61,7 +61,6 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       loads_(loads),
       lister_(lister) {
   serve_mode_exchanges(context);
-  serve_model_comparisons(context);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });

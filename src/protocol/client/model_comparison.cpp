@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <set>
 
+#include "common/input_parts.h"
 #include "protocol/core/hashing.h"
 #include "protocol/placement/placement.h"
 #include "scheme/selection/model_id_entry.h"
@@ -146,22 +148,81 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   std::vector<std::string> failed_names_;  // Of the nodes that could not load the model.
 };
 
+// Answers one request. Fetches the job's inputs from the validating node if `create` must run.
+class ComparisonResponder : public std::enable_shared_from_this<ComparisonResponder> {
+ public:
+  ComparisonResponder(NodeContext& context, BlobExchange& exchange, pb::Envelope message)
+      : context_(context), exchange_(exchange), message_(std::move(message)) {}
+
+  void compare_files() {
+    const pb::ModelComparisonRequest& request = message_.model_comparison_request();
+    context_.runtime.get_environment().compare_model_files(
+        request.problem(), request.fingerprint(),
+        [self = shared_from_this()](const Result<void>& outcome) {
+          self->context_.runtime.process_event([&] { self->handle_outcome(outcome); });
+        });
+  }
+
+ private:
+  void handle_outcome(const Result<void>& outcome) {
+    if (outcome || !outcome.error().message.ends_with(kMissingInputDescription))
+      return send_reply(outcome);
+    if (fetch_start_time_) return send_reply({});
+    fetch_start_time_ = context_.runtime.get_time();
+    is_fetching_ = true;
+    poll_inputs();
+  }
+
+  void poll_inputs() {
+    fetch_inputs();
+    if (is_fetching_)
+      context_.messenger.start_timer(kRetryPeriod,
+                                     [self = shared_from_this()] { self->poll_inputs(); });
+  }
+
+  void fetch_inputs() {
+    if (!is_fetching_) return;
+    const auto& inputs = message_.model_comparison_request().problem().model().inputs();
+    int64_t size_bytes = 0;
+    for (const pb::ModelInput& input : inputs) size_bytes += input.blob().size_bytes();
+    FetchState state = size_bytes < context_.runtime.get_environment().get_free_disk_bytes() / 2
+                           ? FetchState::kPresent
+                           : FetchState::kExhausted;
+    // One input at a time. Each call also keeps those that have arrived.
+    for (auto input = inputs.begin(); input != inputs.end() && state == FetchState::kPresent;
+         ++input)
+      state = exchange_.fetch(input->blob().digest(), {message_.sender().name()}, arrival_call_);
+    if (state == FetchState::kInProgress &&
+        !context_.runtime.has_elapsed(*fetch_start_time_, kInputWaitTimeout))
+      return;
+    is_fetching_ = false;
+    // Without the inputs, the files that were compared so far decide.
+    state == FetchState::kPresent ? compare_files() : send_reply({});
+  }
+
+  void send_reply(const Result<void>& outcome) {
+    pb::Envelope reply;
+    reply.mutable_model_comparison_reply()->set_is_equal(static_cast<bool>(outcome));
+    if (!outcome && outcome.error().code == ErrorCode::kConflict)
+      reply.mutable_model_comparison_reply()->set_difference(outcome.error().message);
+    context_.messenger.reply(Caller(message_), reply);
+  }
+
+  NodeContext& context_;
+  BlobExchange& exchange_;
+  const pb::Envelope message_;
+  DeferredCall arrival_call_{context_.runtime, [this] { fetch_inputs(); }};
+  std::optional<Instant> fetch_start_time_;
+  bool is_fetching_ = false;
+};
+
 }  // namespace
 
-void serve_model_comparisons(NodeContext& context) {
-  const auto handle_request = [&context](const pb::Envelope& message) {
-    context.runtime.get_environment().compare_model_files(
-        message.model_comparison_request().problem(),
-        message.model_comparison_request().fingerprint(),
-        [&context, caller = Caller(message)](const Result<void>& outcome) {
-          pb::Envelope reply;
-          reply.mutable_model_comparison_reply()->set_is_equal(static_cast<bool>(outcome));
-          if (!outcome && outcome.error().code == ErrorCode::kConflict)
-            reply.mutable_model_comparison_reply()->set_difference(outcome.error().message);
-          context.runtime.process_event([&] { context.messenger.reply(caller, reply); });
-        });
-  };
-  context.messenger.set_handler(pb::Envelope::kModelComparisonRequest, handle_request);
+void serve_model_comparisons(NodeContext& context, BlobExchange& exchange) {
+  context.messenger.set_handler(
+      pb::Envelope::kModelComparisonRequest, [&context, &exchange](const pb::Envelope& message) {
+        std::make_shared<ComparisonResponder>(context, exchange, message)->compare_files();
+      });
 }
 
 void compare_model_files(NodeContext& context, const pb::Problem& problem,

@@ -5,11 +5,12 @@
 #include <functional>
 
 #include "common/result.h"
+#include "protocol/blobs/blob_exchange.h"
 #include "protocol/context/node_context.h"
 
 namespace parareal {
 
-void serve_model_comparisons(NodeContext& context);
+void serve_model_comparisons(NodeContext& context, BlobExchange& exchange);
 
 // Succeeds if most live nodes with the model confirm the files of `fingerprint` and of the
 // problem's model ID, or half of them if the others cannot load it. Fails with kConflict for a tie
