@@ -71,15 +71,26 @@ nodes keeps its limit. A node logs the end of its catch-up, and the runbook wait
 **Test.** `RecordQuorumTest.RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubmission`. The test of the rate limit restarted
 one node, and now restarts all, with the same bounds.
 
-## Open regression: a restart of all nodes with three absent ones
+## Regression: a restart of all nodes with three absent ones
 
 **Found by** the same test. 45 of 48 nodes in three domains restarted. When the domain of the other 3 later failed, every
-submission got 503. The README lists it under hang-15.
+submission got 503.
 
 **Cause.** `NodeContext::is_caught_up` is one flag for all groups. The 3 absent nodes and 6 restarted ones of one domain are a
 majority of some group, so no node catches up. Setting the flag anyway would let those 6 deny a run that this majority created.
 
-**Left to try.** Apply the same condition to the groups of one run, in its votes, its denials and `may_have_lost_record_`.
-Only IDs whose groups contain all 3 absent nodes would then have to wait.
+**Fix.** A node that has not caught up applies the same condition to the groups of one run, when it first hears of its creation. If that holds, and no
+answer has named the run, it votes as a node that has caught up, and its replica needs no catch-up. No quorum changes.
 
-**Test.** `RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss`.
+**Why that is safe.** The flag is this condition for all run IDs at once, and each creation is a separate Paxos instance. The answers contain a reliable member of
+every majority that this node may have been in for that ID, and none has accepted a value. A complete catch-up would have done nothing for such a run either.
+Denials, lists and the settlement of rosters still use the flag.
+
+**Cost.** One more evaluation of a quorum per voter and submission, until the node has caught up.
+
+**What remains,** under hang-15: IDs whose groups contain all 3 absent nodes. Those are about 3% at 48 nodes, and all at 15. The 3 and one restarted
+domain are a majority of such a group, which may have created the run before that domain was restored from snapshots. Nothing that the others
+receive differs, so accepting the ID could replace an acknowledged run. 8fb0f03 accepted it, and had that loss.
+
+**Tests.** `RecordQuorumTest.FullRestartWithThreeAbsentNodesToleratesADomainLoss` and `OldDisksForgetNoCreationAfterAFullRestartWithThreeAbsentNodes`.
+`DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss` shows the remainder.

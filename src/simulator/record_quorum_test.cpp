@@ -379,12 +379,46 @@ TEST_F(RecordQuorumTest, RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubm
   EXPECT_EQ(count_failed_submissions(2), 0);
 }
 
-// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
-TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss) {
+TEST_F(RecordQuorumTest, FullRestartWithThreeAbsentNodesToleratesADomainLoss) {
   form_cluster(48, 3);
   restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
   run_for(20s);
   for (int index = 9; index < 48; index += 3) crash_nodes({index});
+  run_for(20s);
+  EXPECT_EQ(count_failed_submissions(2), 0);
+  EXPECT_EQ(list_runs(2).runs_size(), 8);
+}
+
+// Domains 0 and 1 accept a creation, and domain 1 loses its votes. No node completes its catch-up.
+TEST_F(RecordQuorumTest, OldDisksForgetNoCreationAfterAFullRestartWithThreeAbsentNodes) {
+  form_cluster(48, 3);
+  std::array<NodeIndexes, 3> indexes_by_domain;
+  for (int index = 0; index < 48; ++index) indexes_by_domain[index % 3].push_back(index);
+  take_snapshots(indexes_by_domain[1]);
+  int accepted_count = 0;
+  cluster_.get_network().set_filter([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (envelope.has_vote_request()) return message.destination_index % 3 != 2;
+    accepted_count += envelope.vote().acceptor().has_accepted_value();
+    return !envelope.vote().acceptor().has_accepted_value();
+  });
+  ASSERT_TRUE(is_retryable(submit_run(1)));
+  ASSERT_GT(accepted_count, 8);
+  restore_disks(indexes_by_domain[1]);
+  restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
+  run_for(20s);
+  crash_nodes(indexes_by_domain[0]);
+  cluster_.get_network().set_filter({});
+  run_for(20s);
+  EXPECT_TRUE(is_retryable(submit_run(2)));
+}
+
+// tests/known_issues/test_creation_quorum.py runs the next four tests, and expects them to fail.
+TEST_F(RecordQuorumTest, DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss) {
+  form_cluster(15, 3);
+  restart_all_nodes(/*absent_indexes=*/{0, 3, 6});
+  run_for(20s);
+  crash_nodes({9, 12});
   run_for(20s);
   EXPECT_EQ(count_failed_submissions(2), 0) << "the request awaits absent nodes";
 }

@@ -30,8 +30,8 @@ def test_restart_in_uneven_domains_blocks_no_submission():
 
 
 @known_issue("hang-15")
-def test_full_restart_with_three_absent_nodes_tolerates_domain_loss():
+def test_full_restart_with_three_absent_holders_tolerates_domain_loss():
     run_disabled_simulator_test(
-        "RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentNodesToleratesADomainLoss",
+        "RecordQuorumTest.DISABLED_FullRestartWithThreeAbsentHoldersToleratesADomainLoss",
         FAILURE_MESSAGE,
     )

@@ -47,6 +47,8 @@ struct NodeContext {
   // The disk is new, or the node has collected the other members' runs since this process started.
   // Until then it may have forgotten a run for which it voted.
   bool is_caught_up;
+  // Whether the runs collected so far prove that this node has forgotten no vote for `run_id`.
+  std::function<bool(const std::string& run_id)> is_run_new = [](const auto&) { return false; };
   // Records are waiting for their background work, which includes pinning their copies again.
   bool has_record_backlog = false;
 };

@@ -92,7 +92,8 @@ void RecordReplica::handle_vote_request(const pb::Envelope& message) {
   sync_.adopt_register(request.base());
   pb::Envelope reply;
   *reply.mutable_vote() = cast_vote(state_, request, sync_.is_caught_up() && !has_other_roster);
-  reply.mutable_vote()->set_is_sender_caught_up(context_.is_caught_up);
+  reply.mutable_vote()->set_is_sender_caught_up(context_.is_caught_up ||
+                                                !sync_.may_have_lost_record());
   reply.mutable_vote()->set_starts_hash(membership.hash_starts(request.base().summary().holders()));
   sync_.reply_when_durable(Caller(message), std::move(reply));
 }

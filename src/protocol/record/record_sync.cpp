@@ -14,7 +14,8 @@ RecordSync::RecordSync(NodeContext& context, BlobTable& blobs, RecordState& stat
       state_(state),
       advance_call_(advance_call),
       is_caught_up_(is_caught_up),
-      may_have_lost_record_(!context.is_caught_up) {}
+      may_have_lost_record_(!context.is_caught_up && (is_created(state.get_summary()) ||
+                                                      !context.is_run_new(state.get_run_id()))) {}
 
 int64_t RecordSync::get_proven_time_ms() const {
   return state_.get_register().finished_at_ms() + context_.runtime.get_steady_time_ms() -

@@ -32,6 +32,7 @@ class RecordSync {
   // A replica that is new or has restarted may lack something that a majority including this node
   // once had. It counts in no quorum until it has merged a member of every such majority.
   bool is_caught_up() const { return is_caught_up_; }
+  bool may_have_lost_record() const { return may_have_lost_record_; }
   // The largest saved count that was confirmed here.
   int get_confirmed_count() const { return confirmed_count_; }
   // The clock that this holder reports. Once the run has ended, it follows no forward step of the

@@ -30,6 +30,7 @@ RosterHandover::RosterHandover(NodeContext& context, const Neighbours& neighbour
       query_call_(context.runtime, [this] { query_members(/*should_repeat=*/false); }) {
   context.messenger.set_handler(pb::Envelope::kHandoverQuery,
                                 std::bind_front(&RosterHandover::handle_query, this));
+  context.is_run_new = std::bind_front(&RosterHandover::is_run_new, this);
   context.membership.set_roster_listener([this] {
     if (is_full_mesh()) query_call_.request();
   });
@@ -211,15 +212,31 @@ void RosterHandover::check_settlement() {
 }
 
 // Relayed answers may be older than the vote that this node forgot, so only direct ones count.
-void RosterHandover::check_catch_up() {
-  if (context_.is_caught_up || (!is_full_mesh() && !neighbours_.is_current())) return;
+Quorum RosterHandover::make_catch_up_quorum() const {
   Quorum quorum = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
   for (const auto& [name, answer] : direct_senders_by_name_) {
     quorum.add_answer(answer.sender, answer.is_caught_up, answer.knows_same_starts);
   }
+  return quorum;
+}
+
+bool RosterHandover::is_run_new(const std::string& run_id) const {
+  if (roster_hash_ != context_.membership.get_roster_hash() ||
+      (!is_full_mesh() && !neighbours_.is_current()) || context_.catalog.find(run_id) ||
+      std::ranges::any_of(collected_runs_by_content_,
+                          [&](const auto& entry) { return entry.second.run_id() == run_id; })) {
+    return false;
+  }
+  Quorum quorum = make_catch_up_quorum();
+  quorum.select_voters(run_id);
+  return quorum.tolerates_old_disk();
+}
+
+void RosterHandover::check_catch_up() {
+  if (context_.is_caught_up || (!is_full_mesh() && !neighbours_.is_current())) return;
   // A decided run is published soon. An interrupted creation may never be.
   const std::vector<pb::RunSummary> runs = get_unpublished_runs();
-  if (!quorum.tolerates_old_disk() ||
+  if (!make_catch_up_quorum().tolerates_old_disk() ||
       std::ranges::any_of(runs, [](const auto& run) { return run.version() > 0; })) {
     return;
   }

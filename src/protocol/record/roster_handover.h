@@ -45,7 +45,10 @@ class RosterHandover {
   void handle_query(const pb::Envelope& message);
   void handle_reply(const pb::Envelope& reply);
   void check_settlement();
+  Quorum make_catch_up_quorum() const;
   void check_catch_up();
+  // The condition of check_catch_up, for the groups of one run that no answer has named.
+  bool is_run_new(const std::string& run_id) const;
   // Those of the collected runs that the catalog still lacks.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
 
