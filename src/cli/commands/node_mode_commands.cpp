@@ -273,7 +273,7 @@ struct RemoveCommand : NodeModeCommand {
     });
     // The last attempt may have been refused for another reason.
     if (!outcome && may_take_effect) {
-      print_note("the removal may still take effect; check `parareal cluster status`");
+      print_note("one attempt may still take effect; check `parareal cluster status`");
     }
     RETURN_IF_ERROR(outcome);
     for (const std::string& name : names) {
