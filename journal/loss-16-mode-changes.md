@@ -47,7 +47,8 @@ A later test found that `cluster remove` ignored answers at URLs that a node doe
 under the node's name now counts (`test_removal_counts_answers_at_the_clients_own_urls`).
 
 **Over HTTP, and with an outdated roster.** A cut-off node acknowledged a removal over HTTP without a quorum, on its own view alone. Such a
-removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to J4.
+removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to J4
+(`test_permanently_lost_removes_no_majority_that_is_only_cut_off`).
 `cluster remove` sets it after its probe, unless `api_urls` has a silent URL that no member of that roster advertises. The cost: a program that removes
 half of the nodes or more must send the key, and a stale URL blocks such a removal until it is deleted.
 

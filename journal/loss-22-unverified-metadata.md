@@ -18,6 +18,7 @@ the entry and the record agree if they have one version. Otherwise both rows are
 could have written. A vote among the holders could decide some of them, but would make the first start wait for all nodes. It was not built.
 
 **Test.** `test_flipped_outcome_bit_of_format_1_does_not_spread` in `tests/upgrade/test_format_upgrade.py`.
+`tests/known_issues/test_stored_formats.py` shows the remainder.
 
 ## A bit that flips in memory
 

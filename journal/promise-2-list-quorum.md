@@ -58,6 +58,10 @@ drained and stopped, and a rolling restart. A drained node still votes on creati
 would avoid that, and neither was built. Taking it out of the voters is a change of the roster, which might then never settle if other
 nodes are down. Requiring two active domains to store each new run needs proof that the drained node has handed over its earlier ones.
 
+The [catch-up for one run](loss-9-old-disks-of-one-domain.md#regression-a-restart-of-all-nodes-with-three-absent-ones) does not help a list, which
+speaks of all IDs. For some, the stopped node and a restarted one are 2 of 3 holders, so only the restarted disk could show such a run, and it may be an
+old one. Answering would need a smaller quorum. `test_rolling_restart_while_a_node_is_down_blocks_no_list` shows this form.
+
 ## An abandoned creation after the cluster has grown
 
 **Found by** an independent test of the fix for retired holders, run by a model. Submissions were interrupted on three nodes, the cluster

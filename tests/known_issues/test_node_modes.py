@@ -57,3 +57,14 @@ def test_client_that_knows_only_a_node_with_outdated_roster_removes_no_node(star
         "cluster", "remove", "node-1", "node-2", "--retry-timeout", 5, exit_code=None
     )
     assert_promise(process.returncode != 0, "1 of 4 remaining nodes acknowledged the removal")
+
+
+@known_issue("loss-16")
+def test_permanently_lost_removes_no_majority_that_is_only_cut_off(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0)
+    cluster.wait_until_connected([0])
+    body = {"mode": "removed", "additional_node_names": ["node-2"], "permanently_lost": True}
+    response = cluster.send_request(0, "PUT", "/v1/nodes/node-1/mode", body)
+    assert_promise(response.status != 200, "node-0 has removed two running nodes")
