@@ -146,8 +146,7 @@ is behind. A continuation fails if it skips an initial file with a computed name
 
 **Open.** `tests/known_issues/test_model_digests.py` has a test of each form.
 
-- A renamed input to which the model creates a link, and an input that is renamed to a named path before a continuation. The fingerprint
-  stores no link's target, and the inherited digest no path.
+- An input that is renamed to a named path before a continuation, since the inherited digest has no path. See also the last section.
 
 ## Unreaped children
 
@@ -158,3 +157,35 @@ waits up to 250 ms for its exit. The file is optional, so equal constructors mat
 **Cost.** 250 ms per constructor whose persistent child has opened an existing file for update.
 
 **Test.** `test_edited_input_of_an_unreaped_child_fails_the_run`.
+
+## Targets of links, and caches that Python reads
+
+| Symptom | Found by | Fix | Test |
+|---|---|---|---|
+| An input was renamed, the constructor linked it into a run directory, and the run mixed both roles. | The test of "Renamed inputs" | The fingerprint records the target of a new link if it is in the model directory, and two links match only with equal targets. | `test_renamed_input_that_the_constructor_links_fails_the_run` |
+| Only the validating node could solve, because `data_files_digest` covers the bytes of a cache that Python's `open` reads. | An independent test of plug-ins, run by a model | A worker ignores that digest if it matches a fingerprint with a cache and a probe. The probe shows that the digest matched at validation. | `test_copies_of_a_cache_that_python_reads_may_differ` |
+
+**Cost.** 20 bytes of the job per link. Nodes on which the constructor links equal bytes from different paths no longer share a run.
+
+## The remaining forms
+
+`tests/known_issues/test_model_digests.py` and `test_uncovered_files.py` have a test of each. In most, a valid and an invalid history give the same observations.
+
+| Wrong result | Why it stays |
+|---|---|
+| NumPy, and the operating system's libraries | Hashing them would end every unfinished run at a security update, and exclude nodes with another NumPy, although the documented elementwise arithmetic has equal bits. Only a solve shows whether a change matters. |
+| External data, also the renamed target of a link | An edit of a later record and an archive that has grown both change the hash. The trace has no offsets, and the solver's later reads are unknown at validation. |
+| Files that only solves use, and first steps that take too long | Validation cannot run the later steps, so their files are unknown when the job is stored. Covering them needs the hashes in each slice's record, which is a new format, and a rule for files that solvers write. |
+| A file that a persistent child opens for update | The trace equals that of its log. Covering it was tried, and failed valid Fortran solvers ("Valid constructors"). |
+| An added or removed input of a child that outlasts `__init__` or creates files | Two equal constructors also differ in these reads. Requiring them was tried, and failed pools and mesh generators. |
+| A cache whose source is no file | Copies with other timestamps and copies of other downloads both have other bytes and equal traced sources. |
+| A run that 8fb0f03 stored | Nothing recorded its files. A fingerprint taken now might be that of the changed ones. |
+| An input renamed to a named path before a continuation | The inherited digest has no paths, and stored runs fix its definition. The trace equals that of a skipped initial file. |
+
+| False failure | Why it stays |
+|---|---|
+| Differing or solver-made caches without extended attributes, or from before a change of the model | Without a valid origin, such a file looks like an edited or added input. Trusting it was tried, and gave wrong results ("Reverted fixes", "Outdated caches"). |
+| A log that `__init__` opens for update and only the solver writes | Fortran, SQLite and `np.memmap` open inputs in the same way, so the trace equals that of an input that is edited during a solve. The error now names this cause. |
+| A hard link or a backdated symbolic link at a random path | It looks like a renamed input. Accepting equal bytes under any path was tried, and gave wrong results ("Renamed inputs"). |
+| A changed initial file, if the solver rejects the piecewise constant state | The worker then has no state with a known result. Skipping the probe would hide a change of the solver. |
+| A continuation, `serial` or `verify` with another copy of a cache that Python reads | They have no fingerprint of the earlier files, only `data_files_digest`, whose definition stored runs fix. |

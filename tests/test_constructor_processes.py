@@ -132,6 +132,21 @@ def test_renamed_input_fails_the_run(start_paused_run, model_directory, is_link)
     run.assert_failure("sink.txt was added")
 
 
+def test_renamed_input_that_the_constructor_links_fails_the_run(start_paused_run, model_directory):
+    init_body = (
+        '[path] = DIRECTORY.glob("*.txt")'
+        '; (link_path := pathlib.Path(tempfile.mkdtemp(dir=DIRECTORY), "input")).symlink_to(path)'
+        '; flux = float(subprocess.check_output(["cat", link_path]))'
+        '; self.flux = flux if path.stem == "flux" else -flux'
+    )
+    write_flux_model(model_directory, header="import tempfile", init_body=init_body)
+    (model_directory / "flux.txt").write_text("1")
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    (model_directory / "flux.txt").rename(model_directory / "sink.txt")
+    run.assert_failure("input was added")
+
+
 def test_edited_input_of_an_unreaped_child_fails_the_run(
     start_cluster, model_environment, model_directory, tmp_path
 ):

@@ -19,6 +19,14 @@ def read_cached_flux(compute_flux):
     with netCDF4.Dataset(path) as cache:
         return cache.flux
 """
+TEXT_CACHE_HEADER = """
+def read_cached_flux():
+    if not (path := DIRECTORY / "cache.txt").exists():
+        temporary_path = DIRECTORY / str(os.getpid())
+        temporary_path.write_text(f'{(DIRECTORY / "flux.txt").read_text()} {time.time()}')
+        temporary_path.replace(path)
+    return float(path.read_text().split()[0])
+"""
 KEYED_CACHE_HEADER = """
 def read_cached_flux():
     source_path = DIRECTORY / "flux.f64"
@@ -74,6 +82,23 @@ def test_rebuilt_cache_must_have_the_same_sources(
     if is_edited:
         np.array([100.0]).tofile(source_path)
         run.assert_failure("cache.nc was edited")
+    else:
+        run.assert_completion()
+
+
+@pytest.mark.parametrize("edited_name", [None, "flux.txt", "cache.txt"])
+def test_copies_of_a_cache_that_python_reads_may_differ(
+    start_paused_run, model_directory, edited_name
+):
+    (model_directory / "flux.txt").write_text("1")
+    init_body = "self.flux = read_cached_flux()"
+    write_flux_model(model_directory, header=TEXT_CACHE_HEADER, init_body=init_body)
+    run = start_paused_run()
+    run.cluster.stop_nodes()
+    (model_directory / "cache.txt").unlink()  # As on a node with its own model directory.
+    if edited_name:
+        (model_directory / edited_name).write_text("100")
+        run.assert_failure(f"{edited_name} was edited")
     else:
         run.assert_completion()
 

@@ -31,14 +31,26 @@ bool is_same_cache(const File& first, const File& second) {
            first.content_hash() == second.content_hash()));
 }
 
+std::optional<uint64_t> find_link_target(const pb::ModelFingerprint& fingerprint,
+                                         const File& link) {
+  const auto entry = std::ranges::find(fingerprint.programs(), ~link.path_hash(), &File::path_hash);
+  if (entry == fingerprint.programs().end()) return std::nullopt;
+  return entry->content_hash();
+}
+
 std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
                                                const pb::ModelFingerprint& other,
                                                const std::set<uint64_t>& link_path_hashes) {
   // A link in a temporary run directory has a random path. Any other path may select a file's role.
-  const auto is_same_link_target = [&](const File& first, const File& second) {
-    return first.content_hash() == second.content_hash() &&
-           (link_path_hashes.contains(first.path_hash()) ||
-            link_path_hashes.contains(second.path_hash()));
+  const auto is_same_link_target = [&](const File& own_file, const File& other_file) {
+    if (own_file.content_hash() != other_file.content_hash() ||
+        (!link_path_hashes.contains(own_file.path_hash()) &&
+         !link_path_hashes.contains(other_file.path_hash()))) {
+      return false;
+    }
+    const std::optional<uint64_t> own_target = find_link_target(own, own_file);
+    const std::optional<uint64_t> other_target = find_link_target(other, other_file);
+    return !own_target || !other_target || own_target == other_target;
   };
   const auto has_written = [](const pb::ModelFingerprint& writer, const File& cache) {
     return std::ranges::any_of(writer.data_files(), [&](const File& file) {
@@ -52,7 +64,7 @@ std::optional<uint64_t> find_unexplained_input(const pb::ModelFingerprint& own,
   const std::vector<File> own_inputs = list_exclusive_inputs(own, other);
   const bool has_other_content = std::ranges::any_of(other_inputs, [&](const File& file) {
     return std::ranges::none_of(own_inputs, [&](const File& own_file) {
-      return is_same_link_target(file, own_file) ||
+      return is_same_link_target(own_file, file) ||
              (is_same_cache(file, own_file) && file.content_hash() == own_file.content_hash());
     });
   });
@@ -81,6 +93,13 @@ std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& act
   if (std::ranges::any_of(list_exclusive_inputs(actual, expected), &File::is_solver_output))
     return std::nullopt;
   return find_unexplained_input(expected, actual, link_path_hashes);
+}
+
+void add_link_target(uint64_t path_hash, uint64_t target_path_hash,
+                     pb::ModelFingerprint& fingerprint) {
+  File& entry = *fingerprint.add_programs();
+  entry.set_path_hash(~path_hash);
+  entry.set_content_hash(target_path_hash);
 }
 
 }  // namespace parareal

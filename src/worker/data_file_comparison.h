@@ -15,4 +15,9 @@ std::optional<uint64_t> find_unmatched_data_file(const pb::ModelFingerprint& act
                                                  const pb::ModelFingerprint& expected,
                                                  const std::set<uint64_t>& link_path_hashes);
 
+// Records the target of the data file with `path_hash`, a link that the constructor has created.
+// The entry is among the programs, where no file matches it.
+void add_link_target(uint64_t path_hash, uint64_t target_path_hash,
+                     pb::ModelFingerprint& fingerprint);
+
 }  // namespace parareal

@@ -24,15 +24,18 @@ constexpr int kMaxListedEntryCount = 10'000;
 
 const std::time_t kProcessStartTime = std::time(nullptr);
 
-// Whether a component of `path` is a symbolic link that is newer than this process. A rename keeps
-// a link's st_mtime.
-bool has_new_link(const fs::path& path) {
+// Resolves the last symbolic link in `path` that is newer than this process. Empty if it has none.
+// A rename keeps a link's st_mtime.
+std::optional<fs::path> resolve_new_link(const fs::path& path) {
   struct stat status{};
   if (lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode) &&
       status.st_mtime >= kProcessStartTime) {
-    return true;
+    std::error_code ignored_error;
+    return (path.parent_path() / fs::read_symlink(path, ignored_error)).lexically_normal();
   }
-  return path.has_relative_path() && has_new_link(path.parent_path());
+  if (!path.has_relative_path()) return std::nullopt;
+  const std::optional<fs::path> directory = resolve_new_link(path.parent_path());
+  return directory ? std::optional(*directory / path.filename()) : std::nullopt;
 }
 
 Result<Digest> compute_file_digest(const fs::path& path) {
@@ -211,7 +214,13 @@ Result<void> ModelFiles::add_data_file(const fs::path& path, FileAccess access,
   file.is_read = access.is_read || access.is_loaded;
   file.is_written = access.is_written || access.is_created;
   file.has_lost_content = access.has_lost_content;
-  file.is_linked = has_new_link(path);
+  file.is_writable = access.is_writable;
+  const std::optional<fs::path> target_path = resolve_new_link(path);
+  file.is_linked = target_path.has_value();
+  if (target_path && !resolve_new_link(*target_path)) {
+    const FileAccesses targets = locate_files({{*target_path, {}}}, directory_).local_accesses;
+    if (!targets.empty()) file.target_path = targets.begin()->first;
+  }
   // A generator may run only if its output is missing, and a running child may read at any time.
   file.is_optional = !file.is_written && !access.is_opened_by_interpreter && !access.is_loaded &&
                      (has_created_files || access.is_opened_by_running_child);
@@ -284,6 +293,14 @@ uint64_t ModelFiles::compute_source_hash() const {
       digests.insert(*digest);
   }
   return truncate_digest(compute_digest(fmt::to_string(fmt::join(digests, ""))));
+}
+
+Error ModelFiles::describe_change(const fs::path& path, const File& file) {
+  Error error = make_change_error(path);
+  if (file.is_writable)
+    error.message +=
+        "; if it is a log that __init__ opens for update, move it out of the model directory";
+  return error;
 }
 
 bool ModelFiles::is_rebuilt_cache(const File& file) const {
@@ -369,6 +386,13 @@ pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
     entry.set_is_solver_output(file.origin.is_solver_output);
     entry.set_is_written(file.is_written);
     entry.set_is_unread(!file.is_read || file.is_optional);
+    // A target that a constructor has written may have a random path too.
+    const auto target = files_.find(file.target_path);
+    if (!file.target_path.empty() && file.origin.source_hash == 0 &&
+        (target == files_.end() || !target->second.is_written)) {
+      add_link_target(entry.path_hash(), truncate_digest(compute_path_digest(file.target_path)),
+                      fingerprint);
+    }
   }
   return fingerprint;
 }
@@ -539,7 +563,7 @@ Result<void> ModelFiles::check_data_directory() {
 Result<void> ModelFiles::check_unwritten() {
   for (const auto& [path, file] : files_) {
     if (read_write_stamp(file.watched_path) != file.write_stamp && !is_rebuilt_cache(file))
-      return make_change_error(path);
+      return describe_change(path, file);
   }
   return check_data_directory();
 }
@@ -555,7 +579,7 @@ Result<void> ModelFiles::check_contents() {
                  : compute_data_digest(file.watched_path, file.is_sparsely_hashed);
     };
     const Result<Digest> digest = compute_current_digest();
-    if (!digest || *digest != file.digest) return make_change_error(path);
+    if (!digest || *digest != file.digest) return describe_change(path, file);
     file.write_stamp = std::move(write_stamp);
   }
   return check_data_directory();

@@ -83,6 +83,8 @@ class ModelFiles {
     bool has_lost_content = false;  // As in FileAccess.
     bool is_optional = false;       // An equal constructor need not read it.
     bool is_linked = false;         // Its path has a symbolic link that is newer than this process.
+    bool is_writable = false;       // It was opened for update.
+    std::filesystem::path target_path{};  // Of such a link, if it is in the model directory.
     FileOrigin origin{};
     // Of an installed library.
     std::string library_name{};
@@ -104,6 +106,7 @@ class ModelFiles {
   // Returns a path that follows the inode, since a replacement does not affect a mapped library.
   std::filesystem::path pin_library(const std::filesystem::path& path);
   uint64_t compute_source_hash() const;
+  static Error describe_change(const std::filesystem::path& path, const File& file);
   bool is_rebuilt_cache(const File& file) const;
   bool matches_entry(const std::filesystem::path& path, const File& file,
                      const pb::ModelFingerprint::File& entry) const;

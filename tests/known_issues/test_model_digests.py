@@ -112,8 +112,12 @@ def test_continuation_fails_if_an_input_was_renamed_to_a_path_in_the_source(
 LINKED_INPUT_HEADER = """
 import tempfile
 
-def read_linked_flux(create_link):
-    [path] = DIRECTORY.glob("*.txt")
+def create_backdated_link(path, link_path):
+    os.symlink(path, link_path)
+    os.utime(link_path, (0, 0), follow_symlinks=False)
+
+def read_linked_flux(create_link, input_directory=DIRECTORY):
+    [path] = input_directory.glob("*.txt")
     link_path = pathlib.Path(tempfile.mkdtemp(dir=DIRECTORY), path.name)
     create_link(path, link_path)
     return float(subprocess.check_output(["cat", link_path])) * (1 if path.stem == "flux" else -1)
@@ -121,24 +125,25 @@ def read_linked_flux(create_link):
 
 
 @known_issue("wrong-10")
-def test_renamed_input_that_the_constructor_links_fails_the_run(
+def test_renamed_external_input_that_the_constructor_links_fails_the_run(
     start_cluster, model_environment, model_directory, tmp_path
 ):
-    init_body = "self.flux = read_linked_flux(os.symlink)"
+    init_body = "self.flux = read_linked_flux(os.symlink, DIRECTORY.parent)"
     write_flux_model(model_directory, header=LINKED_INPUT_HEADER, init_body=init_body)
-    (model_directory / "flux.txt").write_text("1")
+    (tmp_path / "flux.txt").write_text("1")
     run = PausedRun(start_cluster, model_environment, tmp_path)
     run.cluster.stop_nodes()
-    (model_directory / "flux.txt").rename(model_directory / "sink.txt")
+    (tmp_path / "flux.txt").rename(tmp_path / "sink.txt")
     _, values = run.finish_run()
     assert_promise(values[-1] == len(values), f"the saved slices have heat={values}")
 
 
 @known_issue("wrong-10")
-def test_constructor_may_read_a_hard_link_in_a_random_directory(
-    start_cluster, model_environment, model_directory, make_job
+@pytest.mark.parametrize("function_name", ["os.link", "create_backdated_link"])
+def test_constructor_may_read_a_link_in_a_random_directory(
+    start_cluster, model_environment, model_directory, make_job, function_name
 ):
-    init_body = "read_linked_flux(os.link)"
+    init_body = f"read_linked_flux({function_name})"
     write_slab_python_model(model_directory, header=LINKED_INPUT_HEADER, init_body=init_body)
     (model_directory / "flux.txt").write_text("1")
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
