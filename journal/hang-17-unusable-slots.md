@@ -72,7 +72,7 @@ now reclaims a slot for them.
 **Open.** A tiny run waits for the end of a task that has no parts, and of a part whose gang has used up those 30 s, even if another
 gang could concede. It waits longer on a cluster of one slot, or behind other untimed runs while runs outnumber the slots. Any bound on
 a gang's loss leaves such a wait. Removing it needs gang members that can be suspended, which we have not attempted.
-`tests/known_issues/test_scheduling.py` shows the first form.
+`tests/known_issues/test_scheduling.py` shows each form, most of them with `TinyRunDelayTest`.
 
 **Limits.**
 

@@ -36,6 +36,7 @@ every refusal by `create` is now local, and so is a failure of `create` or the p
 
 Still open: a file that only later steps read, and a constructor that silently reads fewer files. The first looks like a job that
 exceeds its forcing, and the second like an edit; both should fail at once.
+`test_run_awaits_late_mount` shows both, and the compiled plug-in below.
 
 **A regression.** The case of a Latin-1 error message showed that a compiled plug-in's lasting refusal now stalled its run for 600 intervals.
 A refusal is local only if it names a missing file or is a Python constructor's exception

@@ -17,4 +17,5 @@ and untested: uneven grants for tasks without parts, and `Gang::should_restart`,
 
 **Open.** The same hedge rescues a run from a hung node of a busy cluster, so it cannot simply wait for an idle slot.
 
-**Test.** `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` is expected to fail.
+**Tests.** `test_hedge_of_a_long_first_task_preempts_no_healthy_gang` and `test_new_run_does_not_wait_for_hedges_of_long_first_tasks` are
+expected to fail. In the second, a tiny run takes 3,532 s; if it is submitted before the hedges, it takes under 2 s.

@@ -30,3 +30,4 @@ shown (`BlameTest.OnlyTheHungNodeIsBlamed`). Any timeout only moves the boundary
 
 **Open.** A partition, or the outdated catalog of a first node that has just resumed, can still let the limit be exceeded
 (`test_active_run_limit_holds_when_first_node_resumes`). An exact limit needs a quorum for each reservation, which was not tried.
+The partition has no test: in three attempts on five nodes, the minority created no run beyond the limit.

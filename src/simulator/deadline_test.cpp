@@ -250,5 +250,87 @@ TEST_P(TinyRunTest, TwoInTurnStartBesideOneLongRunPerSlot) {
 
 INSTANTIATE_TEST_SUITE_P(Splitting, TinyRunTest, testing::Bool());
 
+// tests/known_issues/test_scheduling.py runs these tests, and expects them to fail.
+class TinyRunDelayTest : public TinyRunTest {
+ protected:
+  static void submit_long_runs(Scenario& scenario, int run_count) {
+    for (int index = 0; index < run_count; ++index) {
+      scenario.get_cluster().execute_request(
+          make_submit_request(fmt::format("long-{}", index), scenario.get_job()));
+    }
+  }
+  static void expect_no_wait(Scenario& scenario) {
+    const Duration duration = time_tiny_run(scenario, "tiny");
+    EXPECT_LT(duration, 8s) << "the tiny run has waited; duration_us=" << duration.count();
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+};
+
+TEST_P(TinyRunDelayTest, DISABLED_CoarseSolveOfAGang) {
+  Scenario scenario({.node_count = 3, .max_tile_count = 64, .solve_duration = 20min});
+  scenario.submit_job();
+  // The chain starts with the fine solve of slice 0, which has parts.
+  scenario.wait_until_accepted(1);
+  scenario.get_loop().run_for(5s);
+  expect_no_wait(scenario);
+}
+
+TEST_P(TinyRunDelayTest, DISABLED_WholeRunOnASingleSlot) {
+  Scenario scenario({.node_count = 1,
+                     .problem = {.step_count = 3000, .slice_count = 3, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 1min});
+  // It only stores the second copies.
+  scenario.get_cluster().add_node({.solve_slot_count = 0});
+  scenario.get_cluster().wait_until_formed();
+  scenario.submit_job();
+  scenario.wait_until_accepted(1);
+  expect_no_wait(scenario);
+}
+
+TEST_P(TinyRunDelayTest, DISABLED_PartThatWasAlreadyAbandoned) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 400, .slice_count = 1, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 2h});
+  scenario.submit_job();
+  scenario.get_loop().run_for(40s);
+  ASSERT_LT(time_tiny_run(scenario, "first"), 8s);
+  // This run takes the slot that the gang has conceded.
+  submit_long_runs(scenario, 1);
+  scenario.get_loop().run_for(40s);
+  expect_no_wait(scenario);
+}
+
+TEST_P(TinyRunDelayTest, DISABLED_SolvesWithoutTiles) {
+  Scenario scenario({.node_count = 3, .problem = {.tolerance = 0}, .solve_duration = 50s});
+  submit_long_runs(scenario, 3);
+  scenario.get_loop().run_for(20s);
+  expect_no_wait(scenario);
+}
+
+TEST_P(TinyRunDelayTest, DISABLED_MoreNewRunsThanSlots) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 400, .slice_count = 1, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 20min});
+  submit_long_runs(scenario, 8);
+  scenario.get_loop().run_for(5s);
+  expect_no_wait(scenario);
+}
+
+// The first parts take 144 s on one slot, and are hedged after 60 s. No run waits before that.
+TEST_P(TinyRunDelayTest, DISABLED_HedgesOfLongFirstTasks) {
+  Scenario scenario({.node_count = 3,
+                     .problem = {.step_count = 800, .slice_count = 2, .tolerance = 0},
+                     .max_tile_count = 64,
+                     .solve_duration = 1h});
+  submit_long_runs(scenario, 2);
+  scenario.get_loop().run_for(70s);
+  expect_no_wait(scenario);
+}
+
+INSTANTIATE_TEST_SUITE_P(Split, TinyRunDelayTest, testing::Values(true));
+
 }  // namespace
 }  // namespace parareal::simulator

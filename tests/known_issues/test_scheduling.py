@@ -13,6 +13,7 @@ from .support import (
     assert_promise,
     assert_run_completes,
     known_issue,
+    run_disabled_simulator_test,
     submit_to_node,
 )
 
@@ -23,14 +24,17 @@ def crashing_cluster(start_cluster, model_directory, model_environment):
     return start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
 
 
-def assert_wide_runs_fail(cluster, large_node_indexes):
-    """node-2 is down."""
+def assert_wide_runs_fail(cluster, large_node_indexes, is_drained=False):
+    """node-2 is down, or drained if `is_drained`."""
     cluster.stop_nodes()
     for index in large_node_indexes:
         cluster.configure_node(index, solve_slots=2)
     cluster.start_nodes()
-    cluster.kill_node(2)
-    cluster.wait_until_connected([0, 1, 3, 4, 5])
+    if is_drained:
+        cluster.run("cluster", "drain", "node-2")
+    else:
+        cluster.kill_node(2)
+        cluster.wait_until_connected([0, 1, 3, 4, 5])
     job = SLAB_JOB | {"slots_per_solve": 2}
     run_ids = [submit_to_node(cluster, 0, job, f"run-{index}") for index in range(3)]
     have_failed = poll_until(
@@ -48,6 +52,28 @@ def test_crashing_wide_runs_fail_on_the_only_live_large_node(crashing_cluster):
 @known_issue("hang-5", is_race=True)
 def test_crashing_wide_runs_fail_while_a_large_node_is_down(crashing_cluster):
     assert_wide_runs_fail(crashing_cluster, large_node_indexes=(0, 1, 2))
+
+
+@known_issue("hang-5", is_race=True)
+def test_crashing_wide_runs_fail_while_a_large_node_is_drained(crashing_cluster):
+    assert_wide_runs_fail(crashing_cluster, large_node_indexes=(1, 2), is_drained=True)
+
+
+@known_issue("hang-17")
+@pytest.mark.parametrize(
+    "test_name",
+    [
+        "CoarseSolveOfAGang",
+        "WholeRunOnASingleSlot",
+        "PartThatWasAlreadyAbandoned",
+        "SolvesWithoutTiles",
+        "MoreNewRunsThanSlots",
+    ],
+)
+def test_tiny_run_does_not_wait_for_long_runs(test_name):
+    run_disabled_simulator_test(
+        f"Split/TinyRunDelayTest.DISABLED_{test_name}/0", "the tiny run has waited"
+    )
 
 
 @known_issue("hang-17")
@@ -89,3 +115,10 @@ def test_hedge_of_a_long_first_task_preempts_no_healthy_gang(start_cluster):
         wait_until(are_gangs_complete)
     is_preempted = poll_until(lambda: not are_gangs_complete(), timeout_s=80)
     assert_promise(not is_preempted, "a healthy gang has lost its task")
+
+
+@known_issue("hang-34")
+def test_new_run_does_not_wait_for_hedges_of_long_first_tasks():
+    run_disabled_simulator_test(
+        "Split/TinyRunDelayTest.DISABLED_HedgesOfLongFirstTasks/0", "the tiny run has waited"
+    )
