@@ -63,3 +63,19 @@ A run's pin now consumes it on any node (`tests/test_upload_retention.py`).
 
 Open: a node cannot tell a second client's upload from the first one's repetition, so the deletion of the first client's run removes both. Keeping
 every upload for 10 minutes was tried, and filled the disks.
+
+## `holders` named a released copy
+
+**Found by** an independent test of recorded histories, run by a model.
+
+**Symptom.** From 6 to 14 s after a holder of a slice went down, `holders` named a live node that had released its copy long before.
+
+**Cause.** A released copy stays in the record with its old boot ID. The status shows such copies once fewer than two are confirmed, but the repair
+verified them only when the dead holder needed a replacement.
+
+**Fix.** The repair verifies them as soon as that holder counts as dead. A denial unlists the copy, as before. Hiding them instead would hide a
+restarted node's intact copy just when it may be the last one.
+
+**Cost.** Those verifications start 8 s earlier, so also for an outage of 6 to 14 s. Until they end, the status can still show the copy.
+
+**Test.** `CopyReleaseTest.ReleasedCopyIsNotReportedWhileAReplacementIsDown`.

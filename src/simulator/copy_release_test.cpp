@@ -74,6 +74,22 @@ TEST_F(CopyReleaseTest, NodeReleasesTheCopyThatWasReplacedDuringItsOutage) {
   EXPECT_EQ(count_copies(), 2);
 }
 
+TEST_F(CopyReleaseTest, ReleasedCopyIsNotReportedWhileAReplacementIsDown) {
+  node_->crash(CrashKind::kProcess);
+  loop_.run_for(1min);
+  node_->start();
+  loop_.run_for(1min);
+  ASSERT_FALSE(has_copy());
+  get_listed_node(0).crash(CrashKind::kProcess);
+  loop_.run_for(8s);  // It counts as dead, but is not replaced yet.
+  const pb::RunStatus status =
+      cluster_.execute_request(*node_, make_get_request(scenario_.get_run_id())).run();
+  ASSERT_EQ(status.degraded_slice_count(), 1);
+  for (const pb::NodeReference& copy : status.slices(0).output_copies()) {
+    EXPECT_TRUE(cluster_.get_node(copy.name()).get_disk().has_durable_blob(digest_)) << copy.name();
+  }
+}
+
 TEST_F(CopyReleaseTest, CopyStaysUntilItsReplacementsAnswer) {
   drain_and_resume({node_});
   const int silent_index = get_listed_node(0).get_index();

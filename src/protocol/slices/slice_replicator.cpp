@@ -50,6 +50,19 @@ bool has_live_replacements(const Membership& membership, Copies copies) {
   return !needs_copies(membership, copies);
 }
 
+// The status reports these copies while a trusted one is down, but their nodes may have released
+// them since they restarted.
+std::vector<std::string> list_doubtful_names(const Membership& membership, const Copies& copies) {
+  std::vector<std::string> names;
+  for (const pb::NodeReference& copy : copies) {
+    if (membership.is_alive(copy) && !is_confirmed_copy(membership, copy) &&
+        !is_obsolete(membership, copy) && !has_live_replacements(membership, copies)) {
+      names.push_back(copy.name());
+    }
+  }
+  return names;
+}
+
 pb::CopyRequest make_verification_request(const pb::SavedSlice& slice, BlobRole role) {
   pb::CopyRequest request;
   request.set_digest(get_blob(slice.certificate(), role).digest());
@@ -66,7 +79,8 @@ RepairKind classify_repair(const Membership& membership, const pb::SavedSlice& s
       return membership.is_retired(copy) ||
              (is_obsolete(membership, copy) && has_live_replacements(membership, copies));
     });
-    return can_unlist ? RepairKind::kCopy : RepairKind::kNone;
+    return can_unlist || !list_doubtful_names(membership, copies).empty() ? RepairKind::kCopy
+                                                                          : RepairKind::kNone;
   }
   if (has_live_copy(membership, copies)) return RepairKind::kCopy;
   return is_solve_output(role) && has_live_copy(membership, slice.start_state_copies())
@@ -125,7 +139,16 @@ bool SliceReplicator::replicate(BlobRole role, const std::vector<std::string>& p
   Copies& copies = get_mutable_copies(slice_, role);
   erase_copies(copies, [&](const auto& copy) { return membership.is_retired(copy); });
   if (!needs_copies(membership, copies)) {
-    if (!has_live_replacements(membership, copies)) return true;
+    if (!has_live_replacements(membership, copies)) {
+      const std::vector<std::string> names = list_doubtful_names(membership, copies);
+      if (is_first_save || names.empty()) return true;
+      if (context_.runtime.has_elapsed(progress_[role].refused_at, kRetryPeriod)) {
+        for (const std::string& name : names) {
+          request_copy(role, name, make_verification_request(slice_, role));
+        }
+      }
+      return false;
+    }
     int surplus_count = copies.size() - kMaxListedCopyCount;
     erase_copies(copies, [&](const auto& copy) {
       return is_obsolete(membership, copy) ||
