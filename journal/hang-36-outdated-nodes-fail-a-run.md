@@ -24,3 +24,10 @@ failed with `invalid_continuation`, and the fifth node completed the others.
 reason, the run stays queued and shows a cause, as it already did with fewer than four refusals.
 
 **Test.** `test_outdated_nodes_fail_queued_continuations_only_if_no_node_matches`.
+
+## A file that the constructor skips
+
+**Found by** a test of hang-20, run by a model. If `__init__` lists its data files and finds none, the worker reports
+`unknown key model.data_files_digest`. `is_model_mismatch` missed that text, so four such nodes failed a run that another could solve.
+
+**Fix.** It now matches that text, at the cost above. **Test.** `test_nodes_that_skip_a_missing_data_file_do_not_fail_a_run`.

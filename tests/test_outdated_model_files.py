@@ -222,6 +222,28 @@ def test_outdated_nodes_do_not_fail_a_run_while_a_matching_node_is_untried(
     assert status["state"] == "complete", status["error"]
 
 
+def test_nodes_that_skip_a_missing_data_file_do_not_fail_a_run(
+    start_with_model_copies, model_directory, tmp_path
+):
+    (pause_path := tmp_path / "paused").touch()
+    header = f'os.environ["PAUSE_PATH"] = "{pause_path}"' + PYTHON_HEADER
+    step_body = "wait_until_resumed(step_index); heat += self.flux"
+    init_body = 'self.flux = sum(np.loadtxt(path) for path in DIRECTORY.glob("*.txt"))'
+    write_slab_python_model(model_directory, step_body, init_body, header)
+    (model_directory / "flux.txt").write_text("1")
+    cluster, directories = start_with_model_copies(6)
+    run_id = cluster.submit_by_http(SLAB_JOB | {"steps": 24, "slices": 12})
+    cluster.stop_nodes()
+    for directory in directories[1:]:
+        (directory / "flux.txt").unlink()
+    pause_path.unlink()
+    cluster.start_nodes()
+    status = cluster.wait_for_state(run_id, "complete", "failed")
+    assert status["state"] == "complete", status["error"]
+    cluster.run("fetch", run_id, "--raw", tmp_path / "raw")
+    assert read_state(tmp_path / "raw/slice_00011.f64")[0] == 24
+
+
 @pytest.mark.parametrize("read_function", ["np.memmap", "np.fromfile"])
 def test_node_that_lacks_a_data_file_accepts_no_job(
     start_with_model_copies, model_directory, read_function

@@ -37,9 +37,10 @@ std::string get_model_id(const pb::Problem& problem) {
 }
 
 bool is_model_mismatch(std::string_view error_message) {
+  // A Python constructor that has found none of its data files leaves data_files_digest unread.
   return std::ranges::any_of(
       std::array{"submit the job again", "restore the files", "FileNotFoundError",
-                 "No such file or directory"},
+                 "No such file or directory", "unknown key model.data_files_digest"},
       [&](const char* text) { return error_message.find(text) != std::string_view::npos; });
 }
 
