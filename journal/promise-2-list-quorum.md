@@ -77,3 +77,7 @@ they accepted before it.
 **Cost.** While those holders are down, the list and the metrics count a run that may never have been created.
 
 **Test.** `RecordQuorumTest.AbandonedCreationBlocksNoListAfterGrowth`.
+
+A later independent test, run by a model, found that such an entry also blocked the drain of any live node. A drain now ignores it if the node is none of
+its holders and has answered that it has no blob of an unpublished run (`RecordQuorumTest.AbandonedCreationBlocksNoDrainOfALaterNode`). The entry itself
+stays until the holders return or are removed. Deciding it in the background would start a run whose submission has failed, or needs a new outcome for it.

@@ -518,6 +518,25 @@ TEST_F(RecordQuorumTest, AbandonedCreationBlocksNoListAfterGrowth) {
   EXPECT_TRUE(list.runs(0).is_unavailable());
 }
 
+TEST_F(RecordQuorumTest, AbandonedCreationBlocksNoDrainOfALaterNode) {
+  form_cluster(3, 3);
+  cluster_.get_network().set_filter([](const NetworkMessage& message) {
+    return !parse_envelope(message).vote_request().has_value();
+  });
+  ASSERT_TRUE(is_retryable(submit_run(0)));
+  cluster_.get_network().set_filter({});
+  for (int count = 0; count < 6; ++count) cluster_.add_node();
+  run_for(60s);
+  crash_nodes({1, 2, 8});
+  run_for(60s);
+  const pb::ClientResponse list = list_runs(0, /*referenced_node_name=*/"n7");
+  ASSERT_EQ(list.error_message(), "");
+  EXPECT_FALSE(list.has_cluster());
+  EXPECT_EQ(list.runs_size(), 0);
+  // If the run exists, its holder and a silent node may store something of it.
+  for (const char* name : {"n0", "n8"}) EXPECT_EQ(list_runs(0, name).runs_size(), 1) << name;
+}
+
 TEST_F(RecordQuorumTest, HalfOfTheNodesListTheRunsThatTheyServe) {
   form_cluster(6, 6);
   scenario_.submit_job();

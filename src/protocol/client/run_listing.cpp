@@ -81,6 +81,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     run_ids_.insert(list.unpublished_run_ids().begin(), list.unpublished_run_ids().end());
     std::ranges::copy(list.undecided_runs(), std::back_inserter(undecided_runs_));
     if (sender.name() == request_.get_run().referenced_node_name()) {
+      may_reference_unpublished_blobs_ = list.has_unpublished_blobs();
       covers_referenced_node_ = list.undecided_runs().empty() && !list.has_unpublished_blobs();
     }
   }
@@ -121,6 +122,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     // A run is acknowledged only once a majority of its holders knows of the decision.
     for (const pb::RunSummary& summary : undecided_runs_) {
       if (context_.catalog.find(summary.run_id()) || run_ids_.contains(summary.run_id())) continue;
+      if (!may_reference_node(summary)) continue;
       Quorum holders = add_answers({context_.membership, summary});
       // The handover has collected every run that a retired disk helped to acknowledge.
       if (!is_created(summary) && context_.settled_roster.covers_all_retirements()) {
@@ -132,6 +134,14 @@ class Listing : public std::enable_shared_from_this<Listing> {
       // The run may exist, so the list shows it as unavailable.
       if (!holders.is_met()) run_ids_.insert(summary.run_id());
     }
+  }
+
+  // Whether the referenced node may store something of an unpublished run. True without such a
+  // node.
+  bool may_reference_node(const pb::RunSummary& summary) const {
+    return may_reference_unpublished_blobs_ ||
+           std::ranges::count(summary.holders(), request_.get_run().referenced_node_name(),
+                              &pb::NodeReference::name) > 0;
   }
 
   void add_missing_voters(const Quorum& quorum) {
@@ -187,6 +197,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   size_t asked_count_ = 0;
   std::vector<Answer> answers_;  // Includes this node's.
   bool covers_referenced_node_ = false;
+  bool may_reference_unpublished_blobs_ = true;  // Until the referenced node denies it.
   const uint64_t roster_hash_ = context_.membership.get_roster_hash();
   size_t pending_count_ = 0;
   pb::ClientResponse response_;
