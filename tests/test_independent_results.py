@@ -10,16 +10,12 @@ from harness import SLOW_JOB, Client, format_toml, wait_until
 
 
 class OutageHandler(BaseHTTPRequestHandler):
-    """Forwards requests to a node, but gives 503 for `failing_path` of the first run."""
+    """Forwards requests to a node, but gives 503 if `is_unavailable(path, content)`."""
 
     def do_GET(self):
         server = self.server
         content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        run_id = self.path.removeprefix("/v1/runs/")[:16] if "/runs/" in self.path else None
-        if self.command == "GET" and run_id:
-            server.first_run_id = server.first_run_id or run_id
-        prefix = f"/v1/runs/{server.first_run_id}{server.failing_path}"
-        if self.path.startswith(prefix) and not server.is_recovered:
+        if server.is_unavailable(self.path, content):
             status, body = 503, {"error": {"message": "most record holders are down"}}
         else:
             body = json.loads(content) if content else None
@@ -33,10 +29,9 @@ class OutageHandler(BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def start_proxy(cluster, directory, failing_path):
+def start_proxy(cluster, directory, is_unavailable):
     with ThreadingHTTPServer(("127.0.0.1", 0), OutageHandler) as proxy:
-        proxy.cluster, proxy.failing_path = cluster, failing_path
-        proxy.first_run_id, proxy.is_recovered = None, False
+        proxy.cluster, proxy.is_unavailable = cluster, is_unavailable
         config = {
             "api_urls": [f"http://127.0.0.1:{proxy.server_port}"],
             "token_file": str(cluster.directory / "token"),
@@ -44,7 +39,7 @@ def start_proxy(cluster, directory, failing_path):
         (directory / "client.toml").write_text(format_toml(config))
         threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
         try:
-            yield proxy, Client(directory / "client.toml")
+            yield Client(directory / "client.toml")
         finally:
             proxy.shutdown()
 
@@ -61,20 +56,30 @@ def start_run(client, *arguments):
 @pytest.mark.parametrize("failing_path", ["", "/slices"], ids=["status", "slices"])
 def test_unavailable_run_does_not_block_the_others(cluster, make_job, tmp_path, failing_path):
     jobs = [make_job(name="first"), make_job(name="second")]
+    requested_run_ids = []
+    recovery = threading.Event()
+
+    def is_unavailable(path, _):
+        if not path.startswith("/v1/runs/"):
+            return False
+        requested_run_ids.append(path.removeprefix("/v1/runs/")[:16])
+        prefix = f"/v1/runs/{requested_run_ids[0]}{failing_path}"
+        return path.startswith(prefix) and not recovery.is_set()
+
     with (
-        start_proxy(cluster, tmp_path, failing_path) as (proxy, client),
+        start_proxy(cluster, tmp_path, is_unavailable) as client,
         start_run(client, *jobs, "--output", tmp_path, "--retry-timeout", 1000) as process,
     ):
         wait_until((tmp_path / "second.nc").exists)
         assert not (tmp_path / "first.nc").exists()
-        proxy.is_recovered = True
+        recovery.set()
         assert process.wait(60) == 0
     assert (tmp_path / "first.nc").exists()
 
 
 def test_wait_for_unavailable_runs_ends_after_the_retry_timeout(cluster, make_job, tmp_path):
     run_id = cluster.complete_run(make_job())
-    with start_proxy(cluster, tmp_path, "") as (_, client):
+    with start_proxy(cluster, tmp_path, lambda *_: True) as client:
         error = client.run("wait", run_id, run_id, "--retry-timeout", 8, exit_code=3).stderr
     assert "no run has answered for 8 s" in error
     assert "most record holders are down" in error
@@ -89,3 +94,17 @@ def test_failed_write_is_retried_while_another_run_is_active(start_cluster, make
         output_path.rmdir()
         wait_until(output_path.is_file)
         assert not (tmp_path / "long.nc").exists()
+
+
+@pytest.mark.parametrize("target", ["/v1/runs", "/v1/runs/"], ids=["submission", "status"])
+def test_available_run_is_written_within_a_short_retry_timeout(cluster, make_job, tmp_path, target):
+    jobs = [make_job(name=name) for name in ("blocked-1", "blocked-2", "available")]
+
+    def is_unavailable(path, content):
+        if target == "/v1/runs":
+            return path == target and b"blocked" in content
+        return path.startswith(target) and "blocked" in cluster.get_status(path[9:25])["name"]
+
+    with start_proxy(cluster, tmp_path, is_unavailable) as client:
+        client.run("run", *jobs, "--output", tmp_path, "--retry-timeout", 2, exit_code=3)
+    assert [path.name for path in tmp_path.glob("*.nc")] == ["available.nc"]

@@ -143,20 +143,35 @@ struct RunCommand {
     RETURN_IF_ERROR(client);
     std::vector<std::string> run_ids;
     std::vector<ReadOptions> read_options;
-    RETURN_IF_ERROR(submit_jobs(**client, jobs, "", [&](const json& status) {
+    std::vector<size_t> job_indexes;
+    const auto add_run = [&](size_t job_index, const json& status) {
       run_ids.push_back(status.at("run_id"));
+      job_indexes.push_back(job_index);
       ReadOptions& options = read_options.emplace_back();
       // The problem of a queued run is provisional.
       if (status.at("state") != "queued") options.problem_sha256 = status.at("problem_sha256");
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
-    }));
+    };
+    // An unavailable submission must not keep the results of the acknowledged runs unwritten.
+    const double retry_timeout_s = (*client)->get_retry_timeout_s();
+    const Result<void> submitted = submit_jobs(**client, jobs, "", add_run, [&] {
+      (*client)->set_retry_timeout_s(std::min(retry_timeout_s, kLongRetryTimeoutS));
+    });
+    (*client)->set_retry_timeout_s(retry_timeout_s);
+    if (!submitted) {
+      if (run_ids.empty() || submitted.error().code != ErrorCode::kUnavailable)
+        return submitted.error();
+      print_note(fmt::format("warning: only {} of {} jobs were submitted: {}", run_ids.size(),
+                             jobs.size(), submitted.error().message));
+    }
     // A write error is deferred, because returning stops a temporary cluster with the other runs.
     std::map<size_t, Error> write_errors;  // By job index.
-    const auto write_result = [&](size_t index, json& status) -> Result<void> {
+    const auto write_result = [&](size_t run_index, json& status) -> Result<void> {
+      const size_t index = job_indexes[run_index];
       if (status.at("state") != "complete" || !outputs[index].require_destination()) return {};
-      const Result<json> summary =
-          fetch_result(*connection.get_run(run_ids[index]), read_options[index], outputs[index]);
+      const Result<json> summary = fetch_result(*connection.get_run(run_ids[run_index]),
+                                                read_options[run_index], outputs[index]);
       if (summary) {
         status.update(*summary);
         write_errors.erase(index);
@@ -176,6 +191,7 @@ struct RunCommand {
     ExitCode exit_code = ExitCode::kSuccess;
     for (const json& status : *statuses) report_outcome(status, exit_code);
     if (!write_errors.empty()) return write_errors.rbegin()->second;
+    RETURN_IF_ERROR(submitted);
     return exit_code;
   }
 };

@@ -17,7 +17,7 @@ using nlohmann::json;
 constexpr double kMinRefreshIntervalS = 0.5;
 constexpr double kRefreshIntervalPerRunS = 0.05;
 constexpr double kMaxRefreshIntervalS = 20;
-constexpr double kRetryTimeoutPerRunS = 5;  // While other runs await their turn.
+constexpr double kMaxRetryTimeoutPerRunS = 5;  // While other runs await their turn.
 constexpr double kHandlerRetryDelayS = 10;
 
 bool is_unavailable_error(const Result<void>& result) {
@@ -89,37 +89,39 @@ Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
 Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
                        const OutcomeHandler& handle_outcome) {
   ProgressBars progress;
-  std::optional<Stopwatch> outage_time;
-  // Fails unless the error of `result` is to be retried in a later round.
-  const auto check_result = [&](const Result<void>& result) -> Result<void> {
-    if (result) outage_time.reset();
-    if (!is_unavailable_error(result) || !client.has_connected()) return result;
-    if (client.get_retry_timeout_s() == retry_timeout_s) return result;
-    if (!outage_time) outage_time.emplace();
-    if (outage_time->get_elapsed_s() + kRetryTimeoutPerRunS < retry_timeout_s) return {};
-    return make_error(ErrorCode::kUnavailable, "no run has answered for {:.0f} s; last error: {}",
-                      retry_timeout_s, result.error().message);
-  };
-  while (std::ranges::any_of(runs, &AwaitedRun::is_pending)) {
+  Stopwatch outage_time;  // Since the end of the last round with an answer.
+  while (const auto pending_count = std::ranges::count_if(runs, &AwaitedRun::is_pending)) {
+    const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
+    client.set_retry_timeout_s(
+        is_last ? retry_timeout_s
+                : std::min(retry_timeout_s / pending_count, kMaxRetryTimeoutPerRunS));
+    const auto is_retryable = [&](const Result<void>& result) {
+      return is_unavailable_error(result) && !is_last && client.has_connected();
+    };
+    bool has_answer = false;
+    std::string last_message;
     std::vector<Progress> bars;
     for (size_t index = 0; index < runs.size(); ++index) {
       AwaitedRun& run = runs[index];
       if (run.needs_poll()) {
-        const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
-        client.set_retry_timeout_s(is_last ? retry_timeout_s
-                                           : std::min(retry_timeout_s, kRetryTimeoutPerRunS));
         // A retry of the handler that fails locally says nothing about the cluster.
         const bool was_pending = run.is_pending();
         const Result<void> result = run.poll(index, handle_outcome);
         run.is_unavailable = !result;
-        if (was_pending) RETURN_IF_ERROR(check_result(result));
+        has_answer |= result && was_pending;
+        if (!result && !is_retryable(result)) return result;
+        if (!result) last_message = result.error().message;
       }
       if (!run.status.is_null()) bars.push_back(describe_progress(run.status));
     }
-    progress.update(std::move(bars));
-    if (const Result<void> result = wait_for_refresh(runs); !result) {
-      RETURN_IF_ERROR(check_result(result));
+    if (!has_answer && outage_time.get_elapsed_s() >= retry_timeout_s) {
+      return make_error(ErrorCode::kUnavailable, "no run has answered for {:.0f} s; last error: {}",
+                        retry_timeout_s, last_message);
     }
+    progress.update(std::move(bars));
+    if (Result<void> result = wait_for_refresh(runs); !result && !is_retryable(result))
+      return result;
+    if (has_answer) outage_time = {};
   }
   return {};
 }

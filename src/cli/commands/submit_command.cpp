@@ -35,9 +35,10 @@ struct SubmitCommand {
     RETURN_IF_ERROR(jobs);
     const Result<ClusterClient*> client = connection.get_client();
     RETURN_IF_ERROR(client);
-    RETURN_IF_ERROR(submit_jobs(**client, *jobs, batch_id, [](const nlohmann::json& status) {
-      print_result(status, status.at("run_id").get<std::string>());
-    }));
+    RETURN_IF_ERROR(
+        submit_jobs(**client, *jobs, batch_id, [](size_t, const nlohmann::json& status) {
+          print_result(status, status.at("run_id").get<std::string>());
+        }));
     return ExitCode::kSuccess;
   }
 };

@@ -292,7 +292,8 @@ Result<json> plan_jobs(ClusterClient& client, std::span<const LoadedJob> jobs) {
 
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          std::string request_id,
-                         const std::function<void(const json& status)>& on_submitted) {
+                         const std::function<void(size_t, const json&)>& on_submitted,
+                         const std::function<void()>& on_acknowledged) {
   if (jobs.size() > 1) RETURN_IF_ERROR(validate_batch(client, jobs, request_id));
   const Result<bool> may_replace_ids = request_id.empty() ? may_block_request_ids(client) : false;
   RETURN_IF_ERROR(may_replace_ids);
@@ -326,6 +327,7 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     if (!status) return jobs[index].attribute_error(status.error());
     statuses[index] = *std::move(status);
     statuses[index]["request_id"] = id;
+    if (on_acknowledged) on_acknowledged();
     return {};
   };
   const auto submit_phase = [&](const auto& is_selected) {
@@ -344,7 +346,7 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
   for (size_t index = 0; index < jobs.size(); ++index) {
     if (statuses[index].is_null()) continue;
     print_warnings(jobs[index].source, statuses[index].value("warnings", json::array()));
-    on_submitted(statuses[index]);
+    on_submitted(index, statuses[index]);
   }
   const bool has_runs = !std::ranges::all_of(statuses, &json::is_null);
   if (!result &&

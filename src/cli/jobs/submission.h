@@ -18,10 +18,11 @@ Result<nlohmann::json> plan_jobs(ClusterClient& client, std::span<const LoadedJo
 
 // Submits nothing if a job is invalid. The request IDs are ID, ID/1, ID/2 and so on, with a random
 // ID if `request_id` is empty; one whose voters are down is then replaced. Prints the
-// warnings, and calls `on_submitted` in order with the status of each acknowledged run, also if
-// another job was refused.
+// warnings, and calls `on_submitted` in order with the job index and status of each acknowledged
+// run, also if another job was refused. Any thread calls `on_acknowledged` as soon as a run exists.
 Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
                          std::string request_id,
-                         const std::function<void(const nlohmann::json& status)>& on_submitted);
+                         const std::function<void(size_t, const nlohmann::json&)>& on_submitted,
+                         const std::function<void()>& on_acknowledged = {});
 
 }  // namespace parareal::cli
