@@ -45,3 +45,9 @@ lacked this fallback, and raised that error after its retry timeout. It now asks
 **Cost.** A client contacts nodes that its `api_urls` omit.
 
 **Test.** `tests/test_nearly_full_fetch.py`, and `test_state_is_read_from_an_unlisted_node_with_space`.
+
+## A full cluster did not serve inputs
+
+**Found by** an independent test with a history checker, run by a model. With all disks full, `fetch --output` failed unless a listed node had
+the run's input, so a user could not fetch a run in order to delete it. The fallback asked only nodes with space. Both clients now also ask the
+record's holders, which store the inputs. Test: `test_full_cluster_serves_an_input_from_unlisted_record_holders`.

@@ -8,6 +8,7 @@ import time
 import faults
 import parareal
 import pytest
+from harness import wait_until
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
@@ -49,3 +50,32 @@ def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_pa
     with start_command(client, *arguments) as process:
         assert has_exited(process, 2 * RECOVERY_TIMEOUT_S), "fetch still waits"
         assert process.returncode == 0, process.communicate()
+
+
+def test_full_cluster_serves_an_input_from_unlisted_record_holders(
+    start_cluster, make_job, tmp_path
+):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.mount_small_disks(cluster, *range(5))
+    faults.fill_disk(cluster, 4)
+    client = cluster.make_client(0)
+    keys = {"steps": 4, "slices": 1, "tolerance": 0, "model": {"grid": [48, 47, 16]}}
+    run_id = client.complete_run(
+        make_job(**keys, continue_from=client.complete_run(make_job(**keys)))
+    )
+    for index in range(4):
+        faults.fill_disk(cluster, index)
+    wait_until(
+        lambda: (
+            not any(
+                node["free_disk_bytes"]
+                for node in cluster.send_request(4, "GET", "/v1/cluster").body["nodes"]
+            )
+        )
+    )
+    client = cluster.make_client(4)
+    client.run("fetch", run_id, "--retry-timeout", 1, "--output", tmp_path / "result.nc")
+    run = parareal.Client(client.config_path, retry_timeout_s=1).get_run(run_id)
+    job = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
+    digest = job["model"]["inputs"]["initial_state"]["sha256"]
+    assert hashlib.sha256(run._download_input(digest)).hexdigest() == digest

@@ -55,7 +55,11 @@ class Transport:
 
         return self._retry_on_nodes(attempt, ())
 
-    def download_blob(self, target: str, sha256: str, holder_urls: Sequence[str]) -> bytes:
+    def download_blob(
+        self, target: str, sha256: str, holder_urls: Sequence[str], holder_names: Sequence[str] = ()
+    ) -> bytes:
+        """Asks `holder_urls` first, and `holder_names` if a node has no space for the blob."""
+
         def download_from(url: str) -> bytes:
             content = self._send_request(url, "GET", target, None, _RESPONSE_TIMEOUT_S)
             if hashlib.sha256(content).hexdigest() != sha256:
@@ -68,24 +72,27 @@ class Transport:
             except _NodeError as error:
                 if not str(error).endswith(_OVERSIZED_BLOB_DESCRIPTION):
                     raise
-                for other_url in self._list_urls_by_free_space(url):
+                for other_url, is_holder in self._list_fallback_nodes(url, holder_names):
                     try:
                         return download_from(other_url)
                     except _RETRYABLE_ERRORS as other_error:
                         # After the second description, the remaining nodes have even less space.
                         descriptions = (_PENDING_BLOB_DESCRIPTION, _OVERSIZED_BLOB_DESCRIPTION)
-                        if str(other_error).endswith(descriptions):
+                        if not is_holder and str(other_error).endswith(descriptions):
                             raise
                 raise
 
         return self._retry_on_nodes(download_with_fallback, holder_urls)
 
-    def _list_urls_by_free_space(self, url: str) -> list[str]:
-        """Returns the other live nodes that the node at `url` knows, most free space first."""
+    def _list_fallback_nodes(self, url: str, holder_names: Sequence[str]) -> list[tuple[str, bool]]:
+        """Returns (api_url, is_holder) of the other live nodes: holders, then by free space."""
         content = self._send_request(url, "GET", "/v1/cluster", None, _RESPONSE_TIMEOUT_S)
-        nodes = [node for node in json.loads(content)["nodes"] if node["alive"]]
-        nodes.sort(key=lambda node: int(node.get("free_disk_bytes", 0)), reverse=True)
-        return [node["api_url"] for node in nodes if node["api_url"] != url]
+        nodes = [
+            (node.get("name") in holder_names, node.get("free_disk_bytes", 0), node["api_url"])
+            for node in json.loads(content)["nodes"]
+            if node["alive"] and node["api_url"] != url
+        ]
+        return [(api_url, is_holder) for is_holder, _, api_url in sorted(nodes, reverse=True)]
 
     def _retry_on_nodes(
         self, attempt: Callable[[str], _Value], preferred_urls: Sequence[str]

@@ -242,7 +242,9 @@ class Run:
         return self._cached_details
 
     def _download_input(self, sha256: str) -> bytes:
-        return self._transport.download_blob(f"{self._target}/blobs/{sha256}", sha256, [])
+        holder_names = self._details.get("record_holders", ())
+        target = f"{self._target}/blobs/{sha256}"
+        return self._transport.download_blob(target, sha256, [], holder_names)
 
     def _describe_failure(self, answer: dict[str, Any]) -> str:
         if answer["state"] == "cancelled":

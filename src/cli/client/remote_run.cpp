@@ -1,6 +1,7 @@
 #include "cli/client/remote_run.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/digest.h"
 #include "job/certificate_json.h"
@@ -15,16 +16,24 @@ bool is_oversized(const Result<void>& outcome) {
   return !outcome && outcome.error().message.ends_with(kOversizedBlobDescription);
 }
 
-// The URLs of the live nodes with `size_bytes` of free space, as the node at `node_url` sees them.
-std::vector<std::string> list_urls_with_space(const ClusterClient& client,
-                                              const std::string& node_url, int64_t size_bytes) {
+// The URLs of the live nodes with `size_bytes` of free space, as the node at `node_url` sees them,
+// and then those of the other live nodes in `holder_names`.
+std::vector<std::string> list_fallback_urls(const ClusterClient& client,
+                                            const std::string& node_url, int64_t size_bytes,
+                                            const std::set<std::string>& holder_names) {
   const Result<nlohmann::json> cluster = client.call_node(node_url, "GET", "/v1/cluster", nullptr);
   if (!cluster) return {};
   std::vector<std::string> urls;
+  std::vector<std::string> holder_urls;
   for (const nlohmann::json& node : cluster->at("nodes")) {
-    if (node.value("alive", false) && node.value("free_disk_bytes", int64_t{0}) >= size_bytes)
+    if (!node.value("alive", false)) continue;
+    if (node.value("free_disk_bytes", int64_t{0}) >= size_bytes) {
       urls.push_back(node.at("api_url"));
+    } else if (holder_names.contains(node.at("name"))) {
+      holder_urls.push_back(node.at("api_url"));
+    }
   }
+  urls.insert(urls.end(), holder_urls.begin(), holder_urls.end());
   return urls;
 }
 
@@ -93,7 +102,13 @@ Result<std::vector<double>> RemoteRun::download_blob(
   const auto download_with_fallback = [&](const std::string& node_url) -> Result<void> {
     Result<void> outcome = download_from(node_url);
     if (!is_oversized(outcome)) return outcome;
-    for (const std::string& url : list_urls_with_space(*client_, node_url, blob.size_bytes())) {
+    std::set<std::string> holder_names;
+    if (holder_urls.empty()) {  // The record's holders store the inputs.
+      const Result<nlohmann::json> status = client_->call_node(node_url, "GET", get_target());
+      if (status) holder_names = status->value("record_holders", holder_names);
+    }
+    for (const std::string& url :
+         list_fallback_urls(*client_, node_url, blob.size_bytes(), holder_names)) {
       Result<void> other_outcome = download_from(url);
       if (other_outcome ||
           (other_outcome.error().code != ErrorCode::kIo && !is_oversized(other_outcome)))
