@@ -64,3 +64,19 @@ centred keep their arrays. Cost: jobs with other such files get other arrays.
 
 `test_cdo_seasonal_climatology_applies_at_centres_of_seasons` shows it. Its files are synthetic, because cdo 2.1.1 intermittently writes invalid stamps for this
 operator, which the reader refuses. Its valid outputs from daily and monthly records were up to 61 days late, and now lie within 0.2 days.
+
+## Quarters, month-end stamps and means without bounds
+
+An independent test of the last two fixes, run by a model, found these with cdo 2.1.1. `tests/test_netcdf_stamps.py` shows each.
+
+- With `CDO_SEASON_START=JAN`, `yseasmean -seasmean` had become 30 days early, and plain `yseasmean` stayed up to 45 days late. The rule for quarters
+  expected a December stamp, but cdo writes November, and the middle months of quarters are the last months of seasons. Two stamps at the end of a
+  quarter now show quarters, as do middle months after `seasmean`. A single stamp in March, June or September is refused. One in November has the stamp
+  and history of the default autumn season, so it stays a month early.
+- cdo's means of month-end stamps were 15 days late, because only bounds on first days were completed. Their first month is now added.
+- Means of ERA5's months without bounds, from `ncra` or after a selection with xarray, were 15 or 30 days off, and so was `runmean,3 -seasmean`. They are now refused.
+  Refusing every such history was tried: it also refused correct means of mid-month stamps. Without ERA5's or NOAA's attributes these means stay 15 days early.
+- `cdo selmon,7` of mid-month means had been refused as an off-centre annual mean, and is accepted again.
+- The documents said that NOAA's means get their last month. cdo drops `avg_period`, so they are refused like unmarked ones, and the documents now say so.
+
+Cost: jobs with the corrected files get other arrays. A continuation that lists a newly refused file is refused too, and inherits the array if it omits that input.

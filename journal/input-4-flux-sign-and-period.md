@@ -53,3 +53,9 @@ Cost: so may one morning whose stamps were shifted to local time. `test_running_
 Twelve growing totals without lead times equal valid hours of ERA5, byte for byte, if they are turbulent fluxes or stay below those limits. An unrecorded daily mean of six-hourly sums equals
 valid daily sums of a smaller flux. Any rule that refuses one file refuses the other, and the valid ones are the common ones.
 `tests/known_issues/test_netcdf_input.py` shows both.
+
+## Constant factors of ERA5's monthly means
+
+An independent test of the last fix, run by a model, found `cdo mulc,30` of daily energies read as 30 times the flux, because only `divc` counted. A factor of 7 or
+more now needs `period_s`. A smaller one counts as an intended scaling. The correct `divc,365.25 -yearsum -muldpm` had been refused, and is accepted again.
+`tests/test_netcdf_fluxes.py` shows both.

@@ -10,17 +10,22 @@ Bounds are now read by their dimensions, and used if they are constant along fur
 `levels_m`. The same mistake ignored MOM's `edges` after a selection of levels, `formula_terms` on levels in metres, and a
 scalar depth. The input that defines the layers must cover the surface too.
 
-Refusing a `bounds` attribute whose variable is absent was rejected: xarray leaves one whenever a variable is selected, and
-such a file has no bounds to use.
-
 Cost: a file that starts below 30 m needs `levels_m` to define the layers. `tests/test_netcdf_positions.py` shows each case.
+
+## Lost bounds
+
+An independent test of the NetCDF connector, run by a model, found a heat content 8.8% too large after xarray dropped the bounds variable of the levels 5, 20 and 65 m.
+The layers then ended midway between the levels. A first refusal was withdrawn because it refused the pinned "lost depth bounds" of
+`tests/test_netcdf_digests.py`. A second test showed that this pin recorded the misread.
+
+A `bounds` or `edges` attribute without its variable now needs `levels_m`, unless the levels are the centres of equal layers. That key
+reproduces the pinned digest. Reconstructing centred layers would be a guess, since the levels of many models are not centres.
+Accepting standard depths from 0 m was tried: the heat content of Levitus then changed by 1.7%, because its last layer ends at its last level.
+
+Cost: new jobs on such files need the bounds variable or the key, even if their layers did end midway. Continuations keep their layers.
+`test_lost_bounds_of_uneven_layers_need_the_key_levels_m` shows it.
 
 ## What remains
 
-An independent test of the NetCDF connector, run by a model, found a heat content that changed by 2% after a tool dropped the bounds variable. Uneven layers then end midway
-between their levels, as in any file without bounds.
-
-A refusal was tried for a `bounds` attribute without its variable, if the levels can be the centres of other adjoining layers. It refused
-"lost depth bounds" of `tests/test_netcdf_digests.py`, which stands for every variable that xarray selects from such a file: existing jobs on these would need
-`levels_m`, which gives the same layers as now. Reconstructing centred layers would change their arrays, and be a guess, since the levels of many models are not
-centres. `tests/known_issues/test_netcdf_input.py` shows the bug.
+The centres of equal layers stay accepted, because centred and midway layers agree there. A file whose lost bounds were neither, such as one with a
+shortened last layer, is still misread. `tests/known_issues/test_netcdf_input.py` shows that.

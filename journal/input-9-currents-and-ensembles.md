@@ -34,3 +34,9 @@ still keeps divergent currents, as documented. `test_potential_of_other_currents
 Cost: the client and the admitting node read the first part of each velocity and of the potential. Later parts stay unchecked, because
 up to 3 GiB would be read during every admission. A potential that is stale only in those, or that is split at other records than the
 currents, is still accepted. `tests/known_issues/test_netcdf_input.py` shows the first form.
+
+## Subnormal currents
+
+An independent test of the check of potentials, run by a model, found currents of about 1e-40 m/s refused with the client's own potential. The tolerance assumed
+the relative rounding error of a normal float. The reference transport now counts each velocity as at least the smallest normal float.
+`test_subnormal_currents_are_accepted` shows it.

@@ -97,7 +97,6 @@ FILES = {
     "hourly energy": make_series(HOURS, **ENERGY),
     "bounded energy": make_series(HOURS[6::6], [HOURS[:-6:6], HOURS[6::6]], **ENERGY),
     "depth bounds": make_volume(add_depth_bounds),
-    "lost depth bounds": make_volume(lambda dataset: add_depth_bounds(dataset)[["thetao"]]),
     "equal positions": make_volume(add_equal_positions, lat=[70.1, 70.2], lon=[10.1, 10.2]),
     "mercator": make_volume(add_mercator_mapping, lat=[40.0, 41.0, 41.9]),
     "cyclic column": make_volume(lon=np.arange(0.0, 361, 10)),
@@ -124,6 +123,15 @@ def test_generated_file_keeps_its_arrays(tmp_path, name):
     dataset.to_netcdf(tmp_path / "input.nc")
     model = {"start_date": "2019-01-16", "inputs": {input_name: make_input(**keys)}}
     assert_digest(name, compute_input_digest(tmp_path, model))
+
+
+def test_lost_depth_bounds_keep_their_arrays_with_the_key_levels_m(tmp_path):
+    dataset, input_name, _ = make_volume(lambda dataset: add_depth_bounds(dataset)[["thetao"]])
+    dataset.to_netcdf(tmp_path / "input.nc")
+    model = {"start_date": "2019-01-16", "inputs": {input_name: make_input()}}
+    assert "levels_m = [5, 20, 65]" in solve_job(tmp_path, model, exit_code=2)[1]
+    model["region"] = {"levels_m": [5, 20, 65]}
+    assert_digest("lost depth bounds", compute_input_digest(tmp_path, model))
 
 
 @pytest.mark.parametrize(

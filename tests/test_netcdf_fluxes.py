@@ -185,6 +185,9 @@ def test_small_running_totals_of_ecmwf_are_refused(
     ("operators", "day_count"),
     [
         ("muldpm", 31),
+        ("mulc,30", 30),
+        ("mulc,-1 -mulc,-1", 1),
+        ("divc,30 -mulc,30", 1),
         ("timselsum,3", 3),
         ("yearsum", 12),
         ("seassum -seltimestep,3/35", 3),
@@ -208,6 +211,17 @@ def test_cdo_sum_of_era5_months_needs_the_key_period_s(solver, operators, day_co
         assert "set period_s" in solver.read_refusal(inputs)
         inputs["surface_heat_flux"]["period_s"] = day_count * 86400
     assert read_flux(solver, inputs, "2019-01-10")[0] == 100
+
+
+def test_cdo_annual_mean_of_era5_months_may_divide_by_the_mean_year(solver):
+    stamps = np.datetime64("2018-01") + np.arange(36)
+    attributes = ENERGY | {"GRIB_stepType": "avgad", "cell_methods": "time: mean"}
+    dataset = make_records(stamps, [100 * 86400] * 36, **attributes)
+    inputs = write_flux(solver, dataset)
+    solver.write_input(dataset, "months.nc")
+    command = ["cdo", "-s", "divc,365.25", "-yearsum", "-muldpm", "months.nc", "input.nc"]
+    subprocess.run(command, cwd=solver.directory, check=True)
+    assert read_flux(solver, inputs, "2019-01-10")[0] == pytest.approx(100, abs=0.1)
 
 
 @pytest.mark.parametrize(

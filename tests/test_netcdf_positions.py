@@ -154,3 +154,27 @@ def test_remapped_positions_may_differ_by_a_source_cell(solver, tmp_path, displa
         assert "curvilinear" in solver.read_refusal(inputs)
     else:
         assert solver.compute_surface(inputs, restoring_time_days=1.0000001) == pytest.approx(15)
+
+
+@pytest.mark.parametrize("attribute_name", ["bounds", "edges"])
+@pytest.mark.parametrize(
+    ("depths_m", "is_ambiguous"),
+    [
+        ([5.0, 20.0, 50.0], True),
+        ([5.0, 8.0, 50.0], True),
+        ([5.0, 15.0, 25.0], False),
+        ([0.0, 10.0, 30.0], True),
+        ([5.0], False),
+    ],
+)
+def test_lost_bounds_of_uneven_layers_need_the_key_levels_m(
+    tmp_path, attribute_name, depths_m, is_ambiguous
+):
+    dataset = make_dataset(10, depth=depths_m)
+    expected, _ = read_initial_state(tmp_path, dataset)
+    dataset.depth.attrs[attribute_name] = "depth_bnds"
+    model = {"region": {"levels_m": depths_m}} if is_ambiguous else {}
+    if is_ambiguous:
+        assert "model.region.levels_m = [" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    result, _ = read_initial_state(tmp_path, dataset, **model)
+    assert result.ocean_heat_content.item() == expected.ocean_heat_content.item()

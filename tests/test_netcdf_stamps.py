@@ -5,9 +5,11 @@ import subprocess
 import netCDF4
 import numpy as np
 import pytest
+import xarray
 from netcdf_files import CommandSolver, make_dataset, make_input, make_records, read_initial_state
 
 MONTHS = (np.datetime64("2019-01") + np.arange(61)).astype("datetime64[h]")
+MONTH_CENTRES = MONTHS[:-1] + np.diff(MONTHS) // 2
 DAYS = MONTHS[0] + 24 * np.arange(400)
 MEAN = {"cell_methods": "time: mean"}
 HOUR_UNITS = {"units": "hours since 2019-01-01"}
@@ -301,10 +303,16 @@ def test_records_that_cdo_sampled_need_time_stamp(
         assert solver.read_forcing("2019-02-01 12:00") == pytest.approx(13.1, abs=0.01)
 
 
-def write_cdo_mean(solver, operators, **attributes):
-    """The monthly means are stamped on their first day, and equal their centre in days / 40."""
-    centres_days = (MONTHS[:36] - MONTHS[0] + np.diff(MONTHS[:37]) // 2).astype(float) / 24
-    solver.write_input(make_records(MONTHS[:36], centres_days / 40, **attributes), "months.nc")
+def write_monthly_means(solver, stamps=MONTHS[:36], time_attributes=None, **attributes):
+    """Each mean equals its centre in days / 40."""
+    centres_days = (MONTH_CENTRES[:36] - MONTHS[0]).astype(float) / 24
+    dataset = make_records(stamps, centres_days / 40, **attributes)
+    dataset.time.attrs |= time_attributes or {}
+    dataset.to_netcdf(solver.directory / "months.nc", unlimited_dims=["time"])
+
+
+def write_cdo_mean(solver, operators, **keys):
+    write_monthly_means(solver, **keys)
     command = ["cdo", "-s", *operators.split(), "months.nc", "input.nc"]
     subprocess.run(command, cwd=solver.directory, check=True)
 
@@ -328,11 +336,80 @@ def test_cdo_mean_of_era5_months_includes_its_last_month(solver, operators):
     assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
 
 
-@pytest.mark.parametrize(("operators", "attributes"), [("runmean,3", {}), ("yearmean", {})])
+@pytest.mark.parametrize(
+    ("operators", "attributes"),
+    [
+        ("runmean,3", {}),
+        ("yearmean", {}),
+        ("runmean,3 -seasmean", {"GRIB_stepType": "avgua"}),
+        ("yearmean", {"time_attributes": {"avg_period": "0000-01-00 00:00:00"}}),
+    ],
+)
 def test_cdo_bounds_that_may_omit_a_month_are_refused(solver, operators, attributes):
     write_cdo_mean(solver, operators, **attributes)
     assert "settbounds,month" in read_refusal(solver)
     assert 40 * solver.read_forcing("2019-09-08", time_stamp="centre") == pytest.approx(265, abs=1)
+
+
+@pytest.mark.parametrize(
+    "operators",
+    ["yearmonmean", "seasmean", "timselmean,3", "runmean,3", "seasmean -settbounds,month"],
+)
+def test_cdo_mean_of_month_end_stamps_includes_its_first_month(solver, operators):
+    write_cdo_mean(solver, operators, stamps=MONTHS[1:37] - 24)
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
+
+
+def test_cdo_mean_of_selected_month_end_stamps_is_refused(solver):
+    write_cdo_mean(solver, "yearmean -selmon,6/8", stamps=MONTHS[1:37] - 24)
+    assert "settbounds,month" in read_refusal(solver)
+
+
+def remove_time_bounds(solver):
+    dataset = xarray.load_dataset(solver.directory / "input.nc", decode_times=False)
+    solver.write_input(dataset[["thetao"]])
+
+
+@pytest.mark.parametrize(
+    ("operators", "is_refused"),
+    [
+        ("timselmean,3", True),
+        ("seasmean", True),
+        ("runmean,12", True),
+        ("runmean,3", False),
+        ("--timestat_date first timselmean,3", False),
+        ("settaxis,2019-01-01,00:00:00,3mon -timselmean,3", False),
+    ],
+)
+def test_cdo_mean_of_era5_months_without_bounds_needs_known_stamps(solver, operators, is_refused):
+    write_cdo_mean(solver, operators, GRIB_stepType="avgua")
+    remove_time_bounds(solver)
+    if is_refused:
+        assert "keep the bounds" in read_refusal(solver)
+    else:
+        assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
+
+
+@pytest.mark.parametrize("operators", ["timselmean,3", "timselmean,6", "seasmean"])
+def test_cdo_mean_of_centred_era5_months_needs_no_bounds(solver, operators):
+    write_cdo_mean(solver, operators, stamps=MONTH_CENTRES[:36], GRIB_stepType="avgua")
+    remove_time_bounds(solver)
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
+
+
+def test_nco_mean_of_era5_months_needs_the_key_time_stamp(solver):
+    """The file is synthetic, with the stamps and the history of `ncra`."""
+    stamps = MONTHS[0] + (MONTHS[:36] - MONTHS[0]).reshape(-1, 6).mean(axis=1)
+    dataset = make_ramp(stamps, GRIB_stepType="avgua")
+    solver.write_input(dataset.assign_attrs(history="ncra --mro -d time,0,,6,6 in.nc input.nc"))
+    assert "first-of-month records" in read_refusal(solver)
+    assert solver.read_forcing(f"{stamps[1]}:00", time_stamp="centre") == 11
+
+
+@pytest.mark.parametrize("operators", ["selmon,7", "select,month=7"])
+def test_cdo_selection_of_one_month_stays_at_its_stamps(solver, operators):
+    write_cdo_mean(solver, operators, stamps=MONTH_CENTRES[:36], **MEAN)
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
 
 
 def test_single_cdo_mean_of_era5_months_is_steady(solver):
@@ -347,6 +424,13 @@ def test_single_cdo_mean_of_era5_months_is_steady(solver):
         (["12-31", "05-31", "08-31", "11-30"], "yseasmean", "07-17"),
         (["02-01", "05-01", "08-01", "11-01"], "-yseasavg", "07-17"),
         (["03-31", "06-30", "09-30", "12-31"], "yseasmean", "08-16"),
+        # The next five have CDO_SEASON_START=JAN.
+        (["03-16", "06-16", "09-16", "11-16"], "yseasmean", "08-16"),
+        (["03-01", "06-01", "09-01", "11-01"], "yseasmean", "08-16"),
+        (["02-15", "06-16", "09-16", "11-16"], "yseasmean", "08-16"),
+        (["02-15", "05-16", "08-16", "11-16"], "yseasmean -seasmean", "08-16"),
+        (["02-01", "05-01", "08-01", "11-01"], "yseasmean -seasmean", "08-16"),
+        (["02-15", "05-16", "08-16", "11-16"], "--timestat_date last yseasmean -seasmean", "07-17"),
         (["01-15", "04-15", "07-15", "10-15"], "yseasmean -seasmean", "07-15"),
         (["02-15", "05-15", "08-15", "11-15"], "settaxis,2019-02-15,0,3mon -yseasmean", "08-15"),
     ],
@@ -358,6 +442,13 @@ def test_cdo_seasonal_climatology_applies_at_centres_of_seasons(
     dataset = make_ramp([f"2019-{stamp}" for stamp in stamps])
     solver.write_input(dataset.assign_attrs(history=f"cdo {operators} days.nc input.nc"))
     assert solver.read_forcing(f"2021-{summer_centre}") == 12
+
+
+def test_single_cdo_season_or_quarter_needs_start_date(tmp_path):
+    dataset = make_ramp(["2019-03-16T12"]).assign_attrs(history="cdo seltimestep,1 -yseasmean a b")
+    assert "set model.start_date" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    result, _ = read_initial_state(tmp_path, dataset, start_date="2019-02-15")
+    assert str(result.time.values[0]) == "2019-02-15 00:00:00"
 
 
 @pytest.mark.parametrize("day", ["06-16", "07-15"])

@@ -116,6 +116,15 @@ def test_current_that_the_walls_remove_needs_the_key_allow_adjustment(tmp_path):
     assert solver.compute_surface(inputs) == pytest.approx(10)
 
 
+@pytest.mark.parametrize("speed_m_s", [1e-40, 1e-42, 1e-44])
+def test_subnormal_currents_are_accepted(tmp_path, speed_m_s):
+    solver = CommandSolver(tmp_path)
+    inputs = write_basin(solver, **AXES)
+    dataset = make_dataset(speed_m_s * np.arange(9).reshape(3, 3), **AXES)
+    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s", allow_adjustment=True)
+    assert solver.compute_surface(inputs) == pytest.approx(10)
+
+
 @pytest.mark.parametrize(("key", "exit_code"), [("dx_m", 2), ("horizontal_diffusivity_m2_s", 0)])
 def test_ensemble_over_a_key_without_effect_is_refused(tmp_path, key, exit_code):
     make_dataset(10).to_netcdf(tmp_path / "input.nc")

@@ -101,6 +101,10 @@ Result<std::vector<std::pair<double, double>>> read_depth_bounds(const Variable&
 Axis add_depth_bounds(const Variable& variable, Axis axis) {
   if (auto bounds = read_depth_bounds(variable, axis)) {
     axis.bounds = *std::move(bounds);
+    for (const char* name : {"bounds", "edges"}) {
+      axis.has_lost_bounds |=
+          axis.bounds.empty() && !variable.get_normalized_attribute(name).empty();
+    }
   } else {
     axis.bounds_error = bounds.error().message;
   }

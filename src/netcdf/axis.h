@@ -27,6 +27,7 @@ struct Axis {
   std::string bounds_error = {};  // Why the bounds that the file declares are unusable.
   // The file indexes of a longitude that occurs twice: the one in `file_indexes`, and the other.
   std::vector<std::pair<size_t, size_t>> repeated_indexes = {};
+  bool has_lost_bounds = false;  // An attribute names a bounds variable that the file lacks.
 };
 
 // Classifies a dimension by its coordinate variable, if it has one, or else by its name.

@@ -114,6 +114,24 @@ bool has_cdo_attribute(const Variable& variable) {
          !variable.get_global_attribute("CDO").empty();
 }
 
+// Returns the history before the last operator that matches `pattern`, unless there is none or a
+// later operator replaces its stamps. Later operators precede earlier ones in the history.
+std::optional<std::string> find_history_before(const Variable& variable,
+                                               const std::regex& pattern) {
+  const std::string history = join_histories(variable);
+  std::smatch match;
+  if (!std::regex_search(history, match, pattern) ||
+      contains_any(match.prefix().str(), {"settaxis,", "shifttime,", "setdate,", "setmon,",
+                                          "inttime,", "intntime,", "timmean ", "yearmean "})) {
+    return std::nullopt;
+  }
+  return " " + match.suffix().str();
+}
+
+bool is_ecmwf_monthly_mean(const Variable& variable) {
+  return is_one_of(variable.get_normalized_attribute("GRIB_stepType"), {"avgad", "avgid", "avgua"});
+}
+
 // Whether the history has a sum over months or a factor of days that no division cancels, as it
 // does in the annual mean `divdpy -yearsum -muldpm`.
 bool has_rescaled_months(const Variable& variable) {
@@ -129,9 +147,13 @@ bool has_rescaled_months(const Variable& variable) {
     const double argument = name == word ? 1 : std::strtod(&word[name.size() + 1], nullptr);
     if (kFactors.contains(name)) factor *= kFactors.at(name);
     if (is_one_of(name, {"timselsum", "runsum"})) factor *= argument;
+    // A factor below the days of a week scales the flux or reverses its sign.
+    if (name == "mulc" && std::abs(argument) >= 7) factor *= std::abs(argument);
     if (name == "divc") divisor *= argument;
   }
-  return !(std::abs(factor - 1) < 1e-3 || std::abs(factor / divisor - 1) < 1e-9);
+  // The mean length of a year approximates each year, unlike that of a month.
+  const double tolerance = std::abs(factor - 365) < 1 ? 1e-3 : 1e-9;
+  return !(std::abs(factor - 1) < 1e-3 || std::abs(factor / divisor - 1) < tolerance);
 }
 
 // cfgrib gives a forecast this dimension. Its accumulations run from the start of the forecast.
@@ -227,14 +249,29 @@ int find_running_mean_count(const Variable& variable) {
   return std::regex_search(history, match, kRunningMean) ? std::stoi(match[1]) : 0;
 }
 
-bool has_cdo_season_stamps(const Variable& variable) {
-  static const std::regex kSeasonalMean(R"([ -]yseas(mean|avg) )");
-  const std::string history = join_histories(variable);
-  std::smatch match;
-  // Later operators precede earlier ones in the history.
-  return std::regex_search(history, match, kSeasonalMean) &&
-         !contains_any(match.prefix().str(), {"settaxis,", "shifttime,", "setdate,", "setmon,",
-                                              "inttime,", "intntime,", "timmean ", "yearmean "});
+SeasonStamps identify_season_stamps(const Variable& variable) {
+  static const std::regex kSeasonalClimatology(R"([ -]yseas(mean|avg) )");
+  static const std::regex kSeasonalMean(R"([ -]seas(mean|avg) )");
+  const std::optional<std::string> history = find_history_before(variable, kSeasonalClimatology);
+  if (!history) return SeasonStamps::kNone;
+  return std::regex_search(*history, kSeasonalMean) &&
+                 !contains_any(join_histories(variable), {"timestat_date last"})
+             ? SeasonStamps::kMiddleRecord
+             : SeasonStamps::kLastRecord;
+}
+
+bool has_mean_of_month_starts(const Variable& variable, const Variable& time) {
+  static const std::regex kMean(R"([ -](tim|timsel|run|seas|year|yearmon)(mean|avg)[ ,]|\bncra )");
+  return (is_ecmwf_monthly_mean(variable) ||
+          time.get_text_attribute("avg_period").starts_with("0000-01-00")) &&
+         find_history_before(variable, kMean) &&
+         !contains_any(join_histories(variable), {"timestat_date first"});
+}
+
+bool has_month_selection(const Variable& variable) {
+  static const std::regex kSelection(
+      R"([ -](selmon(th)?,\d{1,2}|selseas(on)?,\w{1,3}|splitmon|splitseas) |,month=\d{1,2} )");
+  return find_history_before(variable, kSelection).has_value();
 }
 
 bool has_instants(const Variable& variable, const Variable& time) {
@@ -283,8 +320,7 @@ bool is_declared_climatology(const Variable& variable, const Variable& time) {
 
 StampConvention identify_stamp_convention(const Variable& variable, const Variable& time) {
   // The monthly means of ECMWF, and the means of NOAA's Physical Sciences Laboratory.
-  if (is_one_of(variable.get_normalized_attribute("GRIB_stepType"), {"avgad", "avgid", "avgua"}) ||
-      time.has_attribute("avg_period")) {
+  if (is_ecmwf_monthly_mean(variable) || time.has_attribute("avg_period")) {
     return StampConvention::kStart;
   }
   if (has_lost_bounds(time)) return StampConvention::kLostBounds;

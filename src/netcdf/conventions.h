@@ -26,6 +26,13 @@ enum class StampConvention {
   kLostBounds,    // The producer relied on bounds, so it may have used either limit.
 };
 
+// The record of a season whose stamp `cdo yseasmean` wrote.
+enum class SeasonStamps {
+  kNone,  // The history lacks that operator.
+  kLastRecord,
+  kMiddleRecord,  // Its input came from `cdo seasmean`.
+};
+
 // The key `units`, or else the attribute.
 std::string get_units(const Variable& variable, const InputOptions& options);
 // Whether the units are those of an energy per area.
@@ -46,8 +53,12 @@ bool has_cdo_history_without_sum(const Variable& variable);
 bool has_cdo_time_statistic(const Variable& variable);
 // The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
 int find_running_mean_count(const Variable& variable);
-// Whether the history has `cdo yseasmean`, and no later operator that replaces its stamps.
-bool has_cdo_season_stamps(const Variable& variable);
+// The next three ignore an operator in the history if a later one replaces its stamps.
+SeasonStamps identify_season_stamps(const Variable& variable);
+// Whether cdo or NCO averaged monthly means whose attributes mark their stamps as starts.
+bool has_mean_of_month_starts(const Variable& variable, const Variable& time);
+// Whether cdo selected one month or season of each year.
+bool has_month_selection(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

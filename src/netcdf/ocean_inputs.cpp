@@ -35,7 +35,7 @@ Result<std::vector<OceanField>> open_ocean_fields(const std::vector<InputOptions
 }
 
 // Adds the grid's arrays to `inputs`.
-Result<TargetGrid> define_grid(const OceanField& reference, const Region& region,
+Result<TargetGrid> define_grid(const OceanField& reference, const Region& region, bool is_new_grid,
                                ModelInputs& inputs) {
   Result<TargetGrid> grid = make_target_grid(reference, region);
   RETURN_IF_ERROR(grid);
@@ -47,7 +47,7 @@ Result<TargetGrid> define_grid(const OceanField& reference, const Region& region
   }
   if (reference.type.has_depth && region.levels_m.empty()) {
     const Result<std::vector<double>> bounds =
-        select_depth_bounds(reference, (*grid)[kDepth].size());
+        select_depth_bounds(reference, (*grid)[kDepth].size(), is_new_grid);
     RETURN_IF_ERROR(bounds);
     add_array("depth_bounds", *bounds);
   }
@@ -104,7 +104,8 @@ Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
   Result<TargetGrid> grid = get_existing_grid(existing_arrays);
   const bool has_initial_temperature = fields->front().type.name == "initial_temperature";
   if (existing_arrays.empty() || is_region_given || has_initial_temperature) {
-    Result<TargetGrid> defined_grid = define_grid(fields->front(), region, inputs);
+    Result<TargetGrid> defined_grid =
+        define_grid(fields->front(), region, existing_arrays.empty(), inputs);
     RETURN_IF_ERROR(defined_grid);
     if (existing_arrays.empty()) {
       grid = std::move(defined_grid);

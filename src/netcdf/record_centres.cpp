@@ -76,17 +76,23 @@ bool has_gaps_between_bounds(const RecordTimes& times) {
 }
 
 // cdo bounds a mean of records without bounds by their first and last stamp. For monthly means that
-// are stamped on their first day, those bounds omit the last month.
+// are stamped on their first day, those bounds omit the last month. For those that are stamped on
+// their last day, they omit the first month.
 Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
   const Calendar& calendar = times.calendar;
   std::map<double, double> last_months;  // By the first month of the same bounds.
-  bool are_centred = true, are_start_stamped = true, has_width = false;
-  bool are_complete = true, are_short_running_means = true;
+  // Whether both bounds lie on the first day of a month, `offset_days` later.
+  const auto has_month_limits = [&](const RecordTime& record, int offset_days) {
+    return record.bounds && calendar.get_date(record.bounds->first + offset_days).day == 1 &&
+           calendar.get_date(record.bounds->last + offset_days).day == 1;
+  };
+  const bool are_on_last_days = !times.records.empty() && has_month_limits(times.records[0], 1);
+  bool has_centred_stamp = false, are_start_stamped = true, has_width = false;
+  bool are_complete = !are_on_last_days, are_short_running_means = true;
   for (const RecordTime& record : times.records) {
-    if (!record.bounds || !record.may_have_cdo_bounds || record.may_be_sample ||
-        record.method == TimeMethod::kInstant || record.method == TimeMethod::kGribInstant ||
-        calendar.get_date(record.bounds->first).day != 1 ||
-        calendar.get_date(record.bounds->last).day != 1) {
+    if (!has_month_limits(record, are_on_last_days ? 1 : 0) || !record.may_have_cdo_bounds ||
+        record.may_be_sample || record.method == TimeMethod::kInstant ||
+        record.method == TimeMethod::kGribInstant) {
       return times;
     }
     const double first = std::round(calendar.convert_to_month_number(record.bounds->first));
@@ -96,7 +102,7 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
     are_complete &= std::abs(offset + 0.5) < kMonthTolerance;
     are_short_running_means &= last - first + 1 == record.running_mean_count;
     last_months[first] = last;
-    are_centred &= std::abs(offset) < kMonthTolerance;
+    has_centred_stamp |= std::abs(offset) < kMonthTolerance;
     are_start_stamped &= record.stamp_convention == StampConvention::kStart;
     has_width |= last > first;
   }
@@ -108,8 +114,10 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
   const bool omits_month = has_monthly_gaps || are_short_running_means;
   if (!has_width || are_complete) return times;
   const bool do_bounds_adjoin = last_months.contains(last_months.begin()->second);
-  if (!omits_month && (do_bounds_adjoin || !are_start_stamped || !are_centred)) return times;
-  if (!omits_month || !are_start_stamped) {
+  // A stamp on a first day may also end the previous month.
+  const bool are_months_known = are_start_stamped || are_on_last_days;
+  if (!omits_month && (do_bounds_adjoin || !are_months_known || !has_centred_stamp)) return times;
+  if (!omits_month || !are_months_known) {
     const Interval& bounds = *times.records.front().bounds;
     return make_error(ErrorCode::kInvalidArgument,
                       "cdo's time bounds {} to {} may be the stamps of the first and last of "
@@ -121,8 +129,9 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
   }
   for (RecordTime& record : times.records) {
     const double first = std::round(calendar.convert_to_month_number(record.bounds->first));
-    record.bounds = {calendar.convert_from_month_number(first),
-                     calendar.convert_from_month_number(last_months.at(first) + 1)};
+    record.bounds = {
+        calendar.convert_from_month_number(first - (are_on_last_days ? 1 : 0)),
+        calendar.convert_from_month_number(last_months.at(first) + (are_on_last_days ? 0 : 1))};
   }
   return times;
 }
@@ -276,6 +285,7 @@ Result<double> locate_single_record(const RecordTimes& times, size_t index,
     RETURN_IF_ERROR(centres);
     return centres->records[index].day_number;
   }
+  RETURN_IF_ERROR(series.check_averaged_stamp(record));
   const bool is_month_centre = std::fmod(calendar.convert_to_month_number(record.stamp), 1) == 0.5;
   const bool is_daily_mean = !is_on_first_or_last_day && (date.day < 14 || date.day > 16);
   if (date.time_of_day_s == kSecondsPerDay / 2 && (is_month_centre || is_daily_mean))

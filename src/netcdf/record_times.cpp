@@ -1,6 +1,7 @@
 #include "netcdf/record_times.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <set>
 
@@ -144,19 +145,31 @@ Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t fir
 }
 
 // `cdo yseasmean` writes no bounds, and stamps each season with its last record. `file_stamps` are
-// those of the whole file.
-void add_season_bounds(std::span<const double> file_stamps, RecordTimes& times) {
+// those of the whole file. CDO_SEASON_START=JAN selects quarters, which only the stamps show.
+void add_season_bounds(std::span<const double> file_stamps, SeasonStamps kind, RecordTimes& times) {
   const Calendar& calendar = times.calendar;
-  bool are_centred = true, are_on_first_day = true, are_in_last_month_of_quarter = true;
+  bool are_in_mid_month = true, are_on_first_day = true;
+  std::array<size_t, 3> counts = {};  // By the index of the stamp's month in its quarter.
   for (const double stamp : file_stamps) {
     const Date date = calendar.get_date(stamp);
-    are_centred &= date.month % 3 == 1 && std::abs(date.day - 15) <= 2;
+    are_in_mid_month &= std::abs(date.day - 15) <= 2;
     are_on_first_day &= date.day == 1;
-    are_in_last_month_of_quarter &= date.month % 3 == 0;
+    ++counts[(date.month - 1) % 3];
   }
-  // CDO_SEASON_START=JAN selects quarters. On a first day, their stamps also start the seasons.
-  const bool has_quarters = are_in_last_month_of_quarter && file_stamps.size() > 1;
-  if (are_centred || (has_quarters && are_on_first_day)) return;
+  // One period may be incomplete, and cdo stamps the last quarter in November.
+  const bool has_centred_quarters =
+      kind == SeasonStamps::kMiddleRecord && 2 * counts[1] > file_stamps.size();
+  const bool has_quarters = has_centred_quarters || counts[2] > 1;
+  if (are_in_mid_month && counts[has_centred_quarters ? 1 : 0] == file_stamps.size()) return;
+  // On a first day, the last months of the quarters also start the seasons.
+  if (has_quarters && are_on_first_day && counts[2] == file_stamps.size()) return;
+  // The only stamp in March, June or September ends a quarter or an incomplete season.
+  const auto is_in_december = [&](double stamp) { return calendar.get_date(stamp).month == 12; };
+  if (!has_quarters && counts[2] == 1 && file_stamps.size() < 3 &&
+      std::ranges::none_of(file_stamps, is_in_december)) {
+    for (RecordTime& record : times.records) record.may_be_season_or_quarter = true;
+    return;
+  }
   const auto find_start_month = [&, offset = has_quarters ? 0 : 1](double stamp) {
     return 3 * std::floor((calendar.convert_to_month_number(stamp) + offset) / 3) - offset;
   };
@@ -219,6 +232,10 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const bool may_be_sample = has_sampling_of_spacing(variable, spacing_days);
   const bool may_have_cdo_bounds = has_cdo_time_statistic(variable);
   const int running_mean_count = find_running_mean_count(variable);
+  const SeasonStamps season_stamps = identify_season_stamps(variable);
+  const bool averages_month_starts =
+      season_stamps == SeasonStamps::kNone && has_mean_of_month_starts(variable, time);
+  const bool selects_month = has_month_selection(variable);
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back({stamp,
                              {},
@@ -228,13 +245,15 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
                              may_be_stale,
                              may_be_sample,
                              may_have_cdo_bounds,
-                             running_mean_count});
+                             running_mean_count,
+                             averages_month_starts,
+                             selects_month});
   }
 
   if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&
-      !stamps->are_centres && has_cdo_season_stamps(variable)) {
+      !stamps->are_centres && season_stamps != SeasonStamps::kNone) {
     const Result<DecodedTimes> file_stamps = decode_stamps(coordinate, *values, 0, values->size());
-    add_season_bounds((file_stamps ? file_stamps : stamps)->day_numbers, times);
+    add_season_bounds((file_stamps ? file_stamps : stamps)->day_numbers, season_stamps, times);
   }
   if (!bounds) return times;
   const Result<void> status = add_bounds(time, *bounds, first_index, times.records);

@@ -23,6 +23,9 @@ struct RecordTime {
   bool may_be_sample;  // It may stand for less than the spacing of the records.
   bool may_have_cdo_bounds;
   int running_mean_count;  // See find_running_mean_count.
+  bool has_mean_of_month_starts = false;
+  bool has_month_selection = false;
+  bool may_be_season_or_quarter = false;  // See add_season_bounds.
 };
 
 struct RecordTimes {

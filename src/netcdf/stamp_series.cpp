@@ -162,6 +162,7 @@ Result<double> StampSeries::infer_centre(const RecordTime& record) const {
   if (record.method == TimeMethod::kInstant || spacing_days_ == 0) return record.stamp;
   const std::optional<double> centre = apply_convention(record);
   if (uses_earlier_rules_) return centre.value_or(record.stamp);
+  RETURN_IF_ERROR(check_averaged_stamp(record));
   if (!centre && record.method == TimeMethod::kUndeclared) {
     return refuse_record(record, "may be an instant or a mean");
   }
@@ -182,6 +183,30 @@ Result<double> StampSeries::infer_centre(const RecordTime& record) const {
                                              is_monthly() ? "month" : "interval"));
   }
   return *centre;
+}
+
+Result<void> StampSeries::check_averaged_stamp(const RecordTime& record) const {
+  if (uses_earlier_rules_) return {};
+  // A running mean of an odd number of months has the stamp of its middle month, like that month.
+  const bool has_even_window = record.running_mean_count > 0 && record.running_mean_count % 2 == 0;
+  // The centre of an odd number of months lies in mid-month, and that of an even number at a limit.
+  // Annual records may be the means of any number of months.
+  const double month_count = std::round(spacing_days_ / (365.0 / 12));
+  const bool are_centred =
+      month_count < 12 && is_at_month_limit(months_[months_.size() / 2] - month_count / 2);
+  const bool may_precede_centre =
+      record.has_mean_of_month_starts &&
+      (spacing_days_ == 0 || has_even_window || (month_count > 1 && !are_centred));
+  if (!may_precede_centre && !record.may_be_season_or_quarter) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the record of {} has no time bounds and {}, or set time_stamp = \"centre\" if each stamp is "
+      "the centre of its interval",
+      format_date(times_.calendar.get_date(record.stamp)),
+      may_precede_centre
+          ? "may be a mean of first-of-month records, whose stamp is half a month before its "
+            "centre; apply `cdo settbounds,month` before averaging with cdo, and keep the bounds"
+          : "may be cdo's mean of a season or of a quarter; keep all four records in one file");
 }
 
 Error StampSeries::refuse_record(const RecordTime& record, std::string_view cause) const {
@@ -279,7 +304,7 @@ std::optional<double> StampSeries::apply_convention(const RecordTime& record) co
     return *shift_to_centre(record, *position_at_month_limits_);
   }
   // An annual mean may have the stamp of any of its months, like a selection of that month.
-  if (spacing_months_ == 12 &&
+  if (spacing_months_ == 12 && !record.has_month_selection &&
       std::abs(std::remainder(months_.front() - 6, 12)) > kMonthTolerance) {
     return std::nullopt;
   }

@@ -32,6 +32,8 @@ class StampSeries {
   Result<double> shift_to_centre(const RecordTime& record, TimeStamp position) const;
   // Fails if the stamps have more than one reading.
   Result<double> infer_centre(const RecordTime& record) const;
+  // Fails if a tool averaged the record, and its stamp does not locate its interval.
+  Result<void> check_averaged_stamp(const RecordTime& record) const;
   Error refuse_record(const RecordTime& record, std::string_view cause) const;
 
  private:

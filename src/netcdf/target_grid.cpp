@@ -107,6 +107,18 @@ Result<std::vector<double>> select_levels(const OceanField& reference, const Reg
       region.max_depth_m ? std::optional(Interval{0, *region.max_depth_m}) : std::nullopt);
 }
 
+// Whether the first `level_count` levels and the next one are the centres of equal layers from the
+// surface. Only then do centred layers end midway between the levels.
+bool has_equal_layers(std::span<const double> depths_m, size_t level_count) {
+  const double thickness_m = 2 * depths_m[0];
+  for (size_t level = 1; level < std::min(level_count + 1, depths_m.size()); ++level) {
+    if (std::abs(depths_m[level] - depths_m[level - 1] - thickness_m) > 0.01 * thickness_m) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
@@ -121,7 +133,8 @@ Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& r
   return grid;
 }
 
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count) {
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
+                                                bool is_new_grid) {
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
   const auto refuse_layers = [&](const std::string& cause) {
@@ -142,6 +155,12 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
     return refuse_layers(
         fmt::format("the layer of the first level, at {:g} m, does not cover the surface",
                     axis->coordinates[0]));
+  }
+  if (axis->has_lost_bounds && is_new_grid && !reference.options.uses_earlier_rules &&
+      !has_equal_layers(depths_m, level_count)) {
+    return refuse_layers(
+        "the file lacks the bounds variable that its depth axis names, and the uneven levels do "
+        "not determine the layers; keep that variable in the file");
   }
   if (axis->bounds.empty()) return std::vector<double>();
   std::vector<double> faces_m = {0};

@@ -1,11 +1,13 @@
 """Input files that are misread. A refusal keeps the promise too."""
 
+import subprocess
+
 import numpy as np
 import pytest
 import xarray
 from harness import format_toml
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, read_initial_state
-from test_ocean_job_checks import post_currents_with_potential
+from test_ocean_job_checks import post_currents_with_potential, upload_currents
 
 from .support import assert_promise, known_issue
 
@@ -65,6 +67,97 @@ def test_means_that_are_marked_as_instants_apply_to_their_period(solve_input):
     model = STILL_LAYER | {"start_date": "2019-03-16 12:00:00", "restoring_time_days": 1.0000001}
     temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
     assert_promise(temperature is None or np.allclose(temperature, 12, atol=0.01), temperature)
+
+
+@known_issue("input-1")
+@pytest.mark.parametrize(
+    ("day", "attributes"),
+    [("06-29", {"cell_methods": "time: mean"}), ("06-16", {})],
+    ids=["marked", "unmarked"],
+)
+def test_annual_means_without_bounds_apply_at_centre_of_their_year(solve_input, day, attributes):
+    stamps = [f"{year}-{day}" for year in (2017, 2018, 2019)]
+    dataset = make_records(stamps, [0, 20, 40], **attributes)
+    model = STILL_LAYER | {"start_date": "2018-07-02 12:00:00", "restoring_time_days": 1.0000001}
+    temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
+    assert_promise(temperature is None or np.allclose(temperature, 20, atol=0.1), temperature)
+
+
+def compute_cdo_mean(directory, operators):
+    """Averages unmarked first-of-month means, each of which equals its centre in days / 40."""
+    limits = (np.datetime64("2019-01") + np.arange(37)).astype("datetime64[h]")
+    centres_days = (limits[:-1] - limits[0] + np.diff(limits) // 2).astype(float) / 24
+    make_records(limits[:-1], centres_days / 40).to_netcdf(directory / "months.nc")
+    command = ["cdo", "-s", *operators.split(), "months.nc", "means.nc"]
+    subprocess.run(command, cwd=directory, check=True)
+    return xarray.load_dataset(directory / "means.nc", decode_times=False)
+
+
+@known_issue("input-1")
+@pytest.mark.parametrize(
+    ("operators", "has_bounds"),
+    [("yearmean -selmon,6/8", True), ("seasmean", False), ("runmean,3 -seasmean", True)],
+    ids=["selection", "lost-bounds", "nested"],
+)
+def test_cdo_means_of_unmarked_months_apply_at_their_centres(
+    solve_input, tmp_path, operators, has_bounds
+):
+    dataset = compute_cdo_mean(tmp_path, operators)
+    model = STILL_LAYER | {"start_date": "2020-06-01", "restoring_time_days": 1.0000001}
+    inputs = {"surface_temperature": make_input(max_gap_days=400)}
+    temperature = solve_input(dataset if has_bounds else dataset[["thetao"]], inputs, 1, **model)
+    assert_promise(temperature is None or np.allclose(40 * temperature, 517, atol=2), temperature)
+
+
+def assert_initial_date(solve_input, directory, dataset, expected_date):
+    if solve_input(dataset, {"initial_temperature": make_input()}, 0) is not None:
+        date = str(xarray.load_dataset(directory / "result.nc").time.values[0])
+        error_days = (np.datetime64(date[:10]) - np.datetime64(expected_date)).astype(int)
+        assert_promise(abs(error_days) <= 2, f"date={date}; expected {expected_date}")
+
+
+@known_issue("input-1")
+def test_single_cdo_mean_of_unmarked_months_is_dated_at_its_centre(solve_input, tmp_path):
+    dataset = compute_cdo_mean(tmp_path, "timmean -selyear,2019")
+    assert_initial_date(solve_input, tmp_path, dataset, "2019-07-02")
+
+
+@known_issue("input-1")
+def test_single_last_quarter_of_cdo_is_dated_at_its_centre(solve_input, tmp_path):
+    """With CDO_SEASON_START=JAN, cdo gives October to December the stamp of the autumn season."""
+    dataset = make_records(["2019-11-16"], [10])
+    dataset.attrs["history"] = "cdo seltimestep,4 -yseasmean months.nc input.nc"
+    assert_initial_date(solve_input, tmp_path, dataset, "2019-11-16")
+
+
+def assert_applied_flux(solve_input, dataset, date, expected_flux_w_m2):
+    model = STILL_LAYER | {"start_date": date, "dt_s": 600}
+    start, end = (
+        solve_input(dataset, {"surface_heat_flux": make_input()}, count, **model)
+        for count in (0, 1)
+    )
+    if end is not None:
+        flux_w_m2 = np.nanmean(end - start) * 10 * 4.1e6 / 600
+        assert_promise(abs(flux_w_m2 - expected_flux_w_m2) < 1, f"flux_w_m2={flux_w_m2}")
+
+
+@known_issue("input-4")
+def test_unrecorded_sum_of_era5_months_is_not_read_as_one_day(solve_input):
+    """xarray's product with the days of the month keeps the attributes, and writes no history."""
+    attributes = {"units": "J m**-2", "positive": "down", "GRIB_stepType": "avgad"}
+    stamps = np.datetime64("2019-01") + np.arange(6)
+    dataset = make_records(stamps, [100 * 86400 * 30] * 6, **attributes)
+    assert_applied_flux(solve_input, dataset.squeeze("depth", drop=True), "2019-04-16", 100)
+
+
+@known_issue("input-4")
+def test_unrecorded_mean_of_hourly_sums_is_not_read_as_six_hourly_sum(solve_input):
+    """`cdo --no_history timselmean,6` hides the mean."""
+    hours = np.datetime64("2019-01-01T00") + np.arange(49)
+    attributes = {"units": "J m-2", "positive": "down", "cell_methods": "time: sum"}
+    dataset = make_records(hours[3::6], [120 * 3600] * 8, [hours[:-1:6], hours[6::6]], **attributes)
+    dataset.attrs |= {"CDO": "2.1", "history": "cdo selname,thetao all.nc sums.nc"}
+    assert_applied_flux(solve_input, dataset.squeeze("depth", drop=True), "2019-01-02", 120)
 
 
 @known_issue("input-4")
@@ -133,10 +226,10 @@ def test_missing_values_at_a_coast_do_not_turn_water_into_land(solve_input, miss
 
 
 @known_issue("input-6")
-def test_lost_depth_bounds_do_not_change_the_heat_content(tmp_path, client):
+def test_lost_bounds_of_even_levels_do_not_change_the_heat_content(tmp_path, client):
     """xarray drops the bounds of a selected variable, and keeps the attribute that names them."""
-    dataset = make_dataset(np.reshape([20, 15, 5], (3, 1, 1)), depth=(5.0, 20.0, 65.0))
-    dataset["limits"] = (("depth", "nv"), [[0, 10], [10, 30], [30, 100]])
+    dataset = make_dataset(np.reshape([20, 15, 5], (3, 1, 1)), depth=(5.0, 15.0, 25.0))
+    dataset["limits"] = (("depth", "nv"), [[0, 10], [10, 20], [20, 27]])
     dataset.depth.attrs["bounds"] = "limits"
     expected = read_initial_state(tmp_path, dataset)[0].ocean_heat_content.item()
     dataset[["thetao"]].to_netcdf(tmp_path / "input.nc")
@@ -151,6 +244,23 @@ def test_stale_potential_in_a_later_part_is_refused(cluster):
     response = post_currents_with_potential(cluster, [0.1, 0.2])
     assert response.status in (200, 400), response
     assert_promise(response.status == 400, "the divergent currents of part 1 were accepted")
+
+
+@known_issue("input-9")
+def test_unsplit_stale_potential_of_split_currents_is_refused(cluster):
+    """The potential is that of 0.1 m/s between walls."""
+    potential = 0.1 * 6371e3 * np.outer(np.radians([0, 1, 2]), np.ones(3))
+    arrays = {
+        "northward_velocity.part1": np.full((1, 1, 3, 3), 0.2),
+        "northward_velocity_times": [0.25, 0.75],
+        "velocity_potential": np.stack([potential] * 2),
+        "velocity_rates": np.full((2, 3), 1e-5),
+    }
+    inputs = upload_currents(cluster, [0.2], arrays, "northward_velocity")
+    response = cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
+    is_refused = response.status == 400 and "divergence" in str(response.body)
+    assert response.status == 200 or is_refused, response
+    assert_promise(is_refused, "the divergent currents were accepted")
 
 
 @known_issue("input-9")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "ocean_heat/support/poisson_solver.h"
 
@@ -84,7 +85,9 @@ double measure_divergence(const Grid& grid, const OpenBoundary& boundary,
       if (!is_open[face.neighbour_column_index]) {
         inflows_m2_s[face.neighbour_column_index] -= transport_m2_s;
       }
-      transport_sum += std::abs(face.length_m * face.get_velocity(velocities));
+      // A subnormal velocity has the rounding error of the smallest normal one.
+      transport_sum += face.length_m * std::max(std::abs(face.get_velocity(velocities)),
+                                                std::numeric_limits<float>::min());
     });
     for (const double inflow_m2_s : inflows_m2_s) inflow_sum += std::abs(inflow_m2_s);
   }
