@@ -1,10 +1,10 @@
-"""Validation does not interrupt a model that needs over 5 s to write its cache."""
+"""Neither validation nor a cancellation interrupts a model that slowly writes its cache."""
 
 import shutil
 import time
 
 import pytest
-from harness import read_state
+from harness import read_state, wait_until
 from model_builders import SLAB_JOB, make_slow_cache_header, write_slab_python_model
 
 
@@ -53,3 +53,26 @@ def test_comparison_lets_the_constructor_complete_its_cache(
     cluster.wait_until_connected()
     cluster.submit_by_http(SLAB_JOB)
     assert (other_directory / "flux.txt").read_text() == "12"
+
+
+def test_cancellation_lets_the_constructor_release_its_lock(
+    start_cluster, model_environment, model_directory, tmp_path
+):
+    # The first constructor is that of the validation.
+    header = f"""
+def hold_lock():
+    if not (marker_path := pathlib.Path("{tmp_path}/validated")).exists():
+        return marker_path.touch()
+    (lock_path := pathlib.Path(f"{tmp_path}/{{os.getpid()}}.lock")).mkdir()
+    while not os.path.exists("{tmp_path}/cancelled"):
+        time.sleep(0.01)
+    lock_path.rmdir()
+"""
+    write_slab_python_model(model_directory, "heat += 1", "hold_lock()", header)
+    cluster = start_cluster(2, environment=model_environment)
+    run_id = cluster.submit_by_http(SLAB_JOB)
+    wait_until(lambda: list(tmp_path.glob("*.lock")))
+    cluster.run("cancel", run_id)
+    time.sleep(2)  # For the node to cancel its tasks.
+    (tmp_path / "cancelled").touch()
+    wait_until(lambda: not list(tmp_path.glob("*.lock")), timeout_s=20)

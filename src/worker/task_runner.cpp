@@ -283,7 +283,7 @@ bool TaskRunner::end_task(ActiveTask& task) {
   if (std::exchange(task.has_ended, true)) return false;
   task.timer.cancel();
   // The worker's response handler holds the task, so keeping the worker would form a cycle.
-  if (task.worker) std::exchange(task.worker, nullptr)->terminate();
+  if (task.worker) pool_.end_worker(std::exchange(task.worker, nullptr));
   tasks_.erase(task.task_id);
   return true;
 }

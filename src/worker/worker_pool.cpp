@@ -4,9 +4,17 @@
 
 #include "common/input_parts.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
+namespace {
+
+// Such a worker has no solve slot. Its timeout is that of a validation.
+constexpr int kMaxEndingWorkerCount = 2;
+constexpr std::chrono::seconds kEndingWorkerTimeout{120};
+
+}  // namespace
 
 Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
                                                     const pb::Problem& problem) {
@@ -54,6 +62,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker, is_member});
+  entries_.back().is_creating_plugin = problem.has_model() && !has_proved_model(problem);
   (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
   pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
@@ -61,7 +70,9 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
     request.mutable_create_model()->set_inherits_thread_variables(true);
   if (description.has_fingerprint())
     *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
-  (*worker)->send_request(request, [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
+  (*worker)->send_request(request, [this, worker = worker->get(), pinned_inputs = *inputs](auto&&) {
+    handle_creation(worker);
+  });
   evict_workers();
   return worker;
 }
@@ -72,6 +83,32 @@ void WorkerPool::release_worker(const std::shared_ptr<WorkerProcess>& worker) {
   worker->resume();
   entry->idle_since_time = Clock::now();
   entries_.splice(entries_.end(), entries_, entry);
+  evict_workers();
+}
+
+void WorkerPool::end_worker(const std::shared_ptr<WorkerProcess>& worker) {
+  const auto entry = std::ranges::find(entries_, worker, &Entry::worker);
+  const auto is_ending = [](const Entry& other) {
+    return other.termination_timer && other.worker->is_running();
+  };
+  if (entry == entries_.end() || !entry->is_creating_plugin || !worker->is_running() ||
+      std::ranges::count_if(entries_, is_ending) >= kMaxEndingWorkerCount) {
+    return worker->terminate();
+  }
+  worker->resume();
+  entry->idle_since_time.reset();
+  entry->termination_timer.emplace(idle_timer_.get_executor(), kEndingWorkerTimeout);
+  entry->termination_timer->async_wait([worker](boost::system::error_code error) {
+    if (!error) worker->terminate();
+  });
+}
+
+void WorkerPool::handle_creation(const WorkerProcess* worker) {
+  for (Entry& entry : entries_) {
+    if (entry.worker.get() != worker) continue;
+    entry.is_creating_plugin = false;
+    if (entry.termination_timer) entry.worker->terminate();
+  }
   evict_workers();
 }
 
@@ -117,7 +154,7 @@ void WorkerPool::evict_workers() {
       });
       return;
     }
-    entry.worker->terminate();
+    end_worker(entry.worker);
     --idle_count;
     total_size_bytes -= estimate_size_bytes(entry);
   }

@@ -53,6 +53,9 @@ class WorkerPool {
       const pb::WorkerRequest* first_request = nullptr);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
+  // Terminates a worker that is no longer needed. A few that are creating a plug-in's model may
+  // finish that first, since a killed constructor can leave an incomplete cache or a lock.
+  void end_worker(const std::shared_ptr<WorkerProcess>& worker);
 
   // `fetch_input` gets each input that a worker waits for and that the store lacks, at least once
   // per heartbeat interval.
@@ -74,8 +77,11 @@ class WorkerPool {
     std::shared_ptr<WorkerProcess> worker;
     bool is_member;  // Members have another nice value than other workers.
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
+    bool is_creating_plugin = false;
+    std::optional<boost::asio::steady_timer> termination_timer{};  // Set by end_worker.
   };
 
+  void handle_creation(const WorkerProcess* worker);
   void request_input(const Digest& digest);
   void evict_workers();
 
