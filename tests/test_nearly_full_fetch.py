@@ -52,30 +52,33 @@ def test_fetch_ends_if_only_an_unlisted_node_can_recompute(start_cluster, tmp_pa
         assert process.returncode == 0, process.communicate()
 
 
+def fill_disks(cluster, *node_indexes):
+    for index in node_indexes:
+        faults.fill_disk(cluster, index)
+
+    def count_full_nodes():
+        views = [cluster.send_request(index, "GET", "/v1/cluster").body for index in range(5)]
+        return min(sum(node["free_disk_bytes"] == 0 for node in view["nodes"]) for view in views)
+
+    full_count = len(list(cluster.directory.glob("*/mount/filler")))
+    wait_until(lambda: count_full_nodes() == full_count)
+
+
 def test_full_cluster_serves_an_input_from_unlisted_record_holders(
     start_cluster, make_job, tmp_path
 ):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, *range(5))
-    faults.fill_disk(cluster, 4)
-    client = cluster.make_client(0)
+    fill_disks(cluster, 0, 4)
+    client = cluster.make_client(1)
     keys = {"steps": 4, "slices": 1, "tolerance": 0, "model": {"grid": [48, 47, 16]}}
-    run_id = client.complete_run(
-        make_job(**keys, continue_from=client.complete_run(make_job(**keys)))
-    )
-    for index in range(4):
-        faults.fill_disk(cluster, index)
-    wait_until(
-        lambda: (
-            not any(
-                node["free_disk_bytes"]
-                for node in cluster.send_request(4, "GET", "/v1/cluster").body["nodes"]
-            )
-        )
-    )
+    predecessor_id = client.complete_run(make_job(**keys))
+    run_id = client.complete_run(make_job(**keys, continue_from=predecessor_id))
+    digest = cluster.list_slices(predecessor_id)[0]["sha256"]
+    fill_disks(cluster, 1, 2, 3)
+    assert 4 not in faults.find_copies(cluster, digest)
     client = cluster.make_client(4)
     client.run("fetch", run_id, "--retry-timeout", 1, "--output", tmp_path / "result.nc")
     run = parareal.Client(client.config_path, retry_timeout_s=1).get_run(run_id)
-    job = cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body["job"]
-    digest = job["model"]["inputs"]["initial_state"]["sha256"]
     assert hashlib.sha256(run._download_input(digest)).hexdigest() == digest
+    assert 4 not in faults.find_copies(cluster, digest)
