@@ -15,7 +15,7 @@ summary of `fetch` for a failure to write.
 **Fix.** While several runs are outstanding, each request is retried for 5 s, and the next run follows. The whole timeout counts from when no
 run answers. A failed write is repeated every 10 s while another run is active. The script captures the summary.
 
-**Further forms.** Independent tests of that fix, run by models, found two. A submission that got 503 in the middle of a batch was retried for the
+**Further forms.** Independent tests of that fix, run by models, found three. The deletion of one run ended `run`, which now reports it as failed. A submission that got 503 in the middle of a batch was retried for the
 whole timeout, before any acknowledged run was polled. Once a run exists, `run` now retries a submission for at most 120 s, writes the
 acknowledged runs and then exits with 3. And the timeout could end within a round, before an available run was asked. It is now checked after
 each round, whose runs share it.

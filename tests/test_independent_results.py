@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -108,3 +109,18 @@ def test_available_run_is_written_within_a_short_retry_timeout(cluster, make_job
     with start_proxy(cluster, tmp_path, is_unavailable) as client:
         client.run("run", *jobs, "--output", tmp_path, "--retry-timeout", 2, exit_code=3)
     assert [path.name for path in tmp_path.glob("*.nc")] == ["available.nc"]
+
+
+def test_deleted_run_does_not_end_the_command(start_cluster, make_job, tmp_path):
+    cluster = start_cluster(3)
+    jobs = [make_job(name="deleted", **SLOW_JOB), make_job(name="kept")]
+    with start_run(cluster, *jobs, "--output", tmp_path) as process:
+        line = next(line for line in process.stderr if line.startswith("submitted deleted"))
+        process.send_signal(signal.SIGSTOP)  # The command does not see the cancellation.
+        cluster.run("cancel", line.split()[-1])
+        cluster.run("delete", line.split()[-1])
+        process.send_signal(signal.SIGCONT)
+        report, _ = process.communicate(timeout=60)
+    assert process.returncode == 1
+    assert "was deleted" in report
+    assert (tmp_path / "kept.nc").exists()

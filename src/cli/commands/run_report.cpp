@@ -38,6 +38,16 @@ Progress describe_progress(const json& status) {
           fmt::format("{}, {}", status.at("state").get<std::string>(), format_measures(status))};
 }
 
+// The final status of a run that was deleted. `last_status` may be null.
+json make_missing_status(const std::string& run_id, const json& last_status, const Error& error) {
+  json status{{"run_id", run_id}, {"name", ""},       {"accepted_count", 0},
+              {"slice_count", 0}, {"error_bound", 0}, {"work_ratio", 0}};
+  if (!last_status.is_null()) status.update(last_status);
+  status["state"] = "failed";
+  status["error"] = {{"code", "not_found"}, {"message", error.message}};
+  return status;
+}
+
 struct AwaitedRun {
   RemoteRun run;
   json status = nullptr;  // Null until the run has answered.
@@ -56,6 +66,8 @@ struct AwaitedRun {
   Result<void> poll(size_t index, const OutcomeHandler& handle_outcome) {
     if (is_active(status)) {
       Result<json> new_status = run.get_status();
+      if (handle_outcome && !new_status && new_status.error().code == ErrorCode::kNotFound)
+        new_status = make_missing_status(run.get_id(), status, new_status.error());
       RETURN_IF_ERROR(new_status);
       status = *std::move(new_status);
       if (is_active(status)) return {};
@@ -82,8 +94,10 @@ Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
       std::clamp(kRefreshIntervalPerRunS * std::ranges::count_if(runs, is_running),
                  kMinRefreshIntervalS, kMaxRefreshIntervalS);
   // No slice has this index.
-  RETURN_IF_ERROR(running->run.list_slices(running->status.at("slice_count"), interval_s));
-  return {};
+  const Result<SliceList> list =
+      running->run.list_slices(running->status.at("slice_count"), interval_s);
+  if (list || list.error().code == ErrorCode::kNotFound) return {};  // The next poll reports that.
+  return list.error();
 }
 
 Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
