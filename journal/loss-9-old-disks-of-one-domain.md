@@ -88,7 +88,7 @@ Denials, lists and the settlement of rosters still use the flag.
 
 **Cost.** One more evaluation of a quorum per voter and submission, until the node has caught up.
 
-**What remains,** under hang-15: IDs whose groups contain all 3 absent nodes. Those are about 3% at 48 nodes, and all at 15. The 3 and one restarted
+**What remains,** under hang-15: IDs whose groups contain all 3 absent nodes. Those are 2 to 3% at 48 nodes, and all at 15. The 3 and one restarted
 domain are a majority of such a group, which may have created the run before that domain was restored from snapshots. Nothing that the others
 receive differs, so accepting the ID could replace an acknowledged run. 8fb0f03 accepted it, and had that loss.
 
