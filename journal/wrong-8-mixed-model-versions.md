@@ -133,6 +133,12 @@ refuse is now refused, although the validating node could solve it alone. That i
 
 **Tests.** `tests/test_model_comparison.py`.
 
+## A continuation that 8fb0f03 queued
+
+An independent test of the upgrade, run by a model, found that such a run failed or stayed queued if `__init__` read a data file. It has no fingerprint,
+so the compared nodes took each of their inputs for an added one. The request now says so with `accepts_any_model`, and only the model ID is compared,
+which is all that the run's workers compare. Test: `tests/upgrade/test_queued_python_run.py`.
+
 ## Open
 
 `tests/known_issues/test_model_digests.py` and `test_perturbed_states.py` have a test of each form.

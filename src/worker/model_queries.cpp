@@ -178,7 +178,7 @@ void ModelComparer::compare_files(const pb::Problem& problem,
   const Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
   enqueue_query({request}, [=, this](const Result<pb::WorkerResponse>& response) {
     if (!response) return callback(response.error());
-    if (!response->needs_constructor()) return callback({});
+    if (!response->needs_constructor() || fingerprint.accepts_any_model()) return callback({});
     if (!inputs) return callback(inputs.error());
     enqueue_query({make_creation_request(store_, problem, *inputs), request},
                   [inputs, callback](const Result<pb::WorkerResponse>& result) {

@@ -81,7 +81,7 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
       if (context_.catalog.find(compute_run_id(request.submit().request_id())))
         return handle_comparison({});
       const pb::Job& job = request.submit().job();
-      return compare_model_files(context_, job.problem(), job.state_description().fingerprint(),
+      return compare_model_files(context_, job.problem(), job.state_description(),
                                  handle_comparison);
     }
     case pb::ClientRequest::kGetRun:
@@ -150,7 +150,7 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
     decline_start(fault, handler);
   };
   const pb::ClientRequest::DequeueRun& start = request.dequeue_run();
-  compare_model_files(context_, start.problem(), start.state_description().fingerprint(),
+  compare_model_files(context_, start.problem(), start.state_description(),
                       [=, this](const Result<void>& outcome) {
                         if (outcome) return distribute_inputs(context_, value, handle_inputs);
                         pb::ClientRequest::DequeueRun refusal;

@@ -226,8 +226,11 @@ void serve_model_comparisons(NodeContext& context, BlobExchange& exchange) {
 }
 
 void compare_model_files(NodeContext& context, const pb::Problem& problem,
-                         const pb::ModelFingerprint& fingerprint,
+                         const pb::StateDescription& description,
                          std::function<void(const Result<void>&)> handler) {
+  pb::ModelFingerprint fingerprint = description.fingerprint();
+  // The data files of a run that an earlier release queued are unknown, not absent.
+  fingerprint.set_accepts_any_model(!description.has_fingerprint());
   // An advertised model ID may predate a mount or an edit, so an empty fingerprint is compared too.
   if (fingerprint.programs().empty() && fingerprint.data_files().empty() &&
       problem.model().coarse_version().find(kFileDigestPrefix) == std::string::npos) {

@@ -12,11 +12,11 @@ namespace parareal {
 
 void serve_model_comparisons(NodeContext& context, BlobExchange& exchange);
 
-// Succeeds if most live nodes with the model confirm the files of `fingerprint` and of the
-// problem's model ID, or half of them if the others cannot load it. Fails with kConflict for a tie
-// of all nodes, and else with kUnavailable. Calls `handler` once, possibly before returning.
+// Succeeds if most live nodes with the model confirm the files of the fingerprint, if any, and of
+// the problem's model ID, or half of them if the others cannot load it. Fails with kConflict for a
+// tie of all nodes, and else with kUnavailable. Calls `handler` once, possibly before returning.
 void compare_model_files(NodeContext& context, const pb::Problem& problem,
-                         const pb::ModelFingerprint& fingerprint,
+                         const pb::StateDescription& description,
                          std::function<void(const Result<void>&)> handler);
 
 }  // namespace parareal
