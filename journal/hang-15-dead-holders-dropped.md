@@ -52,3 +52,9 @@ Answering would let the old disks of one failure domain outvote an acknowledged 
 Uneven domains have smaller groups, and so the smaller forms: 6 nodes in domains of 3, 2 and 1 create a run on 3 holders. An
 independent test with a history checker, run by a model, saw one restart block submissions there, with two nodes of the largest
 domain down. `RecordQuorumTest.DISABLED_RestartInUnevenDomainsWithAbsentNodesBlocksNoSubmission` confirms it.
+
+## One absent node of five
+
+Seed 7310232 fails, and is not exempted. All five holders of a record restart, and one is then destroyed. Each of two holders that share a failure domain
+needs three of the other four, and cannot count the other. Only two holders catch up, which is no majority. The rule is the one that keeps a domain's old disks
+from outvoting a decision. `test_restart_of_four_of_five_nodes_keeps_runs_available` shows it on real nodes.

@@ -41,3 +41,8 @@ The same test file shows it.
 input still answers 503, so the client must know a node that has it.
 
 **Test.** `tests/test_blob_uploads.py`.
+
+## After an upgrade
+
+An independent test of the operator's tools, run by a model, showed that the remaining refusal also follows a failed predecessor. After an upgrade from
+156272f it thus meets every queued continuation, whose predecessor fails with `version_changed`. No fix was attempted.
