@@ -3,7 +3,7 @@
 import faults
 import pytest
 from harness import wait_until
-from known_issues.support import HEARTBEAT_OPTIONS, TINY_JOB, complete_on_node
+from known_issues.support import HEARTBEAT_OPTIONS, RECOVERY_TIMEOUT_S, TINY_JOB, complete_on_node
 
 
 @pytest.mark.parametrize("cause", ["drain", "outage"])
@@ -24,5 +24,5 @@ def test_replaced_copy_leaves_the_disk(start_cluster, cause):
         cluster.kill_node(node_index)
         wait_until(lambda: len(find_copies() - {node_index}) >= 2)
         cluster.start_node(node_index)
-    wait_until(lambda: node_index not in find_copies())
+    wait_until(lambda: node_index not in find_copies(), 2 * RECOVERY_TIMEOUT_S)
     assert len(find_copies()) == 2

@@ -172,7 +172,8 @@ void HistoryChecker::check_status(const pb::RunStatus& status, const KnowledgeSn
                 status.is_queued(), is_provisional);
   if (is_provisional && run.knowledge.has_left_queue && !may_be_lost(status.run_id())) {
     // Only an answer that was overtaken may still show the provisional problem.
-    loop_.require(status.is_queued() && !earlier.has_left_queue,
+    loop_.require(status.is_queued() && status.accepted_count() == 0 && !earlier.has_left_queue &&
+                      !earlier.is_deleted,
                   "guarantee 6: started run {} has its provisional problem again", status.run_id());
     return;
   }
@@ -190,8 +191,9 @@ bool HistoryChecker::check_identity(const pb::RunStatus& status, RunHistory& run
     return false;
   }
   if (run.reference != *candidate) {
-    const bool is_start =
-        run.reference == run.provisional_reference && *candidate == run.started_reference;
+    const bool is_start = run.reference == run.provisional_reference &&
+                          *candidate == run.started_reference &&
+                          run.knowledge.state == pb::RUN_STATE_RUNNING;
     loop_.require(run.reference == nullptr || is_start || may_be_lost(status.run_id()),
                   "guarantee 6: run {} has changed its problem", status.run_id());
     run.reference = *candidate;

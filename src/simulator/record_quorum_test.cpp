@@ -367,6 +367,24 @@ TEST_F(RecordQuorumTest, NodeAsksFourMembersPerSecondAfterARestartOfALargeCluste
   EXPECT_EQ(asked_indexes.size(), 0);
 }
 
+TEST_F(RecordQuorumTest, RestartedNodeOfALargeClusterAsksEachMemberAtMostTwice) {
+  form_cluster(64, 3);
+  std::map<int, int> query_counts;
+  crash_nodes({0});
+  start_nodes({0});
+  cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+    if (message.source_index == 0 && parse_envelope(message).has_handover_query()) {
+      ++query_counts[message.destination_index];
+    }
+  });
+  run_for(18s);
+  EXPECT_GE(query_counts.size(), 63 - 7);
+  for (const auto& [node_index, count] : query_counts) EXPECT_LE(count, 2) << node_index;
+  query_counts.clear();
+  run_for(10s);
+  EXPECT_EQ(query_counts.size(), 0);
+}
+
 TEST_F(RecordQuorumTest, RollingRestartOfALargeClusterDuringAnOutageBlocksNoSubmission) {
   form_cluster(66, 3);
   for (int index = 0; index < 66; index += 3) crash_nodes({index});
