@@ -199,7 +199,7 @@ paths:
   /v1/runs:
     get:
       operationId: listRuns
-      summary: All runs that are not deleted, oldest first.
+      summary: The runs that are not deleted, oldest first. Above 17 nodes, a new one can be missing.
       parameters:
         - name: node
           in: query

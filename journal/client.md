@@ -39,7 +39,7 @@ The target is 70% of the slower of link and disk. On loopback that is the disk, 
   buffer cut the system time by a factor of 8 to 10, for one more copy in user space.
 - **NetCDF.** HDF5 is single-threaded, so masking and integrals moved to the download threads, and
   writeback to its own. The two changes were made together, and their gain (8.7 and 11.5 s before, a
-  median of 8.1 s after) is close to the noise of this host.
+  median of 8.1 s after) is close to the noise of the benchmark's host.
 - The final version's median is 73% and 80% of `dd`. Two of five NetCDF fetches and one of five raw
   fetches missed 70%. A real network link was not measured.
 - **Left alone:** `verify` takes 21 s, and its one checking thread hashes both states of each slice a

@@ -14,7 +14,7 @@ float-to-double conversion; 1.33 ns per division. A three-stream sum costs 0.16 
 L2, 0.29 in L3 and 0.68 in memory (35 GB/s). The 24 add-pipe operations per vector give 0.5 ns per
 cell.
 
-Timings on this host are bimodal: the same binary on an L2-resident grid alternates between 1.0 and
+Timings on the benchmark's host are bimodal: the same binary on an L2-resident grid alternates between 1.0 and
 1.9 ns from one process to the next, and the IMEX kernel slows down with it. We first suspected 4K
 aliasing between the two buffers, but the pattern fits a busy sibling hardware thread on the host.
 The figures below are minima, in ns per wet cell-step with AVX-512. Differences under 0.1 are noise.

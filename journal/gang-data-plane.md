@@ -50,7 +50,7 @@ therefore comes from earlier solves and is judged on later ones.
   collector's round of handshakes took longer, and a member closed its link.
 - **That the daemon should outrank every worker.** On real one-core machines a gang of 11 took 7.2 s per
   slice instead of 4.8. The suspected cause is that a transfer on any member's core stalls them all. Members
-  now outrank transfers and collectors. The gain of that change was not measured on this host.
+  now outrank transfers and collectors. The gain of that change was not measured on the benchmark's host.
 
 ## Slow members
 

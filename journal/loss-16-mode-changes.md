@@ -31,7 +31,7 @@ ignored the client, whose own probe refutes it for a partition between nodes onl
 **Tests.** `tests/test_node_modes.py` and `RegressionTest.LaterModeChangeWinsOnANodeThatMissedTheEarlierOne`.
 `tests/known_issues/test_node_modes.py` shows the remainder.
 
-**Independent check.** An independent test, run by a model, checked the argument above (J4), and found three cases outside it.
+**Independent check.** An independent test, run by a model, checked the argument above, and found three cases outside it.
 `tests/test_node_modes.py` has a test of each.
 
 | Case | Fix |
@@ -47,7 +47,7 @@ A later test found that `cluster remove` ignored answers at URLs that a node doe
 under the node's name now counts (`test_removal_counts_answers_at_the_clients_own_urls`).
 
 **Over HTTP, and with an outdated roster.** A cut-off node acknowledged a removal over HTTP without a quorum, on its own view alone. Such a
-removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to J4
+removal now needs `permanently_lost`, with which the caller states that it does not reach those nodes either. That reduces this form to the one above that has no fix
 (`test_permanently_lost_removes_no_majority_that_is_only_cut_off`).
 `cluster remove` sets it after its probe, unless `api_urls` has a silent URL that no member of that roster advertises. The cost: a program that removes
 half of the nodes or more must send the key, and a stale URL blocks such a removal until it is deleted.

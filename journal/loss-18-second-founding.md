@@ -27,7 +27,7 @@ When the partition heals, the two clusters exchange nothing ([loss-12](loss-12-c
 **Tests.** `test_reinstalled_first_seed_waits_for_the_other_seeds` and `test_reinstalled_only_seed_rejoins_its_cluster` in
 `tests/test_cluster_identity.py`. `tests/known_issues/test_cluster_identity.py` shows the remainder.
 
-**Independent check.** An independent test, run by a model, checked the argument above (J3), and refuted its condition that no
+**Independent check.** An independent test, run by a model, checked the argument above, and refuted its condition that no
 member is reachable. An only seed skipped the 3.5 s, admitted another empty node, and then kept its new identity although three
 members reached it. An only seed now waits too, which costs 3.5 s at its first start. The exception is a node on 127.0.0.1 with
 `seed_addresses = []`, as `cluster up` configures the founder of a new local cluster. Letting any cluster without runs give up its

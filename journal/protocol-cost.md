@@ -59,7 +59,7 @@ chose sequential gangs, because they are short.
 
 In the last two, a daemon used 0.63 and 0.97% of a core, transfers included, at 14.6 and 19.5 messages per second.
 
-In both failures, 60% of the daemons' time went to TLS handshakes with P-384, which this host's OpenSSL configuration
+In both failures, 60% of the daemons' time went to TLS handshakes with P-384, which the benchmark's host's OpenSSL configuration
 prefers. Overload makes probes fail, and relay searches and fast bulk probes then open further connections. That
 loop needs shared cores, and is not fixed.
 
