@@ -80,3 +80,16 @@ An independent test of the last two fixes, run by a model, found these with cdo 
 - The documents said that NOAA's means get their last month. cdo drops `avg_period`, so they are refused like unmarked ones, and the documents now say so.
 
 Cost: jobs with the corrected files get other arrays. A continuation that lists a newly refused file is refused too, and inherits the array if it omits that input.
+
+## Lost bounds of cdo's means
+
+An independent test of that fix, run by a model, found three more cases. `tests/test_netcdf_stamps.py` shows each.
+
+- cdo's means of month-end stamps were 14 days late after xarray dropped their bounds, because only ERA5's and NOAA's months were checked. Any off-centre
+  `seasmean`, `timselmean` or `runmean` with lost bounds is now refused, which also covers unmarked first-of-month records.
+- `--timestat_date last seasmean -selseas,JJA` without bounds counted as a selection, and was a month late. That option now cancels the exception.
+  Cancelling it after every mean would refuse the correct `monmean -selmon,7`.
+- Correct bounds after `settbounds,month` were refused with the advice to apply that operator. They are now kept.
+
+The history does not record the variable `CDO_TIMESTAT_DATE`, so such a mean of one season without bounds equals a centred one. With the last stamp, its bounds
+from first-of-month or month-end stamps equal valid bounds of two months. `tests/known_issues/test_netcdf_input.py` shows both.

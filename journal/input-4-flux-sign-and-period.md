@@ -59,3 +59,7 @@ valid daily sums of a smaller flux. Any rule that refuses one file refuses the o
 An independent test of the last fix, run by a model, found `cdo mulc,30` of daily energies read as 30 times the flux, because only `divc` counted. A factor of 7 or
 more now needs `period_s`. A smaller one counts as an intended scaling. The correct `divc,365.25 -yearsum -muldpm` had been refused, and is accepted again.
 `tests/test_netcdf_fluxes.py` shows both.
+
+A second test found the flux refused after `mulc,1000` of another variable, because the history does not say which variable an operator changed. Only factors
+up to 366 now count. Cost: such a factor of another variable still needs `period_s = 86400`.
+`test_unit_conversion_of_another_variable_keeps_the_period_of_era5_months` shows the fix.

@@ -22,8 +22,15 @@ A `bounds` or `edges` attribute without its variable now needs `levels_m`, unles
 reproduces the pinned digest. Reconstructing centred layers would be a guess, since the levels of many models are not centres.
 Accepting standard depths from 0 m was tried: the heat content of Levitus then changed by 1.7%, because its last layer ends at its last level.
 
-Cost: new jobs on such files need the bounds variable or the key, even if their layers did end midway. Continuations keep their layers.
+Cost: new jobs on such files need the bounds variable or the key, even if their layers did end midway. Continuations of a run keep their layers;
+one from a `--raw` file needs the key too.
 `test_lost_bounds_of_uneven_layers_need_the_key_levels_m` shows it.
+
+A third test found Levitus refused after any cdo operator, since cdo drops Ferret's edges variable, and the advice to keep it could not be followed.
+Levels from 0 m are now accepted if the last used layer is the same whether it is extrapolated or ends midway to the next level. The message names
+remedies that work after cdo, and says to remove `max_depth_m`, which excludes `levels_m`.
+`test_lost_edges_of_standard_depths_need_levels_m_for_an_unknown_last_layer` shows both. A result with the levels 5, 20, 50 and 100 m and without its
+`depth_bounds` stays refused: those levels are also the centres of layers that end at 10, 30, 70 and 130 m.
 
 ## What remains
 

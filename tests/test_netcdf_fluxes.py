@@ -213,6 +213,13 @@ def test_cdo_sum_of_era5_months_needs_the_key_period_s(solver, operators, day_co
     assert read_flux(solver, inputs, "2019-01-10")[0] == 100
 
 
+def test_unit_conversion_of_another_variable_keeps_the_period_of_era5_months(solver):
+    stamps = np.datetime64("2018-01") + np.arange(36)
+    dataset = make_records(stamps, [100 * 86400] * 36, **ENERGY, GRIB_stepType="avgad")
+    dataset.attrs["history"] = "cdo merge flux.nc -mulc,1000 precipitation.nc input.nc"
+    assert read_flux(solver, write_flux(solver, dataset), "2019-01-10")[0] == 100
+
+
 def test_cdo_annual_mean_of_era5_months_may_divide_by_the_mean_year(solver):
     stamps = np.datetime64("2018-01") + np.arange(36)
     attributes = ENERGY | {"GRIB_stepType": "avgad", "cell_methods": "time: mean"}

@@ -178,3 +178,29 @@ def test_lost_bounds_of_uneven_layers_need_the_key_levels_m(
         assert "model.region.levels_m = [" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
     result, _ = read_initial_state(tmp_path, dataset, **model)
     assert result.ocean_heat_content.item() == expected.ocean_heat_content.item()
+
+
+@pytest.mark.parametrize(
+    ("max_depth_m", "levels_m"),
+    [(20, None), (50, None), (30, [0, 10, 20, 30]), (70, [0, 10, 20, 30, 50, 70])],
+)
+def test_lost_edges_of_standard_depths_need_levels_m_for_an_unknown_last_layer(
+    tmp_path, max_depth_m, levels_m
+):
+    """cdo drops the variable that Ferret's attribute `edges` names."""
+    dataset = make_dataset(10, depth=[0.0, 10, 20, 30, 50, 70])
+    dataset["depth_edges"] = [0.0, 5, 15, 25, 40, 60, 70]
+    dataset.depth.attrs["edges"] = "depth_edges"
+    region = {"max_depth_m": max_depth_m}
+    expected, _ = read_initial_state(tmp_path, dataset, region=region)
+    dataset = dataset.drop_vars("depth_edges")
+    if levels_m:
+        _, message = read_initial_state(tmp_path, dataset, exit_code=2, region=region)
+        assert (
+            f"remove model.region.max_depth_m and set model.region.levels_m = {levels_m}" in message
+        )
+        result, _ = read_initial_state(tmp_path, dataset, region={"levels_m": levels_m})
+        assert result.depth.values.tolist() == levels_m
+    else:
+        result, _ = read_initial_state(tmp_path, dataset, region=region)
+        assert result.depth_bounds.values.tolist() == expected.depth_bounds.values.tolist()

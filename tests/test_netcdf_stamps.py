@@ -397,6 +397,46 @@ def test_cdo_mean_of_centred_era5_months_needs_no_bounds(solver, operators):
     assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
 
 
+@pytest.mark.parametrize("operators", ["seasmean", "timselmean,2", "timselmean,3", "runmean,12"])
+@pytest.mark.parametrize("stamps", [MONTHS[:36], MONTHS[1:37] - 24], ids=["start", "end"])
+def test_off_centre_cdo_mean_of_unmarked_months_needs_its_bounds(solver, operators, stamps):
+    write_cdo_mean(solver, f"{operators} -settbounds,month", stamps=stamps)
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1)
+    remove_time_bounds(solver)
+    assert "keep the bounds" in read_refusal(solver)
+
+
+@pytest.mark.parametrize(
+    ("operators", "stamps"),
+    [
+        ("timselmean,2", MONTH_CENTRES[:36]),
+        ("seasmean", MONTH_CENTRES[:36]),
+        ("timselmean,6", MONTH_CENTRES[:36]),
+        ("runmean,3", MONTHS[1:37] - 24),
+        ("--timestat_date last timselmean,3", MONTHS[1:37] - 24),
+    ],
+)
+def test_cdo_mean_of_unmarked_months_with_known_stamps_needs_no_bounds(solver, operators, stamps):
+    write_cdo_mean(solver, operators, stamps=stamps)
+    remove_time_bounds(solver)
+    assert 40 * solver.read_forcing("2020-06-01", max_gap_days=400) == pytest.approx(517, abs=1.5)
+
+
+@pytest.mark.parametrize("position", ["first", "last"])
+@pytest.mark.parametrize("operators", ["seasmean -selseas,JJA", "selseas,JJA -seasmean"])
+def test_off_centre_cdo_mean_of_one_season_needs_its_bounds(solver, position, operators):
+    write_cdo_mean(solver, f"--timestat_date {position} {operators}", stamps=MONTH_CENTRES[:36])
+    assert 40 * solver.read_forcing("2020-06-01", max_gap_days=400) == pytest.approx(517, abs=1)
+    remove_time_bounds(solver)
+    assert "has no time bounds" in read_refusal(solver)
+
+
+def test_cdo_mean_after_settbounds_keeps_its_bounds(solver):
+    operators = "yearmean -selmon,6/8 -settbounds,month"
+    write_cdo_mean(solver, operators, stamps=MONTH_CENTRES[:36], GRIB_stepType="avgua")
+    assert 40 * solver.read_forcing("2020-06-01", max_gap_days=400) == pytest.approx(517, abs=1)
+
+
 def test_nco_mean_of_era5_months_needs_the_key_time_stamp(solver):
     """The file is synthetic, with the stamps and the history of `ncra`."""
     stamps = MONTHS[0] + (MONTHS[:36] - MONTHS[0]).reshape(-1, 6).mean(axis=1)

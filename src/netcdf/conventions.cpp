@@ -128,6 +128,10 @@ std::optional<std::string> find_history_before(const Variable& variable,
   return " " + match.suffix().str();
 }
 
+bool has_off_centre_stamp_option(const Variable& variable) {
+  return contains_any(join_histories(variable), {"timestat_date first", "timestat_date last"});
+}
+
 bool is_ecmwf_monthly_mean(const Variable& variable) {
   return is_one_of(variable.get_normalized_attribute("GRIB_stepType"), {"avgad", "avgid", "avgua"});
 }
@@ -147,8 +151,10 @@ bool has_rescaled_months(const Variable& variable) {
     const double argument = name == word ? 1 : std::strtod(&word[name.size() + 1], nullptr);
     if (kFactors.contains(name)) factor *= kFactors.at(name);
     if (is_one_of(name, {"timselsum", "runsum"})) factor *= argument;
-    // A factor below the days of a week scales the flux or reverses its sign.
-    if (name == "mulc" && std::abs(argument) >= 7) factor *= std::abs(argument);
+    // Only a factor from the days of a week to those of a year can be a number of days.
+    if (name == "mulc" && std::abs(argument) >= 7 && std::abs(argument) <= 366) {
+      factor *= std::abs(argument);
+    }
     if (name == "divc") divisor *= argument;
   }
   // The mean length of a year approximates each year, unlike that of a month.
@@ -268,10 +274,24 @@ bool has_mean_of_month_starts(const Variable& variable, const Variable& time) {
          !contains_any(join_histories(variable), {"timestat_date first"});
 }
 
+bool has_lost_bounds_of_cdo_mean(const Variable& variable, const Variable& time) {
+  static const std::regex kMean(R"([ -](timsel|run|seas)(mean|avg)[ ,])");
+  static const std::regex kMonthlyMean(R"([ -]y?mon(mean|avg) )");
+  const std::optional<std::string> history = find_history_before(variable, kMean);
+  const std::optional<std::string> monthly_history = find_history_before(variable, kMonthlyMean);
+  return has_lost_bounds(time) && history && !has_off_centre_stamp_option(variable) &&
+         (!monthly_history || monthly_history->size() < history->size());
+}
+
+bool has_mean_of_bounded_months(const Variable& variable) {
+  static const std::regex kMean(R"([ -](tim|timsel|run|seas|year|yearmon)(mean|avg)[ ,])");
+  return contains_any(find_history_before(variable, kMean).value_or(""), {"settbounds,mon"});
+}
+
 bool has_month_selection(const Variable& variable) {
   static const std::regex kSelection(
       R"([ -](selmon(th)?,\d{1,2}|selseas(on)?,\w{1,3}|splitmon|splitseas) |,month=\d{1,2} )");
-  return find_history_before(variable, kSelection).has_value();
+  return find_history_before(variable, kSelection) && !has_off_centre_stamp_option(variable);
 }
 
 bool has_instants(const Variable& variable, const Variable& time) {

@@ -53,11 +53,16 @@ bool has_cdo_history_without_sum(const Variable& variable);
 bool has_cdo_time_statistic(const Variable& variable);
 // The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
 int find_running_mean_count(const Variable& variable);
-// The next three ignore an operator in the history if a later one replaces its stamps.
+// The next five ignore an operator in the history if a later one replaces its stamps.
 SeasonStamps identify_season_stamps(const Variable& variable);
 // Whether cdo or NCO averaged monthly means whose attributes mark their stamps as starts.
 bool has_mean_of_month_starts(const Variable& variable, const Variable& time);
-// Whether cdo selected one month or season of each year.
+// Whether the file has lost the bounds of cdo's seasonal, grouped or running mean, which has its
+// default stamps and was not averaged to months afterwards.
+bool has_lost_bounds_of_cdo_mean(const Variable& variable, const Variable& time);
+// Whether `cdo settbounds,month` preceded cdo's last mean of several months.
+bool has_mean_of_bounded_months(const Variable& variable);
+// Whether cdo selected one month or season of each year, and no option gave it an off-centre stamp.
 bool has_month_selection(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);

@@ -47,7 +47,7 @@ Result<TargetGrid> define_grid(const OceanField& reference, const Region& region
   }
   if (reference.type.has_depth && region.levels_m.empty()) {
     const Result<std::vector<double>> bounds =
-        select_depth_bounds(reference, (*grid)[kDepth].size(), is_new_grid);
+        select_depth_bounds(reference, region, (*grid)[kDepth].size(), is_new_grid);
     RETURN_IF_ERROR(bounds);
     add_array("depth_bounds", *bounds);
   }

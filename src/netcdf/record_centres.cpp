@@ -102,7 +102,8 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
     are_complete &= std::abs(offset + 0.5) < kMonthTolerance;
     are_short_running_means &= last - first + 1 == record.running_mean_count;
     last_months[first] = last;
-    has_centred_stamp |= std::abs(offset) < kMonthTolerance;
+    // After `settbounds`, a centred stamp is no sign that cdo took the bounds from the stamps.
+    has_centred_stamp |= std::abs(offset) < kMonthTolerance && !record.has_mean_of_bounded_months;
     are_start_stamped &= record.stamp_convention == StampConvention::kStart;
     has_width |= last > first;
   }

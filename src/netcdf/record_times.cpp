@@ -236,6 +236,9 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const bool averages_month_starts =
       season_stamps == SeasonStamps::kNone && has_mean_of_month_starts(variable, time);
   const bool selects_month = has_month_selection(variable);
+  const bool lacks_cdo_bounds =
+      season_stamps == SeasonStamps::kNone && has_lost_bounds_of_cdo_mean(variable, time);
+  const bool averages_bounded_months = has_mean_of_bounded_months(variable);
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back({stamp,
                              {},
@@ -247,7 +250,9 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
                              may_have_cdo_bounds,
                              running_mean_count,
                              averages_month_starts,
-                             selects_month});
+                             selects_month,
+                             lacks_cdo_bounds,
+                             averages_bounded_months});
   }
 
   if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&

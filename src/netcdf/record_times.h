@@ -25,6 +25,8 @@ struct RecordTime {
   int running_mean_count;  // See find_running_mean_count.
   bool has_mean_of_month_starts = false;
   bool has_month_selection = false;
+  bool has_lost_bounds_of_cdo_mean = false;
+  bool has_mean_of_bounded_months = false;
   bool may_be_season_or_quarter = false;  // See add_season_bounds.
 };
 

@@ -194,18 +194,24 @@ Result<void> StampSeries::check_averaged_stamp(const RecordTime& record) const {
   const double month_count = std::round(spacing_days_ / (365.0 / 12));
   const bool are_centred =
       month_count < 12 && is_at_month_limit(months_[months_.size() / 2] - month_count / 2);
-  const bool may_precede_centre =
+  bool may_miss_centre =
       record.has_mean_of_month_starts &&
       (spacing_days_ == 0 || has_even_window || (month_count > 1 && !are_centred));
-  if (!may_precede_centre && !record.may_be_season_or_quarter) return {};
+  // Without the attributes of monthly means, only a spacing of whole months indicates them.
+  if (record.has_lost_bounds_of_cdo_mean && spacing_months_ > 0 && spacing_months_ < 12) {
+    may_miss_centre |= is_monthly() ? has_even_window : !are_centred;
+  }
+  if (!may_miss_centre && !record.may_be_season_or_quarter) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "the record of {} has no time bounds and {}, or set time_stamp = \"centre\" if each stamp is "
       "the centre of its interval",
       format_date(times_.calendar.get_date(record.stamp)),
-      may_precede_centre
-          ? "may be a mean of first-of-month records, whose stamp is half a month before its "
-            "centre; apply `cdo settbounds,month` before averaging with cdo, and keep the bounds"
+      may_miss_centre
+          ? "may be a mean of month-end or first-of-month records, whose stamp is half a month "
+            "from "
+            "its centre; apply `cdo settbounds,month` before averaging with cdo, and keep the "
+            "bounds"
           : "may be cdo's mean of a season or of a quarter; keep all four records in one file");
 }
 

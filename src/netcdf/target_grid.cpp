@@ -119,6 +119,14 @@ bool has_equal_layers(std::span<const double> depths_m, size_t level_count) {
   return true;
 }
 
+// Levels from 0 m are not centres, so their layers end midway between them. The model extrapolates
+// the last of `level_count` layers, which ends there only if the next level has the same spacing.
+bool has_midway_layers(std::span<const double> depths_m, size_t level_count) {
+  if (depths_m[0] != 0 || level_count < 2 || level_count >= depths_m.size()) return false;
+  const double spacing_m = depths_m[level_count - 1] - depths_m[level_count - 2];
+  return std::abs(depths_m[level_count] - depths_m[level_count - 1] - spacing_m) < 1e-4 * spacing_m;
+}
+
 }  // namespace
 
 Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
@@ -133,8 +141,8 @@ Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& r
   return grid;
 }
 
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
-                                                bool is_new_grid) {
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, const Region& region,
+                                                size_t level_count, bool is_new_grid) {
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
   const auto refuse_layers = [&](const std::string& cause) {
@@ -142,8 +150,9 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
         reference.options,
         make_error(ErrorCode::kInvalidArgument,
                    "{}. For layers that start at the surface and end midway between the levels, "
-                   "set model.region.levels_m = {}",
-                   cause, std::span(axis->coordinates).first(level_count)));
+                   "{}set model.region.levels_m = {}",
+                   cause, region.max_depth_m ? "remove model.region.max_depth_m and " : "",
+                   std::span(axis->coordinates).first(level_count)));
   };
   if (!axis->bounds_error.empty()) {
     return refuse_layers("the depth bounds are invalid: " + axis->bounds_error);
@@ -157,10 +166,11 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, siz
                     axis->coordinates[0]));
   }
   if (axis->has_lost_bounds && is_new_grid && !reference.options.uses_earlier_rules &&
-      !has_equal_layers(depths_m, level_count)) {
+      !has_equal_layers(depths_m, level_count) && !has_midway_layers(depths_m, level_count)) {
     return refuse_layers(
         "the file lacks the bounds variable that its depth axis names, and the uneven levels do "
-        "not determine the layers; keep that variable in the file");
+        "not determine the layers; if xarray or cdo dropped it, use the original file, or copy the "
+        "variable from it with `ncks -A -v NAME`");
   }
   if (axis->bounds.empty()) return std::vector<double>();
   std::vector<double> faces_m = {0};

@@ -13,7 +13,7 @@ Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& r
 
 // Returns the faces of the first `level_count` levels of `reference`, starting at the surface, or
 // nothing if the file does not give them. A continuation has no new grid, and keeps its layers.
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, size_t level_count,
-                                                bool is_new_grid);
+Result<std::vector<double>> select_depth_bounds(const OceanField& reference, const Region& region,
+                                                size_t level_count, bool is_new_grid);
 
 }  // namespace parareal::netcdf

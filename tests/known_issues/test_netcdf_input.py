@@ -12,6 +12,7 @@ from test_ocean_job_checks import post_currents_with_potential, upload_currents
 from .support import assert_promise, known_issue
 
 AXES = {"lat": np.arange(30.0, 40), "lon": np.arange(-40.0, -28)}
+MONTHS = (np.datetime64("2019-01") + np.arange(37)).astype("datetime64[h]")
 
 
 @pytest.fixture
@@ -83,11 +84,10 @@ def test_annual_means_without_bounds_apply_at_centre_of_their_year(solve_input, 
     assert_promise(temperature is None or np.allclose(temperature, 20, atol=0.1), temperature)
 
 
-def compute_cdo_mean(directory, operators):
-    """Averages unmarked first-of-month means, each of which equals its centre in days / 40."""
-    limits = (np.datetime64("2019-01") + np.arange(37)).astype("datetime64[h]")
-    centres_days = (limits[:-1] - limits[0] + np.diff(limits) // 2).astype(float) / 24
-    make_records(limits[:-1], centres_days / 40).to_netcdf(directory / "months.nc")
+def compute_cdo_mean(directory, operators, stamps=MONTHS[:-1]):
+    """Averages unmarked monthly means, each of which equals its centre in days / 40."""
+    centres_days = (MONTHS[:-1] - MONTHS[0] + np.diff(MONTHS) // 2).astype(float) / 24
+    make_records(stamps, centres_days / 40).to_netcdf(directory / "months.nc")
     command = ["cdo", "-s", *operators.split(), "months.nc", "means.nc"]
     subprocess.run(command, cwd=directory, check=True)
     return xarray.load_dataset(directory / "means.nc", decode_times=False)
@@ -95,14 +95,27 @@ def compute_cdo_mean(directory, operators):
 
 @known_issue("input-1")
 @pytest.mark.parametrize(
-    ("operators", "has_bounds"),
-    [("yearmean -selmon,6/8", True), ("seasmean", False), ("runmean,3 -seasmean", True)],
-    ids=["selection", "lost-bounds", "nested"],
+    "operators", ["yearmean -selmon,6/8", "runmean,3 -seasmean"], ids=["selection", "nested"]
 )
-def test_cdo_means_of_unmarked_months_apply_at_their_centres(
-    solve_input, tmp_path, operators, has_bounds
-):
+def test_cdo_means_of_unmarked_months_apply_at_their_centres(solve_input, tmp_path, operators):
     dataset = compute_cdo_mean(tmp_path, operators)
+    model = STILL_LAYER | {"start_date": "2020-06-01", "restoring_time_days": 1.0000001}
+    inputs = {"surface_temperature": make_input(max_gap_days=400)}
+    temperature = solve_input(dataset, inputs, 1, **model)
+    assert_promise(temperature is None or np.allclose(40 * temperature, 517, atol=2), temperature)
+
+
+@known_issue("input-1")
+@pytest.mark.parametrize(
+    ("is_month_end", "has_bounds"), [(True, True), (False, False)], ids=["month-end", "lost-bounds"]
+)
+def test_cdo_mean_of_one_season_with_its_last_stamp_applies_at_its_centre(
+    solve_input, tmp_path, monkeypatch, is_month_end, has_bounds
+):
+    """The history does not record CDO_TIMESTAT_DATE."""
+    monkeypatch.setenv("CDO_TIMESTAT_DATE", "last")
+    stamps = MONTHS[1:] - 24 if is_month_end else MONTHS[:-1] + 15 * 24
+    dataset = compute_cdo_mean(tmp_path, "seasmean -selseas,JJA", stamps)
     model = STILL_LAYER | {"start_date": "2020-06-01", "restoring_time_days": 1.0000001}
     inputs = {"surface_temperature": make_input(max_gap_days=400)}
     temperature = solve_input(dataset if has_bounds else dataset[["thetao"]], inputs, 1, **model)
