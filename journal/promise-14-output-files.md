@@ -13,7 +13,8 @@ An independent test of these fixes, run by a model, found that a long solve now 
 series in an existing directory, which was checked only at the start. Each commit now checks it under a lock. A further test blocked that lock with `flock`, so the wait ends after 5 s.
 
 That alarm, like a second SIGINT, left the temporary file. Their handler now removes the paths in a list that forked processes share. It renames a
-staging directory first, so that a writer cannot commit it with files missing.
+staging directory first, so that a writer cannot commit it with files missing. A later test sent two signals while the NetCDF file was being created,
+before its path was in that list. The path is now registered before the file exists.
 
 **Cost.** None.
 

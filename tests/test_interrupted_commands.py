@@ -8,7 +8,7 @@ import signal
 import pytest
 from harness import Client, wait_until
 from known_issues.support import TINY_JOB, has_exited, start_command
-from model_builders import SLAB_JOB, compile_slab_plugin
+from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 
 
 @pytest.fixture
@@ -154,3 +154,21 @@ def test_signal_within_a_long_solve_leaves_no_temporary_output(
         assert process.wait(timeout=30) != 0
     assert [path.name for path in output_directory.iterdir()] == ["result.nc"]
     assert (output_directory / "result.nc").read_text() == "an earlier result"
+
+
+def test_fatal_signal_during_creation_of_netcdf_file_removes_it(make_job, tmp_path):
+    # The second signal is fatal. Both arrive in nc_create, when the file exists.
+    source = """
+#include <signal.h>
+int nc_create(const char* path, int mode, int* file_id) {
+  raise(SIGINT);
+  raise(SIGINT);
+  return -1;
+}
+"""
+    compile_library(library_path := tmp_path / "libinterrupt.so", source)
+    (output_directory := tmp_path / "results").mkdir()
+    arguments = ["serial", make_job(**TINY_JOB), "--output", output_directory / "result.nc"]
+    process = Client(environment={"LD_PRELOAD": library_path}).run(*arguments, exit_code=None)
+    assert process.returncode == -signal.SIGINT
+    assert list(output_directory.iterdir()) == []

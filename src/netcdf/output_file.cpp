@@ -30,7 +30,10 @@ void OutputFile::call_library(std::string_view subject, Call call) {
                              nc_strerror(status));
 }
 
-OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
+OutputFile::OutputFile(
+    std::filesystem::path path,
+    const std::function<void(const std::filesystem::path&)>& register_temporary_path)
+    : path_(std::move(path)) {
   std::error_code error;
   if (exists(path_, error) && !is_regular_file(path_, error)) {
     status_ = make_error(ErrorCode::kInvalidArgument,
@@ -42,6 +45,7 @@ OutputFile::OutputFile(std::filesystem::path path) : path_(std::move(path)) {
   if (auto target = weakly_canonical(absolute(path_, error), error); !error)
     path_ = std::move(target);
   temporary_path_ = add_temporary_suffix(path_);
+  if (register_temporary_path) register_temporary_path(temporary_path_);
   Result<FileDescriptor> descriptor = open_file(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, 0666);
   if (!descriptor) {
     status_ = descriptor.error();

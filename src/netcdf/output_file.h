@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <future>
 #include <initializer_list>
 #include <span>
@@ -26,14 +27,15 @@ using TextAttributes = std::initializer_list<std::pair<const char*, std::string>
 // Keeps the first failure, after which the other functions do nothing.
 class OutputFile {
  public:
-  explicit OutputFile(std::filesystem::path path);
+  // Calls `register_temporary_path`, unless it is empty, before it creates that file.
+  OutputFile(std::filesystem::path path,
+             const std::function<void(const std::filesystem::path&)>& register_temporary_path);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
   // Removes the file unless `commit` succeeded.
   ~OutputFile();
 
   const Result<void>& get_status() const { return status_; }
-  const std::filesystem::path& get_temporary_path() const { return temporary_path_; }
 
   // Returns the dimension `name`, and defines it on first use.
   int define_dimension(const std::string& name, size_t length);

@@ -109,8 +109,9 @@ struct ResultWriter::State {
     double weight_magnitude_sum = 0;
   };
 
-  State(const std::filesystem::path& path, ResultDescription result_description)
-      : description(std::move(result_description)), file(path) {}
+  State(const std::filesystem::path& path, ResultDescription result_description,
+        const PathCallback& register_temporary_path)
+      : description(std::move(result_description)), file(path, register_temporary_path) {}
 
   bool is_output_series() const { return description.series != Series::kStates; }
   bool is_float32() const {
@@ -313,11 +314,12 @@ struct ResultWriter::State {
 ResultWriter::ResultWriter(std::unique_ptr<State> state) : state_(std::move(state)) {}
 ResultWriter::~ResultWriter() = default;
 
-Result<std::unique_ptr<ResultWriter>> ResultWriter::create(const std::filesystem::path& path,
-                                                           ResultDescription description) {
+Result<std::unique_ptr<ResultWriter>> ResultWriter::create(
+    const std::filesystem::path& path, ResultDescription description,
+    const PathCallback& register_temporary_path) {
   RETURN_IF_ERROR(check_variable_names(description));
   const auto model_names = escape_field_names(description);
-  auto state = std::make_unique<State>(path, std::move(description));
+  auto state = std::make_unique<State>(path, std::move(description), register_temporary_path);
   write_provenance(state->file, state->description);
   state->define_time_axis();
   state->define_state_variables(model_names);
@@ -389,10 +391,6 @@ Result<void> ResultWriter::finish(std::span<const CertifiedSlice> slices) {
 }
 
 Result<void> ResultWriter::commit_file() { return state_->file.commit(); }
-
-const std::filesystem::path& ResultWriter::get_temporary_path() const {
-  return state_->file.get_temporary_path();
-}
 
 int64_t ResultWriter::get_record_count() const { return std::ssize(state_->summaries); }
 double ResultWriter::get_max_error_bound() const { return state_->max_error_bound; }

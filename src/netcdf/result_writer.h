@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -68,10 +69,14 @@ struct Record {
 
 class ResultWriter {
  public:
+  using PathCallback = std::function<void(const std::filesystem::path&)>;
+
   // The file has a temporary name until `commit_file` succeeds, and is removed if the writer is
-  // destroyed before that, so `path` never holds a truncated result.
-  static Result<std::unique_ptr<ResultWriter>> create(const std::filesystem::path& path,
-                                                      ResultDescription description);
+  // destroyed before that, so `path` never holds a truncated result. That name is passed to
+  // `register_temporary_path` before the file exists.
+  static Result<std::unique_ptr<ResultWriter>> create(
+      const std::filesystem::path& path, ResultDescription description,
+      const PathCallback& register_temporary_path = {});
   ~ResultWriter();
 
   // Thread-safe, also beside `append_record`.
@@ -85,7 +90,6 @@ class ResultWriter {
   // Renames the file to `path`. Requires a successful `finish`.
   Result<void> commit_file();
 
-  const std::filesystem::path& get_temporary_path() const;
   int64_t get_record_count() const;
   // Of all records, with their rounding. Valid after `finish`.
   double get_max_error_bound() const;

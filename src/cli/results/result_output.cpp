@@ -7,7 +7,6 @@
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
-#include "cli/support/temporary_paths.h"
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "scheme/certificate/inherited_error.h"
@@ -262,7 +261,6 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
          .is_in_process = source.is_in_process},
         options_.netcdf_selection);
     RETURN_IF_ERROR(file);
-    register_temporary_path(file->writer->get_temporary_path());
     netcdf_files_.emplace(series, *std::move(file));
   }
   if (netcdf_files_.contains(netcdf::Series::kStates)) return {};

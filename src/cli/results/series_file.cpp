@@ -1,5 +1,7 @@
 #include "cli/results/series_file.h"
 
+#include "cli/support/temporary_paths.h"
+
 namespace parareal::cli {
 
 Result<SeriesFile> SeriesFile::create(const std::filesystem::path& path,
@@ -18,7 +20,7 @@ Result<SeriesFile> SeriesFile::create(const std::filesystem::path& path,
   RETURN_IF_ERROR(region);
   description.fields = std::move(region->fields);
   description.variable_names = selection.list_variable_names();
-  auto writer = netcdf::ResultWriter::create(path, std::move(description));
+  auto writer = netcdf::ResultWriter::create(path, std::move(description), register_temporary_path);
   RETURN_IF_ERROR(writer);
   return SeriesFile{path, *std::move(writer),
                     ranges->empty() ? std::vector<RegionSegment>() : list_segments(region->boxes)};
