@@ -46,19 +46,32 @@ An independent test of the binding, run by a model, found five more:
 | A library that was linked with `-lm` called libm's `gamma` instead of the plug-in's. | Refused by name, as for the Bessel functions, unless the library is under `/usr/lib` or `/lib`. |
 | `double signgam` was libc's `int`. | Only a variable of libc's size is shared. |
 
-The refusals also apply to a library that 8fb0f03 ran correctly: one that reads a `timezone` without `extern` after `localtime`, or
-uses a function of libc only through a pointer while the plug-in has a variable of that name.
+**Refusals that were regressions.** A further independent test, run by a model, found that these refusals included plug-ins that 8fb0f03 solved
+correctly, and that their stored runs stalled after an upgrade. The worker that identifies a model exited with the refusal, so no node advertised it.
+That worker and the one that compares files now leave such a reference unchanged. The client's check before it regenerates states
+had the same mistake, and now uses the run's binding. Only a new job is refused.
+
+| Refusal | Now |
+|---|---|
+| `int daylight;` with `localtime`, `localtime_r` or `mktime` | It is libc's, as with `tzset` and in 8fb0f03. |
+| A function `yn` or `gamma` that a library imports from libm, as a libgfortran under `/opt` does | Removed: the library calls libm's, as in 8fb0f03. Exempting libraries by name would miss others. |
+| Any conflict with `-nostartfiles` or `-init` and initializers | Refused only for a variable with the name of a function, which was never correct. Another variable stays libc's, and a function is bound after the initializers. |
+| `extern double time`, which looks like a pointer to the function | It is bound to the variable, except in a library under `/usr/lib` or `/lib`. |
+
+A call of `j0` only through a pointer crashed if the plug-in had a variable `j0`, since the reference equals `extern double j0`. No static rule
+separates the two. A variable is not executable, so the call faults at its address, and a SIGSEGV handler in `call_redirection.cpp` continues it at the function.
+The handler is installed only for such a reference, and each such call costs a signal.
 
 **Open.**
 
-- `int daylight;` or an 8-byte `timezone` without a value stays libc's in a library that calls `tzset`. That is how C code without `extern` reads them, which works in 8fb0f03.
+- `int daylight;` or an 8-byte `timezone` without a value stays libc's in a library that calls `tzset`, `localtime`, `localtime_r` or `mktime`. That is how C code without `extern` reads them, which works in 8fb0f03.
 - The client, unlike a worker, ignores a replaced `operator new`, because it has loaded libstdc++ before. Rebinding the plug-in's `new` and `delete`
   was tried: with an allocator that adds a header, a `std::string` aborted with "free(): invalid pointer", since libstdc++ allocates what
   inline code frees. Rebinding libstdc++ too would do the same to the client's own strings. A refusal would stop `submit` for a plug-in that nodes run correctly.
-- A library without `-lm` crashes if it calls `j0` only through a pointer, as clang's loops do under `-fno-plt`, and the plug-in has a variable `j0`.
-  Such a reference equals `extern double j0`, for which the other choice would give a wrong value.
-- A library that calls any other function of libc or libm, and was not linked with the plug-in's definition of that name, calls libc's. A refusal would
+- That redirected call still crashes if the model blocks SIGSEGV or replaces its handler.
+- The initializers of a library with `-nostartfiles` or `-init` call libc's function of the same name, and the library keeps libc's variables.
+- A library that calls a function of libc or libm, and was not linked with the plug-in's definition of that name, calls libc's. A refusal would
   include every plug-in that has its own `error` or `erf` and links a library that needs libc's.
 - A library linked with `-nostartfiles` or `-init` that the model opens itself is rebound only when another library is initialized.
 
-**Tests.** `tests/test_plugin_symbols.py`, and `tests/known_issues/test_plugin_initializers.py` for each open form.
+**Tests.** `tests/test_plugin_symbols.py`, `test_run_continues_with_plugin_that_new_jobs_cannot_use`, and `tests/known_issues/test_plugin_initializers.py` for each open form.

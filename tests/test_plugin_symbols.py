@@ -250,10 +250,15 @@ def read_refusal(model_environment, make_job, tmp_path):
     return run_refused_job
 
 
-def test_ambiguous_time_zone_variable_is_refused(model_directory, read_refusal):
-    fine_body = "long time_s = 0; daylight = 7; localtime(&time_s); state[0] = daylight;"
-    compile_slab_plugin(model_directory, fine_body, header="void* localtime(long*); int daylight;")
-    assert 'the variable "daylight"' in read_refusal()
+@pytest.mark.parametrize("call", ["localtime(&(long){0})", "mktime((long[8]){0})"])
+def test_plugin_reads_timezone_of_libc_after_conversion(evaluate_in_plugin, call):
+    header = "long timezone, mktime(void*); void* localtime(long*);"
+    assert evaluate_in_plugin(header, f'(setenv("TZ", "MST7", 1), {call}, timezone / 3600)') == 7
+
+
+def test_plugin_writes_daylight_after_conversion(evaluate_in_plugin):
+    expression = "(localtime(&(long){0}), daylight = 7, daylight)"
+    assert evaluate_in_plugin("void* localtime(long*); int daylight;", expression) == 7
 
 
 def test_plugin_without_start_files_uses_its_variable(evaluate_in_plugin):
@@ -270,18 +275,45 @@ def test_conflict_in_initializer_without_start_files_is_refused(
 
 
 @pytest.mark.parametrize("name", ["time", "gamma"])
-def test_variable_that_the_linker_resolved_to_a_function_is_refused(
-    model_directory, tmp_path, read_refusal, name
+def test_library_reads_variable_that_the_linker_resolved_to_a_function(
+    evaluate_in_plugin, tmp_path, name
 ):
     source = f"extern double {name}; double get_value(void) {{ return {name}; }}"
     compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
-    compile_slab_plugin(
-        model_directory,
-        "state[0] = get_value();",
-        header=f"double {name} = 7, get_value(void);",
-        options=["-xnone", library_path],
-    )
-    assert f'the variable "{name}"' in read_refusal()
+    header = f"double {name} = 7, get_value(void);"
+    assert evaluate_in_plugin(header, "get_value()", ["-xnone", library_path]) == 7
+
+
+@pytest.mark.parametrize("options", [[], ["-lm"]])
+@pytest.mark.parametrize("storage", ["auto", "static"])
+def test_library_calls_function_with_name_of_variable_only_through_pointer(
+    evaluate_in_plugin, tmp_path, storage, options
+):
+    source = f"""
+double j0(double);
+double get_value(void) {{
+  {storage} double (*volatile function)(double) = j0;
+  return function(0) + function(0);
+}}
+"""
+    compile_library(library_path := tmp_path / "libocean.so", source, *options)
+    header = "double j0 = 5, get_value(void);"
+    assert evaluate_in_plugin(header, "j0 + get_value()", ["-xnone", library_path]) == 7
+
+
+@pytest.mark.parametrize("fault", ["*(volatile int*)8 = 0;", "raise(11);"])
+def test_redirection_of_calls_hides_no_segmentation_fault(
+    model_environment, model_directory, make_job, tmp_path, fault
+):
+    source = "extern double y0; double get_value(void) { return y0; }"
+    compile_library(library_path := tmp_path / "libocean.so", source)
+    header = "double y0 = 7, get_value(void); int raise(int);"
+    options = ["-xnone", library_path]
+    compile_slab_plugin(model_directory, f"get_value(); {fault}", header=header, options=options)
+    arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
+    process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
+    assert process.returncode != 0
+    assert "signal 11" in process.stderr
 
 
 @pytest.mark.parametrize(
@@ -356,12 +388,33 @@ def test_variable_with_another_size_is_not_that_of_libc(evaluate_in_library, nam
     assert evaluate_in_library(f"double {name} = 7;", f"return {name};") == 7
 
 
-def test_function_that_the_linker_resolved_to_libm_is_refused(
-    model_directory, tmp_path, read_refusal
+def test_plugin_and_linked_library_call_different_functions_of_one_name(
+    evaluate_in_plugin, tmp_path
 ):
-    source = "double gamma(double); double get_value(void) { return gamma(10); }"
+    source = "double jn(int, double); double get_value(void) { return jn(0, 0); }"
     compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
-    header = "double gamma(double height) { return 7; } double get_value(void);"
-    options = ["-fno-builtin", "-xnone", library_path]
-    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
-    assert 'the function "gamma"' in read_refusal()
+    header = "double jn(int index) { return 6; } double get_value(void);"
+    options = ["-fno-builtin", "-Wl,-Bsymbolic", "-xnone", library_path]
+    assert evaluate_in_plugin(header, "jn(0) + get_value()", options) == 7
+
+
+def test_own_init_function_keeps_the_value_that_it_stored(evaluate_in_plugin):
+    header = "int daylight; void set_up(void) { daylight = 7; }"
+    assert evaluate_in_plugin(header, "daylight", ["-Wl,-init,set_up"]) == 7
+
+
+def test_library_with_own_init_function_calls_its_function(evaluate_in_plugin):
+    header = "int step(void) { return 7; } void set_up(void) {}"
+    assert evaluate_in_plugin(header, "step()", ["-Wl,-init,set_up"]) == 7
+
+
+def test_node_refuses_job_with_the_name_of_the_symbol(
+    start_cluster, model_environment, model_directory, make_job, tmp_path
+):
+    compile_conflict_form(
+        model_directory, tmp_path, "thread_local_variable", ["-mtls-dialect=gnu2"]
+    )
+    cluster = start_cluster(1, environment=model_environment)
+    cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "no-models"
+    process = cluster.run("submit", make_job(**SLAB_JOB), exit_code=2)
+    assert r"the thread-local variable \"step\"" in process.stderr

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "common/file.h"
+#include "worker/call_redirection.h"
 #include "worker/dynamic_section.h"
 #include "worker/model_loader.h"
 
@@ -91,10 +92,10 @@ bool may_declare_time_zone_variable(std::string_view name, const Definition& def
   return bytes.find_first_not_of('\0') == std::string_view::npos;
 }
 
-// These functions set libc's `daylight` and `timezone` as a side effect.
+// These functions set libc's `daylight` and `timezone`.
 bool converts_local_time(const link_map* library) {
   const DynamicSection section(library);
-  return std::ranges::any_of(std::array{"localtime", "localtime_r", "mktime"},
+  return std::ranges::any_of(std::array{"localtime", "localtime_r", "mktime", "tzset"},
                              [&](const char* name) { return section.references_symbol(name); });
 }
 
@@ -113,10 +114,10 @@ bool declares_libc_variable(std::string_view name, const Definition& definition)
       {"stdin", 8},
       {"stdout", 8},
       {"tzname", 16}};
-  // `daylight` and `timezone` are also common names in models. A library that reads libc's calls
-  // tzset first.
+  // `daylight` and `timezone` are also common names in models. A library that reads libc's has to
+  // set them first.
   if (may_declare_time_zone_variable(name, definition))
-    return DynamicSection(definition.library).references_symbol("tzset");
+    return converts_local_time(definition.library);
   return std::ranges::count(kSizesBytes, std::pair(name, definition.symbol->st_size)) > 0;
 }
 
@@ -142,20 +143,30 @@ bool is_shared_symbol(std::string_view name, const Definitions& definitions,
   return definitions.contains("malloc") && std::ranges::count(kAllocatorNames, name) > 0;
 }
 
-// Whether `library` defines `name` without a version, which satisfies an import of any version.
-bool has_unversioned_definition(const link_map* library, std::string_view name) {
+// The index of `library`'s first definition of `name`, which may be obsolete.
+std::optional<size_t> find_definition_index(const link_map* library, std::string_view name) {
   const DynamicSection section(library);
   for (size_t index = 0, count = section.count_symbols(); index < count; ++index) {
     const Elf64_Sym& symbol = section.get_symbol(index);
-    if (symbol.st_shndx != SHN_UNDEF && section.get_string(symbol.st_name) == name)
-      return section.get_symbol_version(index) == VER_NDX_GLOBAL;
+    if (symbol.st_shndx != SHN_UNDEF && section.get_string(symbol.st_name) == name) return index;
   }
-  return false;
+  return std::nullopt;
+}
+
+// Whether `library` defines `name` without a version, which satisfies an import of any version.
+bool has_unversioned_definition(const link_map* library, std::string_view name) {
+  const std::optional<size_t> index = find_definition_index(library, name);
+  return index && DynamicSection(library).get_symbol_version(*index) == VER_NDX_GLOBAL;
 }
 
 bool is_function(const Elf64_Sym& symbol) {
   const int type = ELF64_ST_TYPE(symbol.st_info);
   return type == STT_FUNC || type == STT_GNU_IFUNC;
+}
+
+bool defines_function(const link_map* library, std::string_view name) {
+  const std::optional<size_t> index = find_definition_index(library, name);
+  return index && is_function(DynamicSection(library).get_symbol(*index));
 }
 
 bool is_address_relocation(const Elf64_Rela& relocation) {
@@ -168,13 +179,19 @@ const link_map* find_owner(void* address) {
   return _dl_find_object(address, &owner) == 0 ? owner.dlfo_link_map : nullptr;
 }
 
+// The symbol's address in the slot of an address relocation.
+Elf64_Addr read_bound_address(const link_map* library, const Elf64_Rela& relocation) {
+  Elf64_Addr value = 0;
+  std::memcpy(&value, std::bit_cast<void*>(library->l_addr + relocation.r_offset), sizeof(value));
+  return value - relocation.r_addend;
+}
+
 // The library that the dynamic linker chose for `relocation`, or will choose at a lazy call.
 const link_map* find_bound_library(const link_map* library, const Elf64_Rela& relocation,
                                    const char* name, std::optional<Elf64_Addr> expected_value) {
   if (is_address_relocation(relocation)) {
-    Elf64_Addr value = 0;
-    std::memcpy(&value, std::bit_cast<void*>(library->l_addr + relocation.r_offset), sizeof(value));
-    const link_map* owner = find_owner(std::bit_cast<void*>(value - relocation.r_addend));
+    const Elf64_Addr value = read_bound_address(library, relocation);
+    const link_map* owner = find_owner(std::bit_cast<void*>(value));
     const bool is_lazy = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT &&
                          owner == library && value != expected_value;
     if (!is_lazy) return owner;
@@ -283,27 +300,34 @@ bool calls_initialization_hook(const link_map* library) {
   });
 }
 
-// C does not reserve these names of libm, so the linker may have resolved a call of the model's
-// function to libm. A library of the system calls no model.
-bool may_import_model_function(const link_map* library, std::string_view name) {
-  constexpr std::array kNames = {"gamma", "j0", "j1", "jn", "y0", "y1", "yn"};
+// Such a library imports nothing from a model.
+bool is_system_library(const link_map* library) {
   const std::string_view path = library->l_name;
-  return std::ranges::count(kNames, name) > 0 && !path.starts_with("/lib") &&
-         !path.starts_with("/usr/lib");
+  return path.starts_with("/lib") || path.starts_with("/usr/lib");
 }
 
-Error make_conflict_error(std::string_view kind, std::string_view name, const link_map* library,
-                          const link_map* owner, std::string_view alternative) {
+std::atomic<bool> are_conflicts_ignored = false;
+
+// Returns success if the caller is to leave the reference as the dynamic linker resolved it.
+Result<void> report_conflict(std::string_view kind, std::string_view name, const link_map* library,
+                             const link_map* owner, std::string_view alternative) {
+  if (are_conflicts_ignored) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the {} {:?} of {} is also a symbol of {}; rename it, or {}", kind, name,
                     library->l_name, *owner->l_name == 0 ? "the executable" : owner->l_name,
                     alternative);
 }
 
-// `has_unhooked_initializers`: an initializer may have run the code of `library` already.
+bool is_referenced(std::string_view name, const std::set<const link_map*>& libraries) {
+  return std::ranges::any_of(libraries, [&](const link_map* library) {
+    return DynamicSection(library).references_symbol(name);
+  });
+}
+
+// `unhooked_libraries`: an initializer may have run their code already.
 Result<void> bind_references(link_map* library, const Definitions& definitions,
                              const std::set<const link_map*>& process_libraries,
-                             bool has_unhooked_initializers) {
+                             const std::set<const link_map*>& unhooked_libraries) {
   const DynamicSection section(library);
   for (const Elf64_Rela& relocation : section.list_symbol_relocations()) {
     const size_t symbol_index = ELF64_R_SYM(relocation.r_info);
@@ -320,39 +344,33 @@ Result<void> bind_references(link_map* library, const Definitions& definitions,
     const std::optional<Elf64_Addr> value = compute_relocation_value(relocation, definition);
     const link_map* owner = find_bound_library(library, relocation, name, value);
     if (!process_libraries.contains(owner) || is_shared_symbol(name, definitions, owner)) continue;
-    if (definition_type == STT_OBJECT) {
-      // A library that was linked without -lm calls libm's `y1`, not the plug-in's variable.
-      if (calls_symbol(library, symbol_index)) continue;
-      // The linker resolves `extern double time` to libc's function, as it does a function pointer.
-      if (symbol.st_shndx == SHN_UNDEF && is_function(symbol)) {
-        return make_conflict_error(
-            "variable", name, definition.library, owner,
-            fmt::format("link {} to its definition first if it uses that variable",
-                        library->l_name));
-      }
-    }
-    // The version names the library that the linker chose.
+    // A library that was linked without -lm calls libm's `y1`, not the plug-in's variable.
+    if (definition_type == STT_OBJECT && calls_symbol(library, symbol_index)) continue;
+    const bool is_import = symbol.st_shndx == SHN_UNDEF;
     const bool is_versioned_import =
-        symbol.st_shndx == SHN_UNDEF && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
-    if (is_versioned_import && !has_unversioned_definition(owner, name)) {
-      if (!is_function(*definition.symbol) || !may_import_model_function(library, name)) continue;
-      return make_conflict_error(
-          "function", name, definition.library, owner,
-          fmt::format("link {} to its definition first if it calls that function",
-                      library->l_name));
+        is_import && section.get_symbol_version(symbol_index) > VER_NDX_GLOBAL;
+    const bool is_variable = !is_function(*definition.symbol);
+    const bool replaces_function = is_variable && defines_function(owner, name);
+    if (replaces_function && definition_type == STT_OBJECT && is_import &&
+        ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT) {
+      if (is_versioned_import && is_system_library(library)) continue;
+      // `extern double time` and a pointer to libc's `time` have the same symbol and relocation.
+      redirect_calls(definition.library->l_addr + definition.symbol->st_value,
+                     read_bound_address(library, relocation));
+    } else if (is_versioned_import && !has_unversioned_definition(owner, name)) {
+      continue;  // The version names the library that the linker chose.
+    } else if (replaces_function && unhooked_libraries.contains(library)) {
+      RETURN_IF_ERROR(
+          report_conflict("symbol", name, library, owner, "link without -nostartfiles and -init"));
+      continue;
     }
+    // An initializer may have stored a value in the variable of `owner`.
+    if (is_variable && !replaces_function && is_referenced(name, unhooked_libraries)) continue;
     if (!value) {
-      return make_conflict_error("thread-local variable", name, library, owner,
-                                 "link with -Wl,-Bsymbolic");
+      RETURN_IF_ERROR(report_conflict("thread-local variable", name, library, owner,
+                                      "link with -Wl,-Bsymbolic"));
+      continue;
     }
-    if (may_declare_time_zone_variable(name, definition) &&
-        converts_local_time(definition.library)) {
-      return make_conflict_error("variable", name, definition.library, owner,
-                                 "declare it `extern` to use that symbol");
-    }
-    if (has_unhooked_initializers && !calls_initialization_hook(library))
-      return make_conflict_error("symbol", name, library, owner,
-                                 "link without -nostartfiles and -init");
     RETURN_IF_ERROR(write_address(library->l_addr + relocation.r_offset, *value, library));
   }
   return {};
@@ -412,11 +430,17 @@ struct Binder {
                 std::ranges::count(list_scope(library, libraries_by_name), initializing_library) ==
                     0);
       });
+      std::set<const link_map*> unhooked_libraries;
+      for (const link_map* library : scope) {
+        if (has_unhooked_initializers && !bound_libraries.contains(library) &&
+            !calls_initialization_hook(library))
+          unhooked_libraries.insert(library);
+      }
       for (link_map* library : scope) {
         if (!bound_libraries.insert(library).second) continue;
         if (!calls_initialization_hook(library)) initialized_libraries.insert(library);
         RETURN_IF_ERROR(
-            bind_references(library, definitions, process_libraries, has_unhooked_initializers));
+            bind_references(library, definitions, process_libraries, unhooked_libraries));
       }
     }
     return {};
@@ -431,6 +455,8 @@ std::atomic<Binder*> binder = nullptr;
 void enable_symbol_binding() {
   if (binder == nullptr) binder = new Binder();
 }
+
+void ignore_symbol_conflicts() { are_conflicts_ignored = true; }
 
 Result<void> complete_symbol_binding(void* library_handle) {
   link_map* library = nullptr;

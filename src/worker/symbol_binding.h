@@ -11,6 +11,10 @@ namespace parareal {
 // copies of `environ` and `stdout`, and any preloaded allocator.
 void enable_symbol_binding();
 
+// Leaves a reference that cannot be redirected unchanged, instead of exiting. For a process that
+// only identifies a model, which the runs of earlier releases use without the redirection.
+void ignore_symbol_conflicts();
+
 // Binds a library from dlopen without the usual `_init`, as after -nostartfiles. No other thread
 // may load a library meanwhile.
 Result<void> complete_symbol_binding(void* library_handle);

@@ -33,6 +33,7 @@
 #include "worker/python_model.h"
 #include "worker/solver_probe.h"
 #include "worker/solver_sampling.h"
+#include "worker/symbol_binding.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -317,6 +318,7 @@ class WorkerServer {
   }
 
   Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {
+    ignore_symbol_conflicts();
     const auto model = load_model(name, model_directory_);
     RETURN_IF_ERROR(model);
     const ModelIdentity identity = get_model_identity(**model);
@@ -327,6 +329,7 @@ class WorkerServer {
 
   Result<void> compare_model(const pb::WorkerRequest::CompareModel& request,
                              pb::WorkerResponse& response) const {
+    ignore_symbol_conflicts();
     const auto model = load_model(request.model_name(), model_directory_);
     RETURN_IF_ERROR(model);
     // A constructor that has refused the job has reported its files too.

@@ -1,5 +1,6 @@
 """Symbols of a plug-in that are not bound to its own definitions."""
 
+import pytest
 from harness import Client
 from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 from symbol_conflicts import compile_plugin_with_library, compute_first_value
@@ -8,11 +9,13 @@ from .support import assert_promise, known_issue
 
 
 @known_issue("wrong-27")
+@pytest.mark.parametrize("call", ["tzset()", "localtime(&(long){0})"])
 def test_libc_replaces_no_variable_without_value(
-    model_environment, model_directory, make_job, tmp_path
+    model_environment, model_directory, make_job, tmp_path, call
 ):
-    fine_body = 'daylight = 7; setenv("TZ", "CET-1", 1); tzset(); state[0] = daylight;'
-    compile_slab_plugin(model_directory, fine_body, header="void tzset(void); int daylight;")
+    fine_body = f'daylight = 7; setenv("TZ", "CET-1", 1); {call}; state[0] = daylight;'
+    header = "void tzset(void), *localtime(long*); int daylight;"
+    compile_slab_plugin(model_directory, fine_body, header=header)
     value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
     assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
 
@@ -45,7 +48,37 @@ def test_opened_library_without_start_files_uses_its_variable(
 
 
 @known_issue("wrong-27")
-def test_library_without_libm_calls_function_only_through_pointer(
+def test_own_init_function_calls_function_of_its_library(
+    model_environment, model_directory, make_job, tmp_path
+):
+    header = """
+double gamma(double height) { return 7; }
+static double lapse_rate;
+void set_up(void) { lapse_rate = gamma(10); }
+"""
+    options = ["-fno-builtin", "-Wl,-init,set_up"]
+    compile_slab_plugin(model_directory, "state[0] = lapse_rate;", header=header, options=options)
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
+
+
+@known_issue("wrong-27")
+@pytest.mark.parametrize("declaration", ["int ffs(int index)", "double gamma(double height)"])
+def test_library_calls_function_of_plugin_with_name_in_libc(
+    model_environment, model_directory, make_job, tmp_path, declaration
+):
+    name = declaration.split("(")[0].split()[1]
+    source = f"{declaration}; double get_value(void) {{ return {name}(1); }}"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    header = f"{declaration} {{ return 7; }} double get_value(void);"
+    options = ["-fno-builtin", "-xnone", library_path]
+    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
+
+
+@known_issue("wrong-27")
+def test_call_through_pointer_with_default_segmentation_fault_handler(
     model_environment, model_directory, make_job, tmp_path
 ):
     source = """
@@ -54,23 +87,10 @@ double (*volatile function)(double) = j0;
 double get_value(void) { return function(0); }
 """
     compile_library(library_path := tmp_path / "libocean.so", source)
-    header = "double j0 = 6, get_value(void);"
+    header = "#include <signal.h>\ndouble j0 = 6, get_value(void);"
     options = ["-xnone", library_path]
-    fine_body = "state[0] = j0 + get_value();"
+    fine_body = "signal(SIGSEGV, SIG_DFL); state[0] = j0 + get_value();"
     compile_slab_plugin(model_directory, fine_body, header=header, options=options)
     arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
     process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
     assert_promise(process.returncode == 0, process.stderr)
-
-
-@known_issue("wrong-27")
-def test_library_calls_function_of_plugin_with_name_in_libc(
-    model_environment, model_directory, make_job, tmp_path
-):
-    source = "int ffs(int); double get_value(void) { return ffs(1); }"
-    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin")
-    header = "int ffs(int layer_index) { return 7; } double get_value(void);"
-    options = ["-fno-builtin", "-xnone", library_path]
-    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
-    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
-    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")

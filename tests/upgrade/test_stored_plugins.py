@@ -6,6 +6,7 @@ import shutil
 import pytest
 import xarray
 from harness import REPOSITORY, Client, compute_digests
+from model_builders import compile_library
 from stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
@@ -117,3 +118,17 @@ def test_chain_without_an_ended_period_counts_from_its_first_january(make_job, t
         cluster.run("fetch", run_id, "--chain", "--output", tmp_path / "means.nc")
     dataset = xarray.load_dataset(tmp_path / "means.nc", decode_times=False)
     assert (dataset.time_bounds.values[0] / 86400).tolist() == [0, 151]
+
+
+def test_run_continues_with_plugin_that_new_jobs_cannot_use(make_job, tmp_path):
+    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
+    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
+    source += "__thread double step; double get_step(void) { return step; }"
+    compile_library(tmp_path / "models/cooling.so", source, "-lm", "-ftls-model=initial-exec")
+    with start_stored_cluster(tmp_path) as cluster:
+        job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["plugin-complete"])
+        run_id = cluster.complete_run(job_path)
+        cluster.run("verify", run_id, "--recompute")
+        cluster.run("fetch", run_id, "--every", 100, "--raw", tmp_path / "raw")
+        job_path = make_job(**CONTINUATION | {"model": {"name": "cooling"}})
+        assert 'variable "step"' in cluster.run("submit", job_path, exit_code=2).stderr

@@ -81,8 +81,8 @@ Result<void> SavedResult::start_solvers(int solver_count) {
   RETURN_IF_ERROR(download_all_inputs());  // A child process cannot use this one's connections.
   if (solver_count > 0) {
     const auto model = run_in_model_process(job_, [&]() -> Result<nlohmann::json> {
-      RETURN_IF_ERROR(
-          load_unedited_model(job_.get_problem().model(), get_default_model_directory()));
+      RETURN_IF_ERROR(load_unedited_model(job_.get_problem().model(), get_default_model_directory(),
+                                          job_.thread_variables));
       return nlohmann::json();
     });
     if (!model && model.error().code != ErrorCode::kConflict) return model.error();
