@@ -54,9 +54,9 @@ had the same mistake, and now uses the run's binding. Only a new job is refused.
 | Refusal | Now |
 |---|---|
 | `int daylight;` with `localtime`, `localtime_r` or `mktime` | It is libc's, as with `tzset` and in 8fb0f03. |
-| A function `yn` or `gamma` that a library imports from libm, as a libgfortran under `/opt` does | Removed: the library calls libm's, as in 8fb0f03. Exempting libraries by name would miss others. |
+| A function such as `yn` that a library imports from libm, as a libgfortran under `/opt` does | Removed for the Bessel functions: the library calls libm's, as in 8fb0f03. Exempting libraries by name would miss others. It stays for the obsolete `gamma`, unless its definition was linked with `-Bsymbolic`, and now also in a model directory under `/usr/lib`, where a packaged model computed wrong values. |
 | Any conflict with `-nostartfiles` or `-init` and initializers | Refused only for a variable with the name of a function, which was never correct. Another variable stays libc's, and a function is bound after the initializers. |
-| `extern double time`, which looks like a pointer to the function | It is bound to the variable, except in a library under `/usr/lib` or `/lib`. |
+| `extern double time`, which looks like a pointer to the function | It is bound to the variable, except in a library under `/usr/lib` or `/lib` outside the directory of the definition. |
 
 A call of `j0` only through a pointer crashed if the plug-in had a variable `j0`, since the reference equals `extern double j0`. No static rule
 separates the two. A variable is not executable, so the call faults at its address, and a SIGSEGV handler in `call_redirection.cpp` continues it at the function.

@@ -75,6 +75,15 @@ __attribute__((constructor)) static void choose_step(void) {
     assert evaluate_in_plugin(header, "chosen_step() + daylight") == 7
 
 
+def test_initializer_calls_function_of_plugin(evaluate_in_plugin):
+    header = """
+double gamma(double height) { return 7; }
+static volatile double value = 10;
+__attribute__((constructor)) static void compute_value(void) { value = gamma(value); }
+"""
+    assert evaluate_in_plugin(header, "value") == 7
+
+
 def test_documented_linker_option_covers_initializers(evaluate_in_plugin):
     header = """
 double y0 = 7;
@@ -388,14 +397,26 @@ def test_variable_with_another_size_is_not_that_of_libc(evaluate_in_library, nam
     assert evaluate_in_library(f"double {name} = 7;", f"return {name};") == 7
 
 
-def test_plugin_and_linked_library_call_different_functions_of_one_name(
-    evaluate_in_plugin, tmp_path
+def test_function_that_the_linker_resolved_to_libm_is_refused(
+    model_directory, tmp_path, read_refusal
 ):
-    source = "double jn(int, double); double get_value(void) { return jn(0, 0); }"
+    source = "double gamma(double); double get_value(void) { return gamma(10); }"
     compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
-    header = "double jn(int index) { return 6; } double get_value(void);"
+    header = "double gamma(double height) { return 7; } double get_value(void);"
+    options = ["-fno-builtin", "-xnone", library_path]
+    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
+    assert 'the function "gamma"' in read_refusal()
+
+
+@pytest.mark.parametrize(("name", "call"), [("jn", "jn(0, 0)"), ("gamma", "1 + gamma(1)")])
+def test_plugin_and_linked_library_call_different_functions_of_one_name(
+    evaluate_in_plugin, tmp_path, name, call
+):
+    source = f"#include <math.h>\ndouble get_value(void) {{ return {call}; }}"
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    header = f"double {name}(int index) {{ return 6; }} double get_value(void);"
     options = ["-fno-builtin", "-Wl,-Bsymbolic", "-xnone", library_path]
-    assert evaluate_in_plugin(header, "jn(0) + get_value()", options) == 7
+    assert evaluate_in_plugin(header, f"{name}(0) + get_value()", options) == 7
 
 
 def test_own_init_function_keeps_the_value_that_it_stored(evaluate_in_plugin):

@@ -32,6 +32,10 @@ class DynamicSection {
   bool has_text_relocations() const {
     return values_.contains(DT_TEXTREL) || (get_value(DT_FLAGS) & DF_TEXTREL) != 0;
   }
+  // Whether it was linked with -Bsymbolic.
+  bool is_symbolic() const {
+    return values_.contains(DT_SYMBOLIC) || (get_value(DT_FLAGS) & DF_SYMBOLIC) != 0;
+  }
   // Null if it has no DT_INIT.
   const char* get_init_code() const { return get_table<char>(DT_INIT); }
   bool has_initializers() const {

@@ -300,10 +300,13 @@ bool calls_initialization_hook(const link_map* library) {
   });
 }
 
-// Such a library imports nothing from a model.
-bool is_system_library(const link_map* library) {
+// Whether `library` belongs to the system, and so imports nothing from `model_library`. The model
+// directory may be under /usr/lib too.
+bool is_system_library(const link_map* library, const link_map* model_library) {
   const std::string_view path = library->l_name;
-  return path.starts_with("/lib") || path.starts_with("/usr/lib");
+  const std::string_view model_path = model_library->l_name;
+  return (path.starts_with("/lib") || path.starts_with("/usr/lib")) &&
+         !path.starts_with(model_path.substr(0, model_path.rfind('/') + 1));
 }
 
 std::atomic<bool> are_conflicts_ignored = false;
@@ -353,12 +356,22 @@ Result<void> bind_references(link_map* library, const Definitions& definitions,
     const bool replaces_function = is_variable && defines_function(owner, name);
     if (replaces_function && definition_type == STT_OBJECT && is_import &&
         ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT) {
-      if (is_versioned_import && is_system_library(library)) continue;
+      if (is_versioned_import && is_system_library(library, definition.library)) continue;
       // `extern double time` and a pointer to libc's `time` have the same symbol and relocation.
       redirect_calls(definition.library->l_addr + definition.symbol->st_value,
                      read_bound_address(library, relocation));
     } else if (is_versioned_import && !has_unversioned_definition(owner, name)) {
-      continue;  // The version names the library that the linker chose.
+      // The version names the library that the linker chose. But libm's `gamma` is an obsolete
+      // name of `lgamma`, so its caller needs the model's function, unless that is declared local.
+      if (std::string_view(name) == "gamma" && !is_variable &&
+          !is_system_library(library, definition.library) &&
+          !DynamicSection(definition.library).is_symbolic()) {
+        RETURN_IF_ERROR(
+            report_conflict("function", name, definition.library, owner,
+                            fmt::format("link {} to its definition first if it calls that function",
+                                        library->l_name)));
+      }
+      continue;
     } else if (replaces_function && unhooked_libraries.contains(library)) {
       RETURN_IF_ERROR(
           report_conflict("symbol", name, library, owner, "link without -nostartfiles and -init"));

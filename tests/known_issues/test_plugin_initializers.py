@@ -63,7 +63,7 @@ void set_up(void) { lapse_rate = gamma(10); }
 
 
 @known_issue("wrong-27")
-@pytest.mark.parametrize("declaration", ["int ffs(int index)", "double gamma(double height)"])
+@pytest.mark.parametrize("declaration", ["int ffs(int index)", "double y0(double height)"])
 def test_library_calls_function_of_plugin_with_name_in_libc(
     model_environment, model_directory, make_job, tmp_path, declaration
 ):
