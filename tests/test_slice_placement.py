@@ -4,10 +4,13 @@ from known_issues.support import HEARTBEAT_OPTIONS, submit_to_node
 from model_builders import SLAB_JOB, compile_slab_plugin
 
 
-def test_crash_of_the_only_capable_node_solves_no_saved_slice_again(
-    start_cluster, model_directory, model_environment, tmp_path
+def list_steps_solved_after_crash(
+    start_cluster, model_directory, model_environment, tmp_path, wide_node_count
 ):
-    """Only node-0 can solve the run at its submission."""
+    """Only node-0 can solve the run at its submission, and crashes once node-1 can too.
+
+    The first `wide_node_count` nodes had enough slots before the submission.
+    """
     log_path = tmp_path / "solved-steps"
     fine_body = f"""FILE* file = fopen("{log_path}", "a");
                     if (step_count == 100) fprintf(file, "%ld ", first_step_index);
@@ -17,13 +20,14 @@ def test_crash_of_the_only_capable_node_solves_no_saved_slice_again(
     compile_slab_plugin(model_directory, fine_body)
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
     cluster.stop_nodes()
-    for index in range(2):
+    for index in range(wide_node_count):
         cluster.configure_node(index, solve_slots=2)
     cluster.start_nodes()
     cluster.kill_node(1)
     cluster.wait_until_connected([0, 2, 3, 4, 5])
     job = SLAB_JOB | {"slots_per_solve": 2, "steps": 100000, "slices": 1000}
     run_id = submit_to_node(cluster, 0, job)
+    cluster.configure_node(1, solve_slots=2)
     cluster.start_node(1)
     cluster.wait_until_connected()
     saved_count = cluster.read_json("status", run_id)["accepted_count"] + 12
@@ -31,5 +35,13 @@ def test_crash_of_the_only_capable_node_solves_no_saved_slice_again(
     log_path.write_text("")
     cluster.kill_node(0)
     cluster.wait_for_slices(run_id, saved_count + 8)
-    first_step_indexes = log_path.read_text().split()
+    return log_path.read_text().split()
+
+
+def test_crash_of_the_only_capable_node_solves_no_saved_slice_again(
+    start_cluster, model_directory, model_environment, tmp_path
+):
+    first_step_indexes = list_steps_solved_after_crash(
+        start_cluster, model_directory, model_environment, tmp_path, wide_node_count=2
+    )
     assert "100" not in first_step_indexes, first_step_indexes

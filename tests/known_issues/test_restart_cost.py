@@ -2,10 +2,9 @@
 
 import time
 
-from model_builders import SLAB_JOB, compile_slab_plugin
+from test_slice_placement import list_steps_solved_after_crash
 
 from .support import (
-    HEARTBEAT_OPTIONS,
     TINY_JOB,
     assert_promise,
     kill_nodes,
@@ -53,28 +52,7 @@ def test_crash_of_the_only_placed_node_solves_no_saved_slice_again(
     start_cluster, model_directory, model_environment, tmp_path
 ):
     """Only node-0 has enough slots at the submission, so it has all slice logs."""
-    log_path = tmp_path / "solved-steps"
-    fine_body = f"""FILE* file = fopen("{log_path}", "a");
-                    if (step_count == 100) fprintf(file, "%ld ", first_step_index);
-                    fclose(file);
-                    usleep(2500 * step_count);
-                    state[0] += step_count;"""
-    compile_slab_plugin(model_directory, fine_body)
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS, environment=model_environment)
-    cluster.stop_nodes()
-    cluster.configure_node(0, solve_slots=2)
-    cluster.start_nodes()
-    cluster.kill_node(1)
-    cluster.wait_until_connected([0, 2, 3, 4, 5])
-    job = SLAB_JOB | {"slots_per_solve": 2, "steps": 100000, "slices": 1000}
-    run_id = submit_to_node(cluster, 0, job)
-    cluster.configure_node(1, solve_slots=2)
-    cluster.start_node(1)
-    cluster.wait_until_connected()
-    saved_count = cluster.read_json("status", run_id)["accepted_count"] + 12
-    cluster.wait_for_slices(run_id, saved_count)
-    log_path.write_text("")
-    cluster.kill_node(0)
-    cluster.wait_for_slices(run_id, saved_count + 8)
-    first_step_indexes = log_path.read_text().split()
+    first_step_indexes = list_steps_solved_after_crash(
+        start_cluster, model_directory, model_environment, tmp_path, wide_node_count=1
+    )
     assert_promise("100" not in first_step_indexes, first_step_indexes)
