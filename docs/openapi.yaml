@@ -591,6 +591,11 @@ components:
           $ref: "#/components/schemas/Sha256"
           description: Runs with equal digests have bitwise-equal results.
         record_holders: { $ref: "#/components/schemas/Strings" }
+        retired_holder_count:
+          type: integer
+          description: >
+            The holders on replaced disks or removed nodes that the record has yet to replace.
+            `record_holders` omits them. Absent if 0.
         accepted_count: { type: integer, description: The slices saved with all to their left. }
         error_bound:
           type: number

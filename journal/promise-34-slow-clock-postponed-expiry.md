@@ -26,3 +26,7 @@ of every stored run was rejected, because its calls would grow with the history.
 
 A review, run by a model, expired runs early with three steps within one confirmation: the first holder is fast, then only a peer, then
 the first holder again. [loss-6](loss-6-wrong-clock-expires-run.md#a-minority-of-wrong-clocks) has the fix.
+
+That fix delays an expiry by up to one period after a suspension of the hosts, a start with slow clocks, or a restart with a slow or absent
+holder. The same readings arise from clocks that are ahead, so removing the delays would restore the early expiries.
+`test_unproven_retention_period_postpones_no_expiry` shows all four.

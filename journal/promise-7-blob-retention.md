@@ -53,8 +53,11 @@ A resume without a restart has the node's listed copies verified again. Surplus 
 - A copy that was replaced during a pause or a partition stays listed, and on disk, until its node restarts or is drained.
 - Each restart resets the retention of a deleted run's blobs: 14, 43 and 134 intervals for 0, 1 and 4 restarts. After a start, a blob without
   a pin may also be one whose pin was lost, so it is kept until the records have been checked. No fix was attempted.
+- That retention begins only once the node has caught up, which can wait for an absent node: in a simulation, two of three nodes kept the
+  blob for all 30 minutes of the third one's absence. An independent test of recorded histories, run by a model, saw such blobs 112 s after a
+  restart, during other faults. Until the catch-up, a blob without a pin may belong to a run that the node has forgotten. No fix was attempted.
 
-`tests/known_issues/test_blob_retention.py` shows all five.
+`tests/known_issues/test_blob_retention.py` shows all six.
 
 ## Uploads on several nodes
 

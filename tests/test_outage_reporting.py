@@ -10,6 +10,7 @@ from known_issues.support import (
     assert_promise,
     complete_on_node,
     fill_disk_until_noticed,
+    kill_nodes,
     send_until_acknowledged,
     submit_to_node,
     upload_job_input,
@@ -66,3 +67,22 @@ def test_input_with_one_live_copy_is_degraded(start_cluster):
     wait_until(lambda: cluster.get_status(run_id).get("degraded_input_count") == 1)
     cluster.start_nodes()
     wait_for_metric(0)
+
+
+def test_record_with_a_retired_holder_is_degraded(start_cluster):
+    """A record keeps two holders, so the removed one stays until another node joins."""
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+
+    def wait_for_metric(expected_count):
+        line = f"\nparareal_cluster_degraded_records {expected_count}\n".encode()
+        wait_until(lambda: line in send_until_acknowledged(cluster, 0, "GET", "/metrics/cluster"))
+
+    wait_for_metric(0)
+    assert "retired_holder_count" not in cluster.get_status(run_id)
+    kill_nodes(cluster, 1)
+    cluster.run("cluster", "remove", "node-1")
+    wait_for_metric(1)
+    status = cluster.get_status(run_id)
+    assert (status["record_holders"], status["retired_holder_count"]) == (["node-0"], 1)
+    assert "record are on retired disks" in cluster.run("status", run_id).stdout

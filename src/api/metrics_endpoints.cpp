@@ -85,12 +85,14 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
                            {"failed", 0}, {"cancelled", 0}, {"unavailable", 0}};
   int64_t degraded_slice_count = 0;
   int64_t degraded_input_count = 0;
+  int64_t degraded_record_count = 0;
   int64_t remaining_slice_count = 0;
   int stalled_run_count = 0;
   for (const pb::RunStatus& run : list.runs()) {
     ++run_counts[format_run_state(run)];
     degraded_slice_count += run.degraded_slice_count();
     degraded_input_count += run.degraded_input_count();
+    degraded_record_count += run.retired_holder_count() > 0;
     stalled_run_count += !run.stall_cause().empty();
     if (is_active(run)) remaining_slice_count += run.slice_count() - run.accepted_count();
   }
@@ -103,6 +105,8 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
                     degraded_slice_count);
   writer.add_sample("cluster_degraded_inputs", "Inputs of runs with fewer than two live copies.",
                     degraded_input_count);
+  writer.add_sample("cluster_degraded_records", "Runs whose record has holders on retired disks.",
+                    degraded_record_count);
 }
 
 void add_forecast_metrics(MetricWriter& writer, const WorkloadForecast& forecast) {

@@ -101,6 +101,7 @@ json format_run(const pb::RunStatus& run) {
                    {"work_ratio", run.work_ratio()},
                    {"degraded_slice_count", run.degraded_slice_count()}});
   if (run.degraded_input_count() > 0) document["degraded_input_count"] = run.degraded_input_count();
+  if (run.retired_holder_count() > 0) document["retired_holder_count"] = run.retired_holder_count();
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();

@@ -116,6 +116,35 @@ TEST(RecordMaintenanceTest, HolderWithoutTheInputDoesNotBlockTheRefillOfAReplace
   EXPECT_TRUE(scenario.get_node(1).get_disk().has_durable_blob(get_input_digest(scenario)));
 }
 
+TEST(RecordMaintenanceTest, StatusCountsRetiredHoldersUntilAnotherDomainMayFail) {
+  Scenario scenario({.node_count = 0, .problem = kOneSlice});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int index = 0; index < 9; ++index) {
+    cluster.add_node({.failure_domain = fmt::format("domain{}", index % 3)});
+  }
+  cluster.wait_until_formed();
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_loop().run_for(10s);
+  cluster.get_network().set_filter(
+      [](const NetworkMessage& message) { return !parse_envelope(message).has_vote_request(); });
+  for (const int index : {2, 5, 8}) restart_with_image(scenario.get_node(index), {});
+  scenario.get_loop().run_for(30s);
+  const pb::RunStatus run = scenario.get_status();
+  EXPECT_EQ(run.degraded_slice_count(), 0);
+  EXPECT_EQ(run.retired_holder_count(), 3);
+  EXPECT_EQ(run.record_holder_names_size(), 6);
+
+  cluster.get_network().set_filter({});
+  for (int count = 0; count < 300 && scenario.get_status().retired_holder_count() > 0; ++count) {
+    scenario.get_loop().run_for(100ms);
+  }
+  for (const int index : {1, 4, 7}) scenario.get_node(index).crash(CrashKind::kProcess);
+  scenario.get_loop().run_for(20s);
+  EXPECT_EQ(scenario.get_status().state(), pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RecordMaintenanceTest, InputIsLostOnlyOnceEveryHolderHasDeniedIt) {
   for (const bool has_intact_copy : {true, false}) {
     Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 1h});
@@ -261,6 +290,16 @@ class SmallGroupExpiryTest : public testing::Test {
     ASSERT_EQ(count_runs_after(1min), kRunCount);
     ASSERT_EQ(scenario_.sum_statistic(&NodeStatistics::held_record_count), 3 * kRunCount);
   }
+  // The retention period is 10 minutes.
+  void complete_runs_with_three_minutes_left() {
+    form_cluster(5);
+    complete_runs(/*retention_days=*/10.0 / (24 * 60));
+    ASSERT_EQ(count_runs_after(6min), kRunCount);
+  }
+  void expect_timely_expiry() {
+    EXPECT_EQ(count_runs_after(5min), 0) << "a run has expired late";
+    EXPECT_EQ(count_runs_after(6min), 0);  // The delay is at most one period.
+  }
   // Of five nodes, only the two with the slow clocks confirm the ends.
   void complete_runs_with_two_slow_clocks() {
     set_clock_offsets({3, 4}, -kEightDaysMs);
@@ -335,7 +374,7 @@ TEST_F(SmallGroupExpiryTest, SlowClockPostponesExpiryUntilOnePeriodAfterARestart
   EXPECT_EQ(count_runs_after(1min), 0);
 }
 
-// tests/known_issues/test_expiry.py runs the next two tests, and expects them to fail.
+// tests/known_issues/test_expiry.py runs the next six tests, and expects them to fail.
 TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun) {
   form_cluster(7);
   complete_runs(/*retention_days=*/7);
@@ -349,6 +388,59 @@ TEST_F(SmallGroupExpiryTest, DISABLED_RestartAfterSlowClocksAtTheEndExpiresNoRun
   complete_runs_with_two_slow_clocks();
   restart_nodes({3, 4});
   EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
+}
+
+TEST_F(SmallGroupExpiryTest, DISABLED_SuspensionOfAllHostsPostponesNoExpiry) {
+  complete_runs_with_three_minutes_left();
+  // A suspension advances the wall clock, but not the steady clock.
+  set_clock_offsets({0, 1, 2, 3, 4}, kEightDaysMs);
+  EXPECT_EQ(count_runs_after(1min), 0) << "a run has expired late";
+  EXPECT_EQ(count_runs_after(3min), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, DISABLED_StartWithSlowClocksPostponesNoExpiry) {
+  complete_runs_with_three_minutes_left();
+  set_clock_offsets({0, 1, 2, 3, 4}, -kEightDaysMs);
+  restart_nodes({0, 1, 2, 3, 4});
+  scenario_.get_loop().run_for(10s);
+  set_clock_offsets({0, 1, 2, 3, 4}, 0);
+  expect_timely_expiry();
+}
+
+TEST_F(SmallGroupExpiryTest, DISABLED_SlowHolderAfterARestartPostponesNoExpiry) {
+  complete_runs_with_three_minutes_left();
+  set_clock_offsets({4}, -kEightDaysMs);
+  restart_nodes({0, 1, 2, 3, 4});
+  expect_timely_expiry();
+}
+
+TEST_F(SmallGroupExpiryTest, DISABLED_AbsentHolderAfterARestartPostponesNoExpiry) {
+  complete_runs_with_three_minutes_left();
+  restart_nodes({0, 1, 2, 3, 4});
+  scenario_.get_loop().run_for(30s);
+  scenario_.get_node(4).crash(CrashKind::kProcess);
+  expect_timely_expiry();
+}
+
+// tests/known_issues/test_blob_retention.py runs this test, and expects it to fail.
+TEST(RecordMaintenanceTest, DISABLED_BlobOfDeletedRunIsRemovedWhileANodeIsAbsent) {
+  Scenario scenario({.node_count = 3, .problem = kOneSlice});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.submit_job();
+  const Digest digest = scenario.wait_until_complete().slices(0).certificate().output().digest();
+  const auto count_copies_after = [&](Duration duration) {
+    scenario.get_loop().run_for(duration);
+    return std::ranges::count_if(std::array{0, 1}, [&](int index) {
+      return scenario.get_node(index).get_disk().has_durable_blob(digest);
+    });
+  };
+  cluster.execute_request(make_delete_request(scenario.get_run_id()));
+  ASSERT_GT(count_copies_after(3s), 0);
+  for (SimulatedNode& node : cluster.get_nodes()) node.crash(CrashKind::kProcess);
+  for (const int index : {0, 1}) scenario.get_node(index).start();
+  EXPECT_EQ(count_copies_after(30min), 0) << "a deleted run's blob is still stored";
+  scenario.get_node(2).start();
+  EXPECT_EQ(count_copies_after(1min), 0);
 }
 
 TEST(RecordMaintenanceTest, AbandonedCreationGetsNoTicksAndCanBeRepeated) {

@@ -213,7 +213,7 @@ def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
     server.runs = [dict(run) for run in healthy_runs]
     server.runs[0]["stall_cause"] = "slice 9 has no result"
     server.runs[1].update(accepted_count=100, last_saved_at_ms=1000 * (time.time() - 600))
-    server.runs[2]["degraded_slice_count"] = 1
+    server.runs[2].update(degraded_slice_count=1, retired_holder_count=1)
     open_dashboard(browser, server)
     assert browser.get_texts("#warnings li") == [
         "Down (16 nodes): " + ", ".join(f"node-{index}" for index in range(14, 30)),
@@ -224,8 +224,9 @@ def test_each_fault_has_a_warning_that_ends_with_it(browser, server):
         "Stalled: slice 9 has no result (1 run): basin-0",
         "No slice saved for over 8 min (1 run): basin-1",
         "Saved slices have fewer than two copies (1 run): basin-2",
+        "The record has holders on retired disks (1 run): basin-2",
     ]
-    assert browser.title == "8 warnings · parareal"
+    assert browser.title == "9 warnings · parareal"
     assert "of 3 solve slots" in browser.get_text("#summary")
     assert "unknown" in browser.get_texts("#summary strong")
     assert "ocean-heat@1: signal 9" in browser.get_text("#node-rows")

@@ -15,6 +15,7 @@ from .support import (
     complete_on_node,
     kill_nodes,
     known_issue,
+    run_disabled_simulator_test,
     upload_job_input,
 )
 
@@ -69,6 +70,14 @@ def test_blobs_of_deleted_run_leave_the_disks_despite_restarts(start_cluster):
         cluster.start_nodes()
         poll_until(is_removed, 16 * HEARTBEAT_INTERVAL_S)
     assert_promise(is_removed(), "the output is still stored 48 intervals after its deletion")
+
+
+@known_issue("promise-7")
+def test_blobs_of_deleted_run_leave_the_disks_while_a_node_is_absent():
+    run_disabled_simulator_test(
+        "RecordMaintenanceTest.DISABLED_BlobOfDeletedRunIsRemovedWhileANodeIsAbsent",
+        "a deleted run's blob is still stored",
+    )
 
 
 @known_issue("promise-7")

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from faults import restart_with_clock, set_clock_offset
 from test_record_maintenance import DAY_S, submit_runs, wait_until_idle
 
@@ -26,6 +27,22 @@ def test_clocks_that_are_slow_in_turn_postpone_no_expiry(start_cluster):
     time.sleep(20)  # A read would refresh the estimates of the clocks.
     runs = send_until_acknowledged(cluster, 0, "GET", "/v1/runs")["runs"]
     assert_promise(not runs, f"run_count={len(runs)}")
+
+
+@known_issue("promise-34")
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "SuspensionOfAllHosts",
+        "StartWithSlowClocks",
+        "SlowHolderAfterARestart",
+        "AbsentHolderAfterARestart",
+    ],
+)
+def test_unproven_retention_period_postpones_no_expiry(fault):
+    run_disabled_simulator_test(
+        f"SmallGroupExpiryTest.DISABLED_{fault}PostponesNoExpiry", "a run has expired late"
+    )
 
 
 @known_issue("loss-6")

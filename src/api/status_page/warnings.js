@@ -67,6 +67,7 @@ function listRunWarnings(runs) {
     (run) => isOverdue(run, runs) && overdueCause,
     (run) => run.degraded_slice_count > 0 && "Saved slices have fewer than two copies",
     (run) => run.degraded_input_count > 0 && "Inputs have fewer than two copies",
+    (run) => run.retired_holder_count > 0 && "The record has holders on retired disks",
   ].flatMap((getCause) =>
     groupByCause(runs, "run", getCause, (run) => createRunLink(run.run_id, getRunLabel(run))));
 }

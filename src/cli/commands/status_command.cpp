@@ -100,6 +100,9 @@ std::string format_status(const json& status) {
   if (const int count = status.value("degraded_input_count", 0); count > 0) {
     text += fmt::format("\n{} inputs have fewer than two copies on live nodes", count);
   }
+  if (const int count = status.value("retired_holder_count", 0); count > 0) {
+    text += fmt::format("\n{} holders of the run's record are on retired disks", count);
+  }
   if (!status.value("activity", json()).empty())
     text += "\n" +
             format_activity(status["activity"], status.at("scheme").at("method") == "single-sweep");

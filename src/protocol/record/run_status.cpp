@@ -92,8 +92,15 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_step_count(job.problem().step_count());
   status.set_tolerance(job.problem().tolerance());
   status.set_problem_digest(compute_problem_digest(job.problem()));
-  for (const auto& holder : value.summary().holders())
-    status.add_record_holder_names(holder.name());
+}
+
+// A replaced disk's node keeps its name, but has no copy of the record until it is a holder again.
+void describe_holders(const Membership& membership, const pb::RunSummary& summary,
+                      pb::RunStatus& status) {
+  for (const pb::NodeReference& holder : summary.holders()) {
+    if (!membership.is_retired(holder)) status.add_record_holder_names(holder.name());
+  }
+  status.set_retired_holder_count(summary.holders_size() - status.record_holder_names_size());
 }
 
 void add_inherited_error(const RecordState& state, pb::RunStatus& status) {
@@ -121,6 +128,7 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
         saved_count, state.get_saved_count());
   pb::RunStatus status;
   describe_register(state.get_register(), status);
+  describe_holders(membership, state.get_summary(), status);
   if (request.include_job()) *status.mutable_job() = state.get_job();
   status.set_accepted_count(saved_count);
   if (status.state() == pb::RUN_STATE_COMPLETE && saved_count < status.slice_count()) {
