@@ -158,14 +158,29 @@ waits up to 250 ms for its exit. The file is optional, so equal constructors mat
 
 **Test.** `test_edited_input_of_an_unreaped_child_fails_the_run`.
 
-## Targets of links, and caches that Python reads
+## Targets of links
 
 | Symptom | Found by | Fix | Test |
 |---|---|---|---|
 | An input was renamed, the constructor linked it into a run directory, and the run mixed both roles. | The test of "Renamed inputs" | The fingerprint records the target of a new link if it is in the model directory, and two links match only with equal targets. | `test_renamed_input_that_the_constructor_links_fails_the_run` |
-| Only the validating node could solve, because `data_files_digest` covers the bytes of a cache that Python's `open` reads. | An independent test of plug-ins, run by a model | A worker ignores that digest if it matches a fingerprint with a cache and a probe. The probe shows that the digest matched at validation. | `test_copies_of_a_cache_that_python_reads_may_differ` |
 
 **Cost.** 20 bytes of the job per link. Nodes on which the constructor links equal bytes from different paths no longer share a run.
+
+## Caches that Python reads: a reverted fix
+
+`data_files_digest` covers the bytes of a cache that Python's `open` reads, so a node with another valid copy cannot solve.
+
+**Attempt.** A worker ignored that digest if its files matched a fingerprint with a cache and a probe.
+
+**Result.** An independent test of that change, run by a model, got wrong slices with a bound of 0 in four forms that 8fb0f03 catches: a missing, an added
+and a deleted input, and a cache of unseeded noise. The comparison of fingerprints skips added and missing inputs if only one side has built the cache,
+since they may be its sources. The digest was their only check. The attempt is reverted.
+
+**Cost.** Copies of such a cache need equal bytes. Otherwise the node takes no part, or the run fails with the file's name. If `open` also reads the
+cache's source, the job whose validation builds the cache fails, since later constructors skip the source. The next job succeeds.
+
+**Tests.** `test_cache_hides_no_other_input_that_python_reads`, and the expected failures `test_copies_of_a_cache_that_python_reads_may_differ`
+and `test_first_job_may_build_a_cache_from_a_source_that_python_reads`.
 
 ## The remaining forms
 
@@ -179,6 +194,8 @@ waits up to 250 ms for its exit. The file is optional, so equal constructors mat
 | A file that a persistent child opens for update | The trace equals that of its log. Covering it was tried, and failed valid Fortran solvers ("Valid constructors"). |
 | An added or removed input of a child that outlasts `__init__` or creates files | Two equal constructors also differ in these reads. Requiring them was tried, and failed pools and mesh generators. |
 | A cache whose source is no file | Copies with other timestamps and copies of other downloads both have other bytes and equal traced sources. |
+| The unhashed blocks of large files | Hashing whole archives exceeded the validation's timeout. |
+| Code behind an outdated `NAME.build-id` | The file declares different binaries equivalent, so a rebuild of one source looks like a change of it. |
 | A run that 8fb0f03 stored | Nothing recorded its files. A fingerprint taken now might be that of the changed ones. |
 | An input renamed to a named path before a continuation | The inherited digest has no paths, and stored runs fix its definition. The trace equals that of a skipped initial file. |
 
@@ -188,4 +205,4 @@ waits up to 250 ms for its exit. The file is optional, so equal constructors mat
 | A log that `__init__` opens for update and only the solver writes | Fortran, SQLite and `np.memmap` open inputs in the same way, so the trace equals that of an input that is edited during a solve. The error now names this cause. |
 | A hard link or a backdated symbolic link at a random path | It looks like a renamed input. Accepting equal bytes under any path was tried, and gave wrong results ("Renamed inputs"). |
 | A changed initial file, if the solver rejects the piecewise constant state | The worker then has no state with a known result. Skipping the probe would hide a change of the solver. |
-| A continuation, `serial` or `verify` with another copy of a cache that Python reads | They have no fingerprint of the earlier files, only `data_files_digest`, whose definition stored runs fix. |
+| Another copy of a cache that Python reads | Ignoring `data_files_digest` was tried, and gave wrong results. A continuation, `serial` and `verify` have only that digest, whose definition stored runs fix. |

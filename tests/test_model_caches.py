@@ -1,6 +1,7 @@
 """A model's own caches and logs neither fail its runs nor hide a change of its data."""
 
 import os
+import shutil
 
 import numpy as np
 import pytest
@@ -19,13 +20,16 @@ def read_cached_flux(compute_flux):
     with netCDF4.Dataset(path) as cache:
         return cache.flux
 """
-TEXT_CACHE_HEADER = """
-def read_cached_flux():
-    if not (path := DIRECTORY / "cache.txt").exists():
-        temporary_path = DIRECTORY / str(os.getpid())
-        temporary_path.write_text(f'{(DIRECTORY / "flux.txt").read_text()} {time.time()}')
+WEIGHT_CACHE_HEADER = """
+def read_cached_weight():
+    if not (path := DIRECTORY / "weight.npy").exists():
+        weight = float(os.environ.get("RANDOM_WEIGHT", 1))  # Stands for an unseeded generator.
+        np.save(temporary_path := DIRECTORY / f"{os.getpid()}.npy", weight)
         temporary_path.replace(path)
-    return float(path.read_text().split()[0])
+    return np.load(path)
+
+def sum_corrections():
+    return sum(float(path.read_text()) for path in DIRECTORY.glob("*.txt"))
 """
 KEYED_CACHE_HEADER = """
 def read_cached_flux():
@@ -86,21 +90,32 @@ def test_rebuilt_cache_must_have_the_same_sources(
         run.assert_completion()
 
 
-@pytest.mark.parametrize("edited_name", [None, "flux.txt", "cache.txt"])
-def test_copies_of_a_cache_that_python_reads_may_differ(
-    start_paused_run, model_directory, edited_name
+@pytest.mark.parametrize("form", ["deleted_input", "missing_input", "added_input", "random_cache"])
+def test_cache_hides_no_other_input_that_python_reads(
+    start_paused_run, fill_cache, model_directory, tmp_path, form
 ):
-    (model_directory / "flux.txt").write_text("1")
-    init_body = "self.flux = read_cached_flux()"
-    write_flux_model(model_directory, header=TEXT_CACHE_HEADER, init_body=init_body)
+    init_body = "self.flux = read_cached_weight() * sum_corrections()"
+    write_flux_model(model_directory, header=WEIGHT_CACHE_HEADER, init_body=init_body)
+    (model_directory / "first.txt").write_text("3")
+    (model_directory / "second.txt").write_text("-2")
+    other_directory = shutil.copytree(model_directory, tmp_path / "other-models")
+    if form in ("added_input", "random_cache"):
+        fill_cache()  # In the other forms, the validation builds the cache.
     run = start_paused_run()
     run.cluster.stop_nodes()
-    (model_directory / "cache.txt").unlink()  # As on a node with its own model directory.
-    if edited_name:
-        (model_directory / edited_name).write_text("100")
-        run.assert_failure(f"{edited_name} was edited")
+    if form == "deleted_input":
+        (model_directory / "second.txt").unlink()
     else:
-        run.assert_completion()
+        for node_index in range(2):
+            run.cluster.configure_node(node_index, model_directory=str(other_directory))
+    if form == "missing_input":
+        (other_directory / "second.txt").unlink()
+        shutil.copy(model_directory / "weight.npy", other_directory)
+    elif form == "added_input":
+        (other_directory / "obsolete.txt").write_text("100")
+    elif form == "random_cache":
+        run.cluster.environment["RANDOM_WEIGHT"] = 100
+    run.assert_failure("obsolete.txt" if form == "added_input" else "data_files_digest")
 
 
 @pytest.mark.parametrize("change", ["modification_time", "content", "content_of_foreign_cache"])

@@ -43,8 +43,6 @@ MAX_SKIPPED_FILE_COUNT = 4
 MAX_CANDIDATE_COUNT = 32
 MAX_CANDIDATES_SIZE_BYTES = 2 << 30
 MAX_SEARCHED_ENTRY_COUNT = 10_000
-# Up to this size, a fingerprint covers every byte (kMaxHashedDataSizeBytes in file_identity.h).
-MAX_FINGERPRINTED_SIZE_BYTES = 1 << 30
 REFUSAL_EXIT_CODE = 2
 # The library of open_tracer.c, with which python_process.cpp begins LD_PRELOAD, and its log.
 TRACER_PATH = "/proc/{}/fd/19"
@@ -187,25 +185,18 @@ class Config:
 class Instance:
     """One object of the user's class. Each solver takes and returns the values of a message."""
 
-    def __init__(
-        self, model: Any, config: Config, data_conflict: str, data_size_bytes: int
-    ) -> None:
+    def __init__(self, model: Any, config: Config, data_conflict: str) -> None:
         if not config.shapes:
             raise ValueError("the model has no variable; expected a call of config.add_variable")
         self._model = model
         self.config = config
         self._data_conflict = data_conflict
-        self._data_size_bytes = data_size_bytes
         self._sizes = [math.prod(shape) for shape in config.shapes.values()]
         self.value_count = sum(self._sizes)
         minimum, maximum = getattr(model, "value_range", (0, 0))
         coarse_cost = model.coarse_relative_cost if hasattr(model, "advance_coarse") else 0
         step_duration_s = getattr(model, "step_duration_s", 0)
         self.info_values = list(map(float, (minimum, maximum, step_duration_s, coarse_cost)))
-
-    def ignore_data_digest(self) -> None:
-        if self._data_size_bytes <= MAX_FINGERPRINTED_SIZE_BYTES:
-            self._data_conflict = ""
 
     def _get_solver(self, name: str) -> Any:
         # An exception would claim that this solve fails on every node.
@@ -550,8 +541,6 @@ class ModelServer:
         instance = self._instances[request["handle"]]
         if method_name == "describe_fields":
             return {"fields": instance.config.fields}, instance.config.coordinate_values
-        if request["ignores_data_digest"]:
-            instance.ignore_data_digest()
         with trace_child_processes() if request["traces_inputs"] else contextlib.nullcontext():
             return {}, getattr(instance, method_name)(values, *request["arguments"])
 
@@ -559,9 +548,7 @@ class ModelServer:
         try:
             with trace_child_processes(), self._importer.collect_opened_paths() as data_paths:
                 model = self._model_class(config)
-            conflict = find_data_conflict(config, data_paths, self._importer)
-            size_bytes = sum(path.stat().st_size for path in data_paths) if conflict else 0
-            return Instance(model, config, conflict, size_bytes)
+            return Instance(model, config, find_data_conflict(config, data_paths, self._importer))
         finally:
             config.invalidate()
 

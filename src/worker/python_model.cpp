@@ -27,7 +27,6 @@ struct ModelClass {
 std::array<ModelClass*, kMaxModelCount> model_classes{};
 thread_local bool exits_on_host_fault = true;
 thread_local bool traces_inputs = false;
-bool ignores_data_digest = false;
 
 struct Instance {
   ModelClass& model_class;
@@ -43,7 +42,6 @@ struct Instance {
                                                      {"handle", handle},
                                                      {"arguments", arguments},
                                                      {"traces_inputs", traces_inputs},
-                                                     {"ignores_data_digest", ignores_data_digest},
                                                      {"exits_on_host_fault", exits_on_host_fault}},
                                                     values);
     model_class.used_files = {process.get_open_log().stop_tracing()};
@@ -215,8 +213,6 @@ int32_t describe_fields(void* instance, PararealFieldCallback callback, void* ho
 }  // namespace
 
 void set_exit_on_host_fault(bool is_enabled) { exits_on_host_fault = is_enabled; }
-
-void ignore_data_digest() { ignores_data_digest = true; }
 
 void set_input_tracing(bool is_enabled) { traces_inputs = is_enabled; }
 

@@ -31,8 +31,4 @@ void set_exit_on_host_fault(bool is_enabled);
 // is_enabled=true, it has all that the method or its child processes open, as for `create`.
 void set_input_tracing(bool is_enabled);
 
-// Makes the solvers of this process ignore model.data_files_digest, unless the fingerprint hashes
-// their files only sparsely.
-void ignore_data_digest();
-
 }  // namespace parareal

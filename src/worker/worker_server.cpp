@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <chrono>
 #include <cstdlib>
 #include <cstring>
@@ -30,7 +29,6 @@
 #include "worker/ocean_job_checks.h"
 #include "worker/probe_watchdog.h"
 #include "worker/process_tree.h"
-#include "worker/python_model.h"
 #include "worker/solver_probe.h"
 #include "worker/solver_sampling.h"
 #include "worker/symbol_binding.h"
@@ -306,13 +304,6 @@ class WorkerServer {
     // A solver may run or read a file that is not watched.
     (*model_)->set_solver_check([this] { exit_on_failure(check_probe()); });
     Result<void> outcome = check_file_fingerprint((*model_)->get_model(), expected_fingerprint_);
-    // The job's data digest also covers the bytes of caches, whose copies may differ. A probe shows
-    // that it matched the files of the fingerprint.
-    const auto is_cache = [](const auto& file) {
-      return file.source_hash() != 0 && !file.is_unread();
-    };
-    if (outcome && probe_ && std::ranges::any_of(expected_fingerprint_.data_files(), is_cache))
-      ignore_data_digest();
     if (outcome) outcome = check_probe();
     if (!outcome) model_ = outcome.error();
   }

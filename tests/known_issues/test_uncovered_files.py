@@ -21,12 +21,12 @@ def start_server(model, script):
     model.server, model.flux = server, float(server.stdout.readline())
 
 def read_cached_flux():
-    if not (path := DIRECTORY / "cache.f64").exists():
+    if not (path := DIRECTORY / "cache.txt").exists():
         # The variable stands for a server from which the model downloads the flux.
         flux = float(os.environ.get("FLUX", 1))
-        np.array([flux]).tofile(temporary_path := f"{path}{os.getpid()}")
+        np.savetxt(temporary_path := f"{path}{os.getpid()}", [flux])
         os.replace(temporary_path, path)
-    return np.memmap(path, float, "r")[0]
+    return float(subprocess.check_output(["cat", path]))
 
 def read_flux_slowly():
     if not (marker_path := DIRECTORY.parent / "probed").exists():
@@ -34,6 +34,18 @@ def read_flux_slowly():
         time.sleep(6)
     return np.loadtxt(DIRECTORY / "flux.txt")
 """
+TEXT_CACHE_HEADER = """
+def read_cached_flux():
+    if not (path := DIRECTORY / "cache.txt").exists():
+        temporary_path = DIRECTORY / str(os.getpid())
+        temporary_path.write_text(f'{(DIRECTORY / "flux.txt").read_text()} {time.time()}')
+        temporary_path.replace(path)
+    return float(path.read_text().split()[0])
+"""
+TIMESTAMPED_CACHE_INIT_BODY = (
+    '(path := DIRECTORY / "cache.txt").exists() or path.write_text(str(time.time()))'
+    "; path.read_text()"
+)
 
 
 def assert_one_version(run):
@@ -90,6 +102,34 @@ def test_changed_file_fails_the_run(start_stopped_run, model_directory, options,
 
 
 @known_issue("wrong-10")
+def test_edit_of_an_unhashed_block_fails_the_run(start_stopped_run, model_directory):
+    # Of a file between 1 and 2 GiB, every second block of 64 KiB is hashed.
+    offset = 64 << 10
+    command = f"dd if=archive.bin bs=1 skip={offset} count=3 status=none"
+    init_body = f"self.flux = float(subprocess.check_output({command.split()}, cwd=DIRECTORY))"
+    write_flux_model(model_directory, init_body=init_body)
+    with open(model_directory / "archive.bin", "wb") as file:
+        file.truncate((1 << 30) + 1)  # A sparse file.
+        os.pwrite(file.fileno(), b"001", offset)
+        run = start_stopped_run()
+        os.pwrite(file.fileno(), b"100", offset)
+    assert_one_version(run)
+
+
+@known_issue("wrong-10")
+def test_changed_library_with_an_outdated_build_id_fails_the_run(
+    start_stopped_run, model_directory
+):
+    init_body = 'self.flux = ctypes.CDLL(DIRECTORY / "libflux.so").get_flux()'
+    write_flux_model(model_directory, header=HEADER, init_body=init_body)
+    (model_directory / "slab.build-id").write_text("1")
+    compile_library(model_directory / "libflux.so", "int get_flux(void) { return 1; }")
+    run = start_stopped_run()
+    compile_library(model_directory / "libflux.so", "int get_flux(void) { return 100; }")
+    assert_one_version(run)
+
+
+@known_issue("wrong-10")
 def test_changed_numpy_fails_the_run(start_stopped_run, model_directory, tmp_path):
     original_directory = Path(np.__file__).parent
     (directory := tmp_path / "site-packages/numpy").mkdir(parents=True)
@@ -121,7 +161,7 @@ def test_changed_platform_library_fails_the_run(start_stopped_run, model_directo
 def test_cache_of_a_changed_download_fails_the_run(start_stopped_run, model_directory):
     write_flux_model(model_directory, header=HEADER, init_body="self.flux = read_cached_flux()")
     run = start_stopped_run()
-    (model_directory / "cache.f64").unlink()  # As on a node with its own model directory.
+    (model_directory / "cache.txt").unlink()  # As on a node with its own model directory.
     run.cluster.environment["FLUX"] = 100
     assert_one_version(run)
 
@@ -159,14 +199,34 @@ def test_solver_may_write_a_log_that_the_constructor_opened_for_update(
 
 
 @known_issue("wrong-10")
+def test_copies_of_a_cache_that_python_reads_may_differ(start_stopped_run, model_directory):
+    write_flux_model(model_directory, "1", init_body=TIMESTAMPED_CACHE_INIT_BODY)
+    run = start_stopped_run()
+    (model_directory / "cache.txt").unlink()  # As on a node with its own model directory.
+    message, values = run.finish_run()
+    assert values[-1] == len(values), values
+    assert_promise(not message, message)
+
+
+@known_issue("wrong-10")
+def test_first_job_may_build_a_cache_from_a_source_that_python_reads(
+    start_cluster, model_environment, model_directory
+):
+    (model_directory / "flux.txt").write_text("1")
+    write_slab_python_model(
+        model_directory, header=TEXT_CACHE_HEADER, init_body="read_cached_flux()"
+    )
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
+    first_status = cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete", "failed")
+    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete")
+    assert_promise(first_status["state"] == "complete", str(first_status.get("error")))
+
+
+@known_issue("wrong-10")
 def test_continuation_accepts_another_copy_of_a_cache_that_python_reads(
     start_cluster, model_environment, model_directory, make_job
 ):
-    init_body = (
-        '(path := DIRECTORY / "cache.txt").exists() or path.write_text(str(time.time()))'
-        "; path.read_text()"
-    )
-    write_slab_python_model(model_directory, init_body=init_body)
+    write_slab_python_model(model_directory, init_body=TIMESTAMPED_CACHE_INIT_BODY)
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=model_environment)
     first_id = cluster.complete_run(make_job(**SLAB_JOB))
     (model_directory / "cache.txt").unlink()  # As on a node with its own model directory.
