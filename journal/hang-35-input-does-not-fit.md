@@ -51,3 +51,19 @@ A node that has regained space does not get its declined slices back.
 
 **A changed test.** The last run of `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` is now urgent; its timeout is the same. At equal
 priority it waits for a one-hour solve of "large", which no longer stalls. That wait is hang-17: it also occurs if every node has space.
+
+## A regression: more than 64 declines
+
+**Found by** an independent test of that fix, run by a model.
+
+**Symptom.** If the node owned more than 64 started slices, runs stopped without a `stall_cause`, and it declined about 2,000 slices per second.
+
+**Cause.** Each new decline evicted the oldest one. That slice returned to the node, which declined it again and so evicted the next. Stall
+declines were evicted too.
+
+**Fix.** A decline for lack of space evicts only those of its kind that no slice needs, and is deferred otherwise. Part of the list is reserved
+for frontiers, and a node with a deferred decline polls the run's progress once per interval.
+
+**Cost.** The slices behind a deferred decline start later. While 56 entries are in use, a further frontier waits for a run's end or the stall timeout.
+
+**Test.** `LargeInputTest.SlicesOfManyRunsLeaveANodeWithoutSpace`.

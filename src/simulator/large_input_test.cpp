@@ -61,6 +61,29 @@ TEST(LargeInputTest, JobIsRefusedWhileMostHoldersAreNearlyFull) {
       << refusal.error_message();
 }
 
+// n2 owns more started slices than its roster entry can list as declined.
+TEST(LargeInputTest, SlicesOfManyRunsLeaveANodeWithoutSpace) {
+  constexpr int kRunCount = 100;
+  ReferenceSet references;
+  const pb::Job job = make_job_with_parts(references, 1, 2'000'000, std::chrono::seconds(10));
+  SimulatedCluster cluster(references, {});
+  for (int index = 0; index < 3; ++index) cluster.add_node({.solve_slot_count = 64});
+  cluster.wait_until_formed();
+  cluster.get_node("n2").get_disk().set_free_bytes(8 << 20);
+  for (int index = 0; index < kRunCount; ++index) {
+    cluster.execute_request(cluster.get_node("n0"),
+                            make_submit_request(fmt::format("run-{}", index), job));
+  }
+  cluster.get_loop().run_for(std::chrono::minutes(4));
+  for (int index = 0; index < kRunCount; ++index) {
+    const std::string run_id = compute_run_id(fmt::format("run-{}", index));
+    EXPECT_EQ(cluster.execute_request(make_get_request(run_id)).run().state(),
+              pb::RUN_STATE_COMPLETE)
+        << "run_id=" << run_id;
+  }
+  EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
+}
+
 // Of the nodes n0 to n2, the last has too little space for the input.
 class NearlyFullHolderTest : public testing::Test {
  protected:

@@ -10,6 +10,9 @@ constexpr int kMaxWorkerDeathCount = 3;
 constexpr Intervals kFirstRetryDelay{60};
 constexpr int kMaxRetryDelayDoublingCount = 5;
 constexpr size_t kMaxDeclinedSliceCount = 64;
+// A decline for lack of disk space is added only below these sizes of the list.
+constexpr size_t kMaxCountForLaterSlice = 32;
+constexpr size_t kMaxCountForFrontier = 56;
 // A run that has ended still replays slices whose outputs are lost.
 constexpr Intervals kMinDeclineLifetime{600};
 
@@ -88,6 +91,23 @@ void NodeHealth::decline_slice(pb::DeclinedSlice slice) {
   declines_.push_back({std::move(slice), runtime_.get_time()});
   if (declines_.size() > kMaxDeclinedSliceCount) evict_decline();
   publish();
+}
+
+bool NodeHealth::decline_for_disk_space(
+    pb::DeclinedSlice slice, bool is_frontier,
+    const std::function<bool(int slice_index)>& is_slice_retired) {
+  if (catalog_.has_ended(slice.run_id())) return false;
+  const auto is_obsolete = [&](const Decline& decline) {
+    return decline.is_for_disk_space && (catalog_.has_ended(decline.slice.run_id()) ||
+                                         (decline.slice.run_id() == slice.run_id() &&
+                                          is_slice_retired(decline.slice.slice_index())));
+  };
+  const size_t needed_count = declines_.size() - std::ranges::count_if(declines_, is_obsolete);
+  if (needed_count >= (is_frontier ? kMaxCountForFrontier : kMaxCountForLaterSlice)) return false;
+  if (declines_.size() >= kMaxCountForLaterSlice) std::erase_if(declines_, is_obsolete);
+  decline_slice(std::move(slice));
+  declines_.back().is_for_disk_space = true;
+  return true;
 }
 
 // A run fails only when several nodes list one of its slices together. However many runs are

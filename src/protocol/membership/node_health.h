@@ -2,6 +2,7 @@
 // node, which keeps its run alive. A model fault also keeps all other work of that model away.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -34,6 +35,11 @@ class NodeHealth {
   void record_self_test(const std::string& model_id, bool has_passed);
   // Replaces the entry of the same slice. It lasts as long as the run.
   void decline_slice(pb::DeclinedSlice slice);
+  // As decline_slice, but returns false instead of evicting an entry that a slice may need. Only
+  // such declines are removed to make room: those of ended runs, and those of this run for which
+  // `is_slice_retired` holds. Some entries are reserved for slices that are `is_frontier`.
+  bool decline_for_disk_space(pb::DeclinedSlice slice, bool is_frontier,
+                              const std::function<bool(int slice_index)>& is_slice_retired);
   void handle_tick();
 
  private:
@@ -49,6 +55,7 @@ class NodeHealth {
   struct Decline {
     pb::DeclinedSlice slice;
     Instant declined_at;
+    bool is_for_disk_space = false;
   };
 
   void postpone_self_test(Model& model);

@@ -61,10 +61,15 @@ void SliceSupervisor::decline_for_disk_space() {
   pb::DeclinedSlice decline = get_own_decline();
   if (decline.decline_count() > 0) return;
   decline.set_decline_count(1);
+  if (!context_.health.decline_for_disk_space(
+          std::move(decline), /*is_frontier=*/slice_index_ == run_.get_progress().saved_count(),
+          std::bind_front(&Run::is_slice_retired, &run_))) {
+    // The slice may have become the frontier, or earlier ones may have retired.
+    return run_.poll_progress(kRetryPeriod);
+  }
   context_.runtime.write_log(LogLevel::kWarning,
                              "run_id={}: declining slice_index={} for lack of disk space",
                              run_.get_id(), slice_index_);
-  context_.health.decline_slice(std::move(decline));
 }
 
 void SliceSupervisor::check_stall(pb::SliceActivity::Phase phase, bool is_blocking) {
