@@ -63,14 +63,22 @@ The next independent test, run by a model, found four more.
 - The runbook's recovery discarded later runs, and failed for directories that were retired one at a time. It now archives all present directories
   before it erases any, reads such directories one at a time, and returns to the archives. `tests/test_backup.py` runs its text.
 
-**What has no fix.**
+A review, run by a model, showed that a wrong, empty `data_directory` differs from a replaced disk: `CONFIG.mount` names the former path, but the check
+ignored a record of another path. A node now refuses a changed directory without metadata while the former one has the ID of its last start.
+**Cost.** Both files are now written on the root file system too. To replace a readable disk by one at another path, delete `CONFIG.mount`.
+**Tests.** `test_node_does_not_start_with_a_wrong_empty_data_directory` and `test_node_starts_after_an_intended_change_of_data_directory`.
+
+**What remains.**
 
 - Part of a backup runs while the whole original is stopped, and then the original of an absent node starts. The backup's nodes
   have merely moved, as far as they can tell, and that node has the name, disk ID and address of their absent member. Its later rows are
-  what a cluster with old disks must merge. An original that is paused during the probe is the same case.
+  what a cluster with old disks must merge. An original that is paused during the probe is the same case. The original's roster does have a start that the
+  backup's node never made. Repeating the probe at the first contact with each absent member would find it, but could refuse a moved old disk, and needs
+  a stored row to outlast a restart. That was not built.
 - A host that has never been a member joins the seed that its configuration names, foreign or not. It has nothing to compare, and no data.
-- A start with an empty directory on a mounted file system, as after a wrong `data_directory`, equals the replacement of the disk, and retires the
-  intact directory. The attempt to reuse it lost data, as above.
+  Waiting for its other seeds would block every join while one is dead.
+- A start with an empty directory equals the replacement of the disk if the path is unchanged and mounted, the former directory is not readable at its path,
+  or `CONFIG.mount` is missing, as before the first start of this release. It retires the intact directory. The attempt to reuse it lost data, as above.
 - Directories that were retired at different times cannot start together: the later ones have stored the retirement of the earlier ones, and ignoring
   that is the reuse that lost data. A run that needs files of several of them cannot be fetched.
 

@@ -55,6 +55,7 @@ def test_intact_disk_is_not_retired_after_start_with_empty_directories(start_clu
     cluster.stop_nodes()
     for index in range(3):
         cluster.configure_node(index, data_directory="empty")
+        (cluster.get_node_directory(index) / "node.toml.mount").unlink()
     cluster.start_nodes()
     for index in range(3):
         cluster.kill_node(index)

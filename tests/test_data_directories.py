@@ -147,6 +147,40 @@ def test_node_does_not_start_without_its_mount(start_cluster, has_earlier_copy):
     cluster.wait_for_state(run_id, "complete", node_index=2)
 
 
+def test_node_does_not_start_with_a_wrong_empty_data_directory(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    data_directory = cluster.get_data_directory(2)
+    cluster.kill_node(2)
+    cluster.configure_node(2, data_directory="wrong")
+    for _ in range(2):  # The first refusal must not change the record.
+        assert cluster.start_node(2).wait(EXIT_TIMEOUT_S) == 1
+        assert f"would retire {data_directory}," in cluster.read_log(2).splitlines()[-1]
+    cluster.configure_node(2, data_directory="data")
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+
+
+@pytest.mark.parametrize("change", ["move", "copy", "lose_data", "delete_record", "block_record"])
+def test_node_starts_after_an_intended_change_of_data_directory(start_cluster, change):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    cluster.kill_node(2)
+    old_directory = cluster.get_data_directory(2)
+    record_path = cluster.get_node_directory(2) / "node.toml.mount"
+    cluster.configure_node(2, data_directory="new")
+    if change in ("move", "copy"):
+        shutil.copytree(old_directory, cluster.get_data_directory(2))
+    if change in ("move", "lose_data"):
+        shutil.rmtree(old_directory)
+    if change in ("delete_record", "block_record"):
+        record_path.unlink()
+    if change == "block_record":
+        record_path.mkdir()  # Unlike a permission, this also fails the write of root.
+    cluster.start_nodes()
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+
+
 def test_start_removes_the_temporary_files_of_an_interrupted_start(start_cluster):
     cluster = start_cluster(1, *HEARTBEAT_OPTIONS)
     faults.mount_small_disks(cluster, 0)
@@ -192,6 +226,7 @@ def test_retired_directories_keep_the_last_copies_of_a_record(start_cluster):
     kill_nodes(cluster, *holder_indexes)
     for index in holder_indexes:
         cluster.configure_node(index, data_directory="empty")
+        (cluster.get_node_directory(index) / "node.toml.mount").unlink()
     cluster.start_nodes()
     cluster.wait_for_state(run_id, "failed")
     kill_nodes(cluster, *holder_indexes)

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <random>
+#include <sstream>
 
 #include "common/atomic_file.h"
 #include "common/file.h"
@@ -27,10 +28,9 @@ bool is_mount_point(const fs::path& path) {
                                        status.st_dev != parent_status.st_dev);
 }
 
-// A record applies only to the node and the directory that it was made for.
+// A record applies only to the node that it was made for.
 std::string format_record_prefix(const DaemonConfig& config) {
-  return fmt::format("parareal-mount/1\n{}\n{}\n", config.node.name,
-                     config.data_directory.lexically_normal().string());
+  return fmt::format("parareal-mount/1\n{}\n", config.node.name);
 }
 
 bool has_data_of_start(const fs::path& data_directory, std::string_view start_id) {
@@ -60,12 +60,26 @@ Result<void> check_mount_point(const DaemonConfig& config) {
   const Result<std::string> record = read_file(config.mount_file, kMaxMountFileSizeBytes);
   const std::string prefix = format_record_prefix(config);
   if (!record || !record->starts_with(prefix)) return {};
-  const size_t newline_index = record->find('\n', prefix.size());
-  const std::string mount_point = record->substr(prefix.size(), newline_index - prefix.size());
-  if (is_mount_point(mount_point) ||
-      has_data_of_start(config.data_directory, record->substr(newline_index + 1))) {
-    return {};
+  std::istringstream lines(record->substr(prefix.size()));
+  std::string last_directory;
+  std::string mount_point;
+  std::string start_id;
+  std::getline(lines, last_directory);
+  std::getline(lines, mount_point);
+  std::getline(lines, start_id, '\0');
+  if (last_directory != config.data_directory.lexically_normal().string()) {
+    std::error_code error;
+    if (fs::exists(config.data_directory / kMetadataFileName, error) || error ||
+        !has_data_of_start(last_directory, start_id)) {
+      return {};
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "data_directory={} has no data, and a start with it would retire {}, which "
+                      "has the data of the node's last start; correct data_directory, move the "
+                      "data or, to replace that disk, delete {}",
+                      config.data_directory.string(), last_directory, config.mount_file.string());
   }
+  if (is_mount_point(mount_point) || has_data_of_start(config.data_directory, start_id)) return {};
   return make_error(ErrorCode::kUnavailable,
                     "data_directory={} lacks the data of the node's last start, and its file "
                     "system is not mounted at {}; "
@@ -77,15 +91,15 @@ Result<void> record_mount_point(const DaemonConfig& config) {
   std::error_code ignored_error;
   fs::path path = fs::canonical(config.data_directory, ignored_error);
   while (!is_mount_point(path)) path = path.parent_path();
-  // The root file system is always mounted.
-  if (!path.has_relative_path() && !fs::exists(config.mount_file, ignored_error)) return {};
   remove_temporary_files(config.mount_file);
   remove_temporary_files(config.data_directory / kStartIdFileName);
   std::random_device random;
   const std::string start_id = fmt::format("{:08x}{:08x}\n", random(), random());
   // In this order, a crash or a full disk cannot make an earlier copy pass check_mount_point.
-  RETURN_IF_ERROR(replace_file(config.mount_file,
-                               format_record_prefix(config) + path.string() + "\n" + start_id));
+  RETURN_IF_ERROR(replace_file(
+      config.mount_file,
+      fmt::format("{}{}\n{}\n{}", format_record_prefix(config),
+                  config.data_directory.lexically_normal().string(), path.string(), start_id)));
   return replace_file(config.data_directory / kStartIdFileName, start_id);
 }
 

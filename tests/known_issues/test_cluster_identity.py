@@ -54,13 +54,14 @@ def test_backup_that_runs_in_part_does_not_join_its_restarted_original(start_clu
 
 @known_issue("loss-12")
 def test_intact_disk_is_usable_after_start_with_an_empty_directory(start_cluster):
-    """A start with an empty directory counts as the replacement of the disk."""
+    """Without CONFIG.mount, a start with an empty directory counts as a disk replacement."""
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     run_ids = [complete_on_node(cluster, 0)]
     deleted_id = complete_on_node(cluster, 0, request_id="deleted")
     for request_id, directory in [("a", "empty"), ("b", "data"), ("c", "empty")]:
         cluster.kill_node(2)
         cluster.configure_node(2, data_directory=directory)
+        (cluster.get_node_directory(2) / "node.toml.mount").unlink()
         process = cluster.start_node(2)
         if request_id != "a":
             assert_promise(
@@ -84,6 +85,7 @@ def test_directories_that_were_retired_at_different_times_start_together(start_c
     for index in range(3):
         cluster.kill_node(index)
         cluster.configure_node(index, data_directory="empty")
+        (cluster.get_node_directory(index) / "node.toml.mount").unlink()
         cluster.start_nodes()
     cluster.stop_nodes()
     for index in range(3):
