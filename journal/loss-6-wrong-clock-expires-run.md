@@ -40,11 +40,31 @@ or absent one delays an expiry until the first holder has run for one period.
 
 **Tests.** `test_clocks_that_alternate_within_one_confirmation_expire_no_run` and `SmallGroupExpiryTest`.
 
-**What remains.** A restart discards the steady clock, so both remaining forms need one. `tests/known_issues/test_expiry.py` shows them.
+## A restart after slow clocks at the end
 
-- The required holders all start with clocks that are ahead, as 3 of 7 nodes can. Only holders report their clocks, so asking the other nodes needs a new message.
-- The holders that were slow at the run's end restart after the correction. The stored end time is then the only evidence. Awaiting every holder's clock
-  at the end would delay the outcome by 3 s whenever one is silent, and fails in a partition, as in the test.
+**Found by** a review, run by a model.
+
+**Symptom.** Two holders had slow clocks at a run's end, and restarted after the correction. The run expired at once.
+
+**Cause.** The third holder's steady clock showed the run's age, but it reported its wall clock, which was later.
+
+**Fix.** A holder that had caught up with the run before its end reports at most its proven clock.
+
+**Cost.** A holder that was cut off at the end, and has not restarted since, can delay the expiry by the time that it learned of the end late.
+
+**Failed attempt.** Applying this to a holder that had not caught up delayed expiries after an ordinary outage of one node.
+
+**Tests.** `SmallGroupExpiryTest.RestartAfterSlowClocksAtTheEndExpiresNoRun` and `HolderThatWasDownAtTheEndPostponesNoExpiry`.
+
+## What remains
+
+A restart discards the steady clock, so both remaining forms need one. `tests/known_issues/test_expiry.py` shows them.
+
+- The required holders all start with clocks that are ahead, as 3 of 7 nodes can. Only holders report their clocks. **Failed attempt:** a small group that
+  is a minority of the roster expired runs only by the proven clock. With correct clocks, it then expired nothing if its nodes restarted within each
+  period, as `RepeatedRestartsOfSevenNodesPostponeNoExpiry` showed. Asking the other nodes needs a new message, and does not help if most are ahead.
+- The holders that confirmed the end had slow clocks, and no holder with a correct clock has run since before the end, or the group can spare its clock.
+  Awaiting every holder's clock at the end would delay the outcome by 3 s whenever one is silent, and fails in a partition, as in the test.
 
 Trusting only the steady clock would close both, but a cluster that restarts more often than `retention_days` would then expire nothing. Storing the
 elapsed time instead needs a new row, and periodic writes.

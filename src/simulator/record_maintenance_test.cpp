@@ -374,6 +374,38 @@ TEST_F(SmallGroupExpiryTest, SlowClockPostponesExpiryUntilOnePeriodAfterARestart
   EXPECT_EQ(count_runs_after(1min), 0);
 }
 
+TEST_F(SmallGroupExpiryTest, RestartAfterSlowClocksAtTheEndExpiresNoRun) {
+  form_cluster(5);
+  complete_runs_with_two_slow_clocks();
+  restart_nodes({3, 4});
+  EXPECT_EQ(count_runs_after(15min), kRunCount);
+}
+
+TEST_F(SmallGroupExpiryTest, RepeatedRestartsOfSevenNodesPostponeNoExpiry) {
+  form_cluster(7);
+  complete_runs(/*retention_days=*/10.0 / (24 * 60));
+  for (int count = 0; count < 3; ++count) {
+    restart_nodes({0, 1, 2, 3, 4, 5, 6});
+    scenario_.get_loop().run_for(4min);
+  }
+  EXPECT_EQ(count_runs_after(0min), 0);
+}
+
+TEST_F(SmallGroupExpiryTest, HolderThatWasDownAtTheEndPostponesNoExpiry) {
+  form_cluster(5);
+  pb::Job job = scenario_.get_job();
+  job.set_retention_days(10.0 / (24 * 60));
+  for (int index = 0; index < kRunCount; ++index) {
+    cluster_.execute_request(make_submit_request(fmt::format("run-{}", index), job));
+  }
+  scenario_.get_node(4).crash(CrashKind::kProcess);
+  scenario_.get_loop().run_for(6min);
+  scenario_.get_node(4).start();
+  restart_nodes({0, 1, 2, 3});
+  EXPECT_GE(count_runs_after(3min), kRunCount);
+  EXPECT_EQ(count_runs_after(2min), 0);
+}
+
 // tests/known_issues/test_expiry.py runs the next six tests, and expects them to fail.
 TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksExpireNoRun) {
   form_cluster(7);
@@ -383,10 +415,10 @@ TEST_F(SmallGroupExpiryTest, DISABLED_ThreeOfSevenNodesThatStartWithFastClocksEx
   EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
 }
 
-TEST_F(SmallGroupExpiryTest, DISABLED_RestartAfterSlowClocksAtTheEndExpiresNoRun) {
+TEST_F(SmallGroupExpiryTest, DISABLED_RestartOfAllNodesAfterSlowClocksAtTheEndExpiresNoRun) {
   form_cluster(5);
   complete_runs_with_two_slow_clocks();
-  restart_nodes({3, 4});
+  restart_nodes({0, 1, 2, 3, 4});
   EXPECT_EQ(count_runs_after(15min), kRunCount) << "a run has expired early";
 }
 

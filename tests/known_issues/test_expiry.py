@@ -54,8 +54,8 @@ def test_three_of_seven_nodes_that_start_with_fast_clocks_expire_no_run():
 
 
 @known_issue("loss-6")
-def test_restart_after_slow_clocks_at_the_end_expires_no_run():
+def test_restart_of_all_nodes_after_slow_clocks_at_the_end_expires_no_run():
     run_disabled_simulator_test(
-        "SmallGroupExpiryTest.DISABLED_RestartAfterSlowClocksAtTheEndExpiresNoRun",
+        "SmallGroupExpiryTest.DISABLED_RestartOfAllNodesAfterSlowClocksAtTheEndExpiresNoRun",
         "a run has expired early",
     )

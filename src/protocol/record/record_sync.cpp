@@ -25,6 +25,7 @@ int64_t RecordSync::get_proven_time_ms() const {
 int64_t RecordSync::get_holder_time_ms() const {
   const int64_t wall_time_ms = context_.runtime.get_environment().get_wall_time_ms();
   if (state_.get_register().finished_at_ms() == 0) return wall_time_ms;
+  if (has_observed_end_) return std::min(wall_time_ms, get_proven_time_ms());
   return std::min(wall_time_ms,
                   std::max(context_.runtime.get_lowest_wall_time_ms(), get_proven_time_ms()));
 }
@@ -168,6 +169,7 @@ void RecordSync::adopt_register(const pb::Register& decided) {
   state_.adopt_register(decided);
   if (state_.get_register().finished_at_ms() != old_finished_at_ms) {
     end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
+    has_observed_end_ = old_version > 0 && is_caught_up_;
   }
   if (state_.get_definition_hash() != old_definition_hash) {
     confirmed_count_ = 0;

@@ -146,6 +146,9 @@ class RecordSync {
   uint64_t first_catch_up_call_number_ = 1;
   Instant peer_confirmation_time_ = kDistantPast;
   int64_t end_observed_at_ms_ = context_.runtime.get_steady_time_ms();
+  // Whether this process had caught up with the run before its end. The proven clock then shows
+  // the run's age even if the stored end time came from slow clocks.
+  bool has_observed_end_ = false;
   // The first call of the confirmation that ended last.
   uint64_t first_confirmed_call_number_ = 0;
   Instant confirmation_requested_at_ = kDistantPast;
