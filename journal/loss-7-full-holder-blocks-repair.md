@@ -79,13 +79,20 @@ even if a dead one then makes the majority depend on it.
 
 **Test.** `NearlyFullHolderTest.SpareNodeCopiesTheInputOnceItHasSpace`.
 
-## Open: the spare node is in the domain of the only copy
+## The spare node is in the domain of the only copy
 
 **Found by** the same test. Two domains remain, and the holder in one is full. `choose_group` keeps one holder in each, so the spare
 node gets no copy. One more disk failure loses the input.
 
 **Failed attempt.** A spare node of any domain became a third holder while no holder could store the second copy. The simulator
 then made the copy, but two of the three holders were in one domain. That domain alone could acknowledge a change of the record,
-and its loss would lose that change. The attempt was discarded. A fix needs input copies on nodes that do not vote.
+and its loss would lose that change. The attempt was discarded.
 
-**Test.** `tests/known_issues/test_input_storage.py`.
+**Fix.** A review, run by a model, noted that any node can pin a blob, and that a holder which lacks an input asks all members. If the holders lack space for
+a second copy, the first live one now sends a `CopyRequest` to a spare node, which gets no vote. It remembers the copy for that node's boot ID, and a
+refusal until the membership changes, so an idle node repeats nothing.
+
+**Cost.** The copy stays until its run is deleted, and the spare node verifies it again after a restart of either node. The record does not list it:
+the status still counts the input as degraded, and a drain of the spare node does not wait for the next copy.
+
+**Tests.** `NearlyFullHolderTest.SpareNodeInTheDomainOfTheLastCopyCopiesTheInput` and the four tests after it.

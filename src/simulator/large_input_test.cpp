@@ -117,9 +117,25 @@ class NearlyFullHolderTest : public testing::Test {
     run_for_minute();
     if (is_lost_node_removed) cluster_.execute_request(make_removal_request({"n1"}));
     run_for_minute();
-    EXPECT_TRUE(
-        spare_node.get_disk().has_durable_blob(job_.problem().model().inputs(0).blob().digest()))
-        << "the spare node lacks the input";
+    EXPECT_TRUE(has_input(spare_node)) << "the spare node lacks the input";
+  }
+  bool has_input(SimulatedNode& node) const {
+    return node.get_disk().has_durable_blob(job_.problem().model().inputs(0).blob().digest());
+  }
+  SimulatedNode& store_input_on_spare_node() {
+    store_ended_run();
+    SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n0"});
+    expect_copy_after_node_loss(spare_node, /*is_lost_node_removed=*/true);
+    return spare_node;
+  }
+  int count_copy_requests(Duration duration) {
+    int request_count = 0;
+    cluster_.get_network().set_observer([&](const NetworkMessage& message) {
+      request_count += parse_envelope(message).has_copy_request();
+    });
+    cluster_.get_loop().run_for(duration);
+    cluster_.get_network().set_observer([](const NetworkMessage&) {});
+    return request_count;
   }
   void submit_job(const std::string& request_id, const pb::Job& job) {
     EXPECT_EQ(
@@ -199,11 +215,49 @@ TEST_F(NearlyFullHolderTest, RunResumesAfterEveryActiveNodeHasDeclinedASlice) {
   expect_completion("large", std::chrono::minutes(2));
 }
 
-// tests/known_issues/test_input_storage.py runs this test, and expects it to fail.
-TEST_F(NearlyFullHolderTest, DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesTheInput) {
+TEST_F(NearlyFullHolderTest, SpareNodeInTheDomainOfTheLastCopyCopiesTheInput) {
   store_ended_run();
   expect_copy_after_node_loss(cluster_.add_node({.failure_domain = "n0"}),
                               /*is_lost_node_removed=*/true);
+}
+
+TEST_F(NearlyFullHolderTest, SpareNodeInThatDomainCopiesTheInputWhileAHolderIsFull) {
+  cluster_.get_node("n2").get_disk().set_free_bytes(0);
+  store_ended_run();
+  expect_copy_after_node_loss(cluster_.add_node({.failure_domain = "n0"}),
+                              /*is_lost_node_removed=*/false);
+}
+
+TEST_F(NearlyFullHolderTest, SpareCopyIsRequestedOnceAndDeletedWithItsRun) {
+  SimulatedNode& spare_node = store_input_on_spare_node();
+  SimulatedNode& added_node = cluster_.add_node({.failure_domain = "n0"});
+  EXPECT_EQ(count_copy_requests(std::chrono::minutes(15)), 0);
+  EXPECT_TRUE(has_input(spare_node));
+  EXPECT_FALSE(has_input(added_node));
+  cluster_.execute_request(make_delete_request(compute_run_id("large")));
+  cluster_.get_loop().run_for(std::chrono::minutes(15));
+  EXPECT_FALSE(has_input(spare_node));
+}
+
+TEST_F(NearlyFullHolderTest, RefusedSpareCopyIsNotRequestedAgain) {
+  store_ended_run();
+  SimulatedNode& spare_node = cluster_.add_node({.failure_domain = "n0"});
+  run_for_minute();
+  spare_node.get_disk().set_free_bytes(8 << 20);
+  cluster_.get_node("n1").crash(CrashKind::kPowerLoss);
+  EXPECT_GT(count_copy_requests(std::chrono::minutes(1)), 0);
+  EXPECT_EQ(count_copy_requests(std::chrono::minutes(5)), 0);
+  EXPECT_FALSE(has_input(spare_node));
+}
+
+TEST_F(NearlyFullHolderTest, SpareCopyRestoresTheInputAfterTheLossOfTheLastHolderWithIt) {
+  store_input_on_spare_node();
+  SimulatedNode& holder = cluster_.get_node("n0");
+  holder.crash(CrashKind::kProcess);
+  holder.get_disk().restore_image({});
+  holder.start();
+  cluster_.get_loop().run_for(std::chrono::minutes(3));
+  EXPECT_TRUE(has_input(holder));
 }
 
 TEST_F(NearlyFullHolderTest, SpareNodeCopiesTheInputOnceItHasSpace) {

@@ -9,7 +9,6 @@ from .support import (
     assert_promise,
     fill_disk_until_noticed,
     known_issue,
-    run_disabled_simulator_test,
     upload_job_input,
 )
 
@@ -27,11 +26,3 @@ def test_added_nodes_admit_job_with_input_while_most_are_full(start_cluster):
         lambda: cluster.post_job(job, node_index=3).status == 200, RECOVERY_TIMEOUT_S
     )
     assert_promise(is_accepted, cluster.post_job(job, node_index=3))
-
-
-@known_issue("loss-7")
-def test_spare_node_in_domain_of_last_copy_copies_input():
-    run_disabled_simulator_test(
-        "NearlyFullHolderTest.DISABLED_SpareNodeInTheDomainOfTheLastCopyCopiesTheInput",
-        "the spare node lacks the input",
-    )

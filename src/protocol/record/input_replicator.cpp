@@ -60,6 +60,68 @@ void InputReplicator::request_missing_inputs() {
   }
 }
 
+void InputReplicator::request_spare_copies() {
+  if (!is_blocked_by_full_holder()) return;
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    if (needs_spare_copy(index)) request_spare_copy(index);
+  }
+}
+
+bool InputReplicator::needs_spare_copy(int input_index) const {
+  const Membership& membership = context_.membership;
+  bool has_source = false;
+  int expected_copy_count = 0;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    const pb::Member* member = membership.find(holder.name());
+    const bool may_have_copy = !sync_.was_input_missing(holder, input_index);
+    has_source |= may_have_copy && membership.is_alive(holder);
+    expected_copy_count += member && !membership.needs_replacement(holder) &&
+                           (may_have_copy || !is_full_for_inputs(*member, state_.get_job()));
+  }
+  return has_source && std::cmp_less(expected_copy_count, kRequiredCopyCount);
+}
+
+void InputReplicator::request_spare_copy(int input_index) {
+  const Membership& membership = context_.membership;
+  const auto& blob = get_input(input_index).blob();
+  SpareCopy& copy = spare_copies_[blob.digest()];
+  if (copy.is_calling || (!copy.node.name().empty() && !membership.needs_replacement(copy.node) &&
+                          membership.get_boot_id(copy.node.name()) == copy.node.boot_id())) {
+    return;
+  }
+  const uint64_t view_version = membership.get_view_version();
+  if (std::exchange(copy.view_version, view_version) != view_version) copy.refusing_names.clear();
+  for (const std::string& name : rank_eligible_nodes(membership, state_.get_run_id(), {})) {
+    const pb::Member& member = *membership.find(name);
+    if (is_holder(state_.get_summary(), make_reference(member)) ||
+        copy.refusing_names.contains(name) ||
+        (name != copy.node.name() && is_full_for_inputs(member, state_.get_job()))) {
+      continue;
+    }
+    pb::Envelope message = make_envelope(state_.get_run_id());
+    *message.mutable_copy_request() = make_request(blob.digest());
+    message.mutable_copy_request()->set_size_bytes(blob.size_bytes());
+    copy.is_calling = true;
+    ++spare_call_count_;
+    pb::NodeReference node = make_reference(member);
+    node.set_boot_id(membership.get_boot_id(name));
+    const auto handle_reply = [this, &copy, node](const pb::Envelope* reply) {
+      copy.is_calling = false;
+      --spare_call_count_;
+      if (!reply) return;  // A later tick repeats the request.
+      const bool is_stored = reply->copy_result().is_stored();
+      if (is_stored) {
+        copy.node = node;
+      } else {
+        copy.refusing_names.insert(node.name());
+      }
+      result_listener_(is_stored);
+    };
+    return context_.messenger.call(name, std::move(message), guard_.wrap(handle_reply),
+                                   kRequestLifetime);
+  }
+}
+
 bool InputReplicator::needs_inputs() const {
   return !is_own_disk_full(context_.membership) && !sync_.list_missing_inputs().empty();
 }

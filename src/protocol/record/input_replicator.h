@@ -18,7 +18,10 @@ class InputReplicator {
 
   // Level-triggered: call it once per kRetryPeriod, at least while is_copying.
   void request_missing_inputs();
-  bool is_copying() const { return !requested_digests_.empty(); }
+  // Level-triggered, for the first live holder: asks a node that is no holder to store each input
+  // for whose second copy the holders lack space.
+  void request_spare_copies();
+  bool is_copying() const { return !requested_digests_.empty() || spare_call_count_ > 0; }
   // Whether this node lacks an input for which it may have disk space.
   bool needs_inputs() const;
   // The inputs with fewer than two copies on live holders, by their latest answers.
@@ -46,6 +49,16 @@ class InputReplicator {
     Instant last_time;
   };
 
+  // An input's copy on a node that is no holder.
+  struct SpareCopy {
+    pb::NodeReference node;  // Valid only while the node keeps this boot ID.
+    bool is_calling = false;
+    std::set<std::string> refusing_names;  // Asked again once `view_version` is outdated.
+    uint64_t view_version = 0;
+  };
+
+  bool needs_spare_copy(int input_index) const;
+  void request_spare_copy(int input_index);
   const pb::ModelInput& get_input(int input_index) const;
   pb::CopyRequest make_request(const Digest& digest) const;
   void handle_result(const Digest& digest, bool is_present);
@@ -62,6 +75,8 @@ class InputReplicator {
   BlobRestorer::Handler result_listener_;
   std::set<Digest> requested_digests_;
   std::map<Digest, Refusals> refusals_;
+  std::map<Digest, SpareCopy> spare_copies_;
+  int spare_call_count_ = 0;
   std::string awaited_input_name_;
   Instant input_awaited_at_ = kDistantPast;
   CallbackGuard guard_;

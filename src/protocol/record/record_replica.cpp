@@ -229,6 +229,8 @@ void RecordReplica::advance() {
                maintenance_.reserve_recomputation();
       });
     }
+    // A pending change of the holders may provide the copy.
+    if (may_maintain && decisions_.empty()) inputs_.request_spare_copies();
     // A prompt needs no majority, so the computation finishes even while the record is unavailable.
     if (summary.state() == pb::RUN_STATE_RUNNING) prompt_frontier();
   }
