@@ -12,7 +12,14 @@ surplus bytes, both clients download the input, check its digest, and compare th
 
 **Cost.** None.
 
-**What remains.** A job with surplus bytes cannot be submitted again. A run with more than 256 keys is readable, but its continuation
-is refused by name.
+**Many keys.** A continuation submits every inherited default as a key, so a run of a model with over 256 keys could not be continued. The limit is now 4,096.
+`test_run_with_4096_defaults_is_continued` shows it.
+
+**What remains.** Both are refusals that name their cause, and `tests/known_issues/test_stored_runs.py` shows them.
+
+- A run with more than 4,096 keys cannot be continued. Some limit must stay, because the node compares the keys pairwise on its event loop. Omitting the defaults
+  instead would let a changed default alter the continuation silently.
+- A job with surplus bytes cannot be submitted again, even with its request ID. Its input is invalid, so it must not create a run. Comparing it with the stored job needs
+  the completed problem, which only a successful validation gives. Without validation, a concurrent deletion of the run would let the invalid job create another.
 
 **Test.** `tests/test_model_defaults.py` and `tests/test_surplus_input_bytes.py`.

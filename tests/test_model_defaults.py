@@ -28,6 +28,25 @@ def test_default_that_no_job_could_give(
     assert read_state(tmp_path / "slice_00011.f64")[0] == 24
 
 
+def compile_plugin_with_keys(directory, key_count):
+    create_body = f"""for (int index = 0; index < {key_count}; ++index) {{
+        char key[32];
+        snprintf(key, sizeof key, "rate_%d", index);
+        config->get_number(config, key, 1, 0, 9);
+    }}"""
+    compile_slab_plugin(directory, create_body=create_body)
+
+
+def test_run_with_4096_defaults_is_continued(
+    start_cluster, make_job, model_directory, model_environment
+):
+    compile_plugin_with_keys(model_directory, 4096)
+    cluster = start_cluster(2, environment=model_environment)
+    first_id = cluster.complete_run(make_job(**SLAB_JOB))
+    second_id = cluster.complete_run(make_job(**SLAB_JOB, continue_from=first_id))
+    cluster.run("verify", second_id, "--serial")
+
+
 def test_input_with_more_bytes_than_its_shape_is_refused(cluster):
     content = array.array("d", [10] * 1152).tobytes() + b"\n"
     digest = hashlib.sha256(content).hexdigest()

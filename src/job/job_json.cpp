@@ -30,7 +30,7 @@ constexpr size_t kMaxNameSizeBytes = 200;
 constexpr size_t kMaxParameterTextSizeBytes = 4096;
 // The state_description of a status includes the model's fingerprint.
 constexpr size_t kMaxDescriptionSizeBytes = size_t{1} << 20;
-constexpr size_t kMaxParameterCount = 256;
+constexpr size_t kMaxParameterCount = 4096;
 constexpr size_t kMaxParameterArraySize = 1024;
 constexpr size_t kMaxInputCount = 32;
 constexpr int64_t kMaxInputValueCount = kMaxBlobSizeBytes / sizeof(double);

@@ -7,6 +7,8 @@ import tomllib
 import pytest
 import xarray
 from harness import REPOSITORY, wait_until
+from model_builders import SLAB_JOB
+from test_model_defaults import compile_plugin_with_keys
 from upgrade.stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
@@ -15,7 +17,12 @@ from upgrade.stored_cluster import (
 )
 
 from .support import TINY_JOB, assert_promise, known_issue
-from .write_stored_runs import ARCHIVE_PATH
+from .write_stored_runs import (
+    ARCHIVE_PATH,
+    ROUNDING_JOB,
+    compile_rounding_plugin,
+    submit_surplus_job,
+)
 
 
 @pytest.fixture
@@ -170,3 +177,39 @@ def test_old_run_from_a_state_file_reports_an_inherited_error(tmp_path):
     with start_stored_cluster(tmp_path) as cluster:
         status = cluster.read_json("status", find_run_id(cluster, name))
     assert_promise("own_error_bound" in status, "the initial state counts as exact")
+
+
+@known_issue("wrong-12")
+def test_old_job_with_surplus_input_bytes_is_resubmitted(archived_cluster):
+    run_id = find_run_id(archived_cluster, "surplus-bytes")
+    response = submit_surplus_job(archived_cluster)
+    assert response.status == 200 or "has size_bytes=193" in str(response.body), response
+    assert_promise(response.body.get("run_id") == run_id, response)
+
+
+@known_issue("wrong-12")
+def test_run_with_over_4096_keys_is_continued(
+    start_cluster, model_directory, model_environment, make_job
+):
+    compile_plugin_with_keys(model_directory, 4097)
+    cluster = start_cluster(2, environment=model_environment)
+    job_path = make_job(**SLAB_JOB, continue_from=cluster.complete_run(make_job(**SLAB_JOB)))
+    process = cluster.run("submit", job_path, exit_code=None)
+    assert process.returncode == 0 or "at most 4096 keys" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("wrong-16")
+def test_old_means_do_not_depend_on_the_rounding_mode_of_the_model(
+    archived_cluster, make_job, tmp_path
+):
+    compile_rounding_plugin(tmp_path / "models")
+    run_id = find_run_id(archived_cluster, "rounding")
+    archived_cluster.run("fetch", run_id, "--output", tmp_path / "actual.nc")
+    archived_cluster.run("serial", make_job(**ROUNDING_JOB), "--output", tmp_path / "expected.nc")
+    actual, expected = (
+        xarray.load_dataset(tmp_path / name)["state"].values[:, 0].tolist()
+        for name in ("actual.nc", "expected.nc")
+    )
+    assert actual == pytest.approx(expected, rel=1e-12)
+    assert_promise(actual == expected, f"means={actual}; expected {expected}")
