@@ -12,6 +12,7 @@ Adjusting uploaded currents on the node was rejected: the potential is an input,
 change of over 90% without a key was tried, and refused 14 existing tests with small closed basins, as it would such jobs of users.
 
 A smaller change still gives only a warning. A plausible jet between walls changes by 70%, and keeping it needs a vertical velocity.
+A lower limit would refuse such jobs, which are accepted today, and would not apply their currents either.
 
 The first fix skipped every job with a `first_step`, which may continue an older run. Now only a job with its predecessor's
 currents, potential and boundary is exempt. The worker does not know the predecessor, so it reports the divergence and the endpoint decides.
@@ -31,9 +32,11 @@ An independent test of the NetCDF connector, run by a model, found that the HTTP
 which do not conserve heat. Any potential skipped the check. The check now measures the divergence after the adjustment. A potential of zeros
 still keeps divergent currents, as documented. `test_potential_of_other_currents_is_refused` shows it.
 
-Cost: the client and the admitting node read the first part of each velocity and of the potential. Later parts stay unchecked, because
-up to 3 GiB would be read during every admission. A potential that is stale only in those, or that is split at other records than the
-currents, is still accepted. `tests/known_issues/test_netcdf_input.py` shows the first form.
+That fix checked only the first part of split currents, and only if the potential was split alike. A review of the open symptoms, run by a model, noted that
+only the cost justified this. Every record is now checked. `test_stale_potential_in_a_later_part_is_refused` and the test after it show it.
+
+Cost: the client and the admitting node each read all currents and the potential for each job, also for each member of an ensemble. The maximum of 3 GiB took a node
+4 to 6 s on a loaded host, of the 120 s that a validation may take.
 
 ## Subnormal currents
 

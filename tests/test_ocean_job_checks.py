@@ -91,6 +91,35 @@ def test_potential_of_other_currents_is_refused(cluster, part_count, speed, stat
     assert ("divergence" in str(response.body)) == (status == 400)
 
 
+def test_stale_potential_in_a_later_part_is_refused(cluster):
+    response = post_currents_with_potential(cluster, [0.1, 0.2])
+    assert response.status == 400 and "record 1 of the currents" in str(response.body), response
+
+
+@pytest.mark.parametrize(
+    ("speeds", "potential_speeds", "status"),
+    [
+        ([0.1, 0.2], [0.1, 0.2], 200),
+        ([0.2, 0.2], [0.1, 0.1], 400),
+        ([0.1, 0.2], [0, 0], 200),
+        ([0, 0.2], [0, 0.2], 200),
+        ([0, 0.2], [0, 0.1], 400),
+    ],
+)
+def test_unsplit_potential_of_split_currents_is_checked(cluster, speeds, potential_speeds, status):
+    unit_potential = 6371e3 * np.outer(np.radians([0, 1, 2]), np.ones(3))
+    arrays = {
+        "northward_velocity.part1": np.full((1, 1, 3, 3), speeds[1]),
+        "northward_velocity_times": [0.25, 0.75],
+        "velocity_potential": np.multiply.outer(potential_speeds, unit_potential),
+        "velocity_rates": np.full((2, 3), 1e-5),
+    }
+    inputs = upload_currents(cluster, speeds[:1], arrays, "northward_velocity")
+    response = cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
+    assert response.status == status, response
+    assert ("divergence" in str(response.body)) == (status == 400)
+
+
 @pytest.mark.parametrize("names_predecessor", [False, True])
 @pytest.mark.parametrize(("speed", "status"), [(0, 200), (0.1, 400)])
 def test_new_currents_after_step_zero_are_checked(cluster, names_predecessor, speed, status):

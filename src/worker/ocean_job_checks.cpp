@@ -16,11 +16,10 @@ bool is_new_ocean_problem(const pb::Problem& problem) {
 
 bool is_time_input(std::string_view name) { return name.ends_with("_times"); }
 
-bool may_affect_currents(std::string_view name) { return !name.starts_with("surface_"); }
-
-// Selects a valid configuration in which no input is split.
-bool may_affect_first_current_part(std::string_view name) {
-  return may_affect_currents(name) && !is_later_part(name) && !is_time_input(name);
+// The first record of boundary_temperature determines the open edges.
+bool may_affect_currents(std::string_view name) {
+  return !name.starts_with("surface_") && !(name.starts_with("boundary_temperature") &&
+                                            (is_later_part(name) || is_time_input(name)));
 }
 
 // The configuration has only the inputs whose names satisfy `is_selected`.
@@ -52,11 +51,8 @@ Result<void> check_ocean_currents(const pb::Problem& problem, const InputLoader&
       !(has_input("eastward_velocity") || has_input("northward_velocity"))) {
     return {};
   }
-  // Reading up to 3 GiB of later parts would delay the admission of every job with real currents.
-  return visit_selected_inputs(
-      problem, load_input,
-      has_input("velocity_potential") ? may_affect_first_current_part : may_affect_currents,
-      ocean_heat::check_current_divergence);
+  return visit_selected_inputs(problem, load_input, may_affect_currents,
+                               ocean_heat::check_current_divergence);
 }
 
 Result<void> check_new_ocean_job(const pb::Problem& problem, const InputLoader& load_input,

@@ -19,6 +19,15 @@ std::span<const double> get_times(const PararealConfig& config, const char* name
   return {array->values, static_cast<size_t>(array->shape[0])};
 }
 
+bool has_zero_potential(const Inputs& inputs) {
+  if (inputs.velocity_potential.empty()) return false;
+  for (size_t index = 0; index < inputs.get_velocity_record_count(); ++index) {
+    const std::span<const double> potential = inputs.load_current_record(index).velocity_potential;
+    if (std::ranges::count(potential, 0.0) != std::ssize(potential)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<void> check_new_job_times(const PararealConfig& config, bool inherits_date) {
@@ -56,15 +65,12 @@ Result<void> check_current_divergence(const PararealConfig& config) {
   RETURN_IF_ERROR(grid);
   const Result<OpenBoundary> boundary = make_open_boundary(*grid, *inputs);
   RETURN_IF_ERROR(boundary);
-  const std::span<const double> potential = inputs->velocity_potential;
-  const size_t record_size = potential.empty() ? 0 : grid->get_cell_count();
-  // The parts of a split potential may hold other records than those of the currents.
-  if (potential.size() != record_size * inputs->get_velocity_record_count()) return {};
-  if (!potential.empty() && std::ranges::count(potential, 0.0) == std::ssize(potential)) return {};
+  RETURN_IF_ERROR(validate_potential(*grid, *inputs));
+  if (has_zero_potential(*inputs)) return inputs->parts->get_status();
   for (size_t index = 0; index < inputs->get_velocity_record_count(); ++index) {
+    const FaceVelocities velocities = make_unadjusted_currents(*grid, parameters, *inputs, index);
     const double divergence = measure_divergence(
-        *grid, *boundary, make_unadjusted_currents(*grid, parameters, *inputs, index),
-        potential.subspan(index * record_size, record_size));
+        *grid, *boundary, velocities, inputs->load_current_record(index).velocity_potential);
     RETURN_IF_ERROR(inputs->parts->get_status());
     if (divergence <= kMaxRelativeDivergence) continue;
     return make_error(

@@ -11,7 +11,7 @@ namespace parareal::ocean_heat {
 Result<void> check_new_job_times(const PararealConfig& config, bool inherits_date);
 
 // Refuses given currents whose divergence would change the heat content, unless
-// velocity_potential has only zeros. A potential is not checked if it is split.
+// velocity_potential has only zeros.
 Result<void> check_current_divergence(const PararealConfig& config);
 
 }  // namespace parareal::ocean_heat

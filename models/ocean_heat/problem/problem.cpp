@@ -38,19 +38,6 @@ std::vector<double> compute_surface_means(const Grid& grid, const Inputs& inputs
   return means;
 }
 
-Result<void> validate_potential(const Grid& grid, const Inputs& inputs) {
-  if (inputs.velocity_potential.empty()) return {};
-  const size_t cell_count = grid.get_cell_count();
-  const size_t expected_count = inputs.get_velocity_record_count() * cell_count;
-  const size_t value_count = inputs.has_split_currents()
-                                 ? inputs.parts->count_records("velocity_potential") * cell_count
-                                 : inputs.velocity_potential.size();
-  if (value_count == expected_count) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "model.inputs.velocity_potential has {} values; expected {}", value_count,
-                    expected_count);
-}
-
 FaceVelocities adjust_currents(const Grid& grid, FaceVelocities velocities,
                                std::span<const double> potential) {
   if (!potential.empty()) subtract_potential_gradient(grid, potential, velocities);
@@ -144,6 +131,19 @@ Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs) {
                       nx, ny, nz, grid.z.centres_m[0]);
   }
   return grid;
+}
+
+Result<void> validate_potential(const Grid& grid, const Inputs& inputs) {
+  if (inputs.velocity_potential.empty()) return {};
+  const size_t cell_count = grid.get_cell_count();
+  const size_t expected_count = inputs.get_velocity_record_count() * cell_count;
+  const size_t value_count = inputs.has_split_currents()
+                                 ? inputs.parts->count_records("velocity_potential") * cell_count
+                                 : inputs.velocity_potential.size();
+  if (value_count == expected_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.velocity_potential has {} values; expected {}", value_count,
+                    expected_count);
 }
 
 FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,

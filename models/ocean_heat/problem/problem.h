@@ -36,6 +36,9 @@ struct Problem {
 
 Result<Grid> make_grid(const Parameters& parameters, const Inputs& inputs);
 
+// Refuses a velocity_potential that has another number of records than the currents.
+Result<void> validate_potential(const Grid& grid, const Inputs& inputs);
+
 // The given or generated currents, before `inputs.velocity_potential` adjusts them.
 FaceVelocities make_unadjusted_currents(const Grid& grid, const Parameters& parameters,
                                         const Inputs& inputs, size_t record_index = 0);
