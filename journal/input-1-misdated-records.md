@@ -93,3 +93,18 @@ An independent test of that fix, run by a model, found three more cases. `tests/
 
 The history does not record the variable `CDO_TIMESTAT_DATE`, so such a mean of one season without bounds equals a centred one. With the last stamp, its bounds
 from first-of-month or month-end stamps equal valid bounds of two months. `tests/known_issues/test_netcdf_input.py` shows both.
+
+## Annual means, selections and single means
+
+A review of the open symptoms, run by a model, found three that had no attempt. `tests/test_netcdf_stamps.py` shows the two fixes.
+
+- Marked annual means without bounds stayed at a stamp up to 3.7 days from 1 July. They now need `time_stamp` beyond 1.5 days from the centre of their year.
+- `yearmean -selmon,6/8` of unmarked first-of-month records has the bounds 1 June and 1 August, which omit a month that the history selects.
+  Two or more such records are now refused, also with month-end stamps. A single one may come from a source that ends in July.
+
+What remains has the metadata of a valid file:
+
+- Refusing a single mean with centred bounds of 12n - 1 months was tried. It refused the misdated `timmean` of twelve first-of-month records, and also the correct one of
+  January to November with bounds. Both have the stamp 16 June and the bounds 1 January and 1 December, so the change was reverted.
+- A selection of June to August that the history does not record gives the stamps and bounds of a correct mean of June and July.
+- Unmarked annual means equal instants that are a year apart, which are correct at any stamp.

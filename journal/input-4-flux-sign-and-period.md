@@ -40,7 +40,11 @@ Sunlight grows for at most 12 hours.
 An independent test of the NetCDF connector, run by a model, found cdo's sums of ERA5's monthly mean fluxes 3 to 28 times too large. They keep
 `GRIB_stepType="avgad"`, which means one day. `seassum`, `timselsum` and `muldpm` write no `cell_methods`, and `yearsum` keeps an existing one.
 These operators in the history now require `period_s`, unless a division cancels their factor. Cost: so does a `timsum` that `divc` turned into a mean.
-`test_cdo_sum_of_era5_months_needs_the_key_period_s` shows it. A sum that no history records stays misread.
+`test_cdo_sum_of_era5_months_needs_the_key_period_s` shows it.
+
+A review of the open symptoms, run by a model, found that ERA5's monthly means were exempt from the limit of 1,400 W/m², which exposes most sums that no history records.
+It now applies. `test_impossible_daily_energy_of_era5_months_needs_the_key_period_s` shows it. A sum below the limit, such as 30 days of 40 W/m², has the attributes of one
+day's energy. A lower limit would only move the threshold, since a sum of weak fluxes or of a few months equals a valid mean.
 
 ## Physical limits of radiation
 
@@ -51,7 +55,7 @@ Cost: so may one morning whose stamps were shifted to local time. `test_running_
 ## What remains
 
 Twelve growing totals without lead times equal valid hours of ERA5, byte for byte, if they are turbulent fluxes or stay below those limits. An unrecorded daily mean of six-hourly sums equals
-valid daily sums of a smaller flux. Any rule that refuses one file refuses the other, and the valid ones are the common ones.
+valid daily sums of a smaller flux, and a six-hourly mean of hourly sums equals valid six-hourly sums. Any rule that refuses one file refuses the other, and the valid ones are the common ones.
 `tests/known_issues/test_netcdf_input.py` shows both.
 
 ## Constant factors of ERA5's monthly means

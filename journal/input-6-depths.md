@@ -36,3 +36,6 @@ remedies that work after cdo, and says to remove `max_depth_m`, which excludes `
 
 The centres of equal layers stay accepted, because centred and midway layers agree there. A file whose lost bounds were neither, such as one with a
 shortened last layer, is still misread. `tests/known_issues/test_netcdf_input.py` shows that.
+
+Refusing every file that lacks its named bounds was tried in a review, run by a model. That refuses the misread file, but also equal layers such as 5, 15 and 25 m,
+which are read correctly and have the same metadata. Four cases of `test_lost_bounds_of_uneven_layers_need_the_key_levels_m` failed, so the change was not applied.

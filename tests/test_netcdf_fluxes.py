@@ -213,6 +213,16 @@ def test_cdo_sum_of_era5_months_needs_the_key_period_s(solver, operators, day_co
     assert read_flux(solver, inputs, "2019-01-10")[0] == 100
 
 
+def test_impossible_daily_energy_of_era5_months_needs_the_key_period_s(solver):
+    """xarray's product with the days of the month keeps the attributes, and writes no history."""
+    stamps = np.datetime64("2018-01") + np.arange(36)
+    dataset = make_records(stamps, [100 * 86400 * 30] * 36, **ENERGY, GRIB_stepType="avgad")
+    inputs = write_flux(solver, dataset)
+    assert "mean magnitude of 3000 W/m^2" in solver.read_refusal(inputs)
+    inputs["surface_heat_flux"]["period_s"] = 30 * 86400
+    assert read_flux(solver, inputs, "2019-01-10")[0] == 100
+
+
 def test_unit_conversion_of_another_variable_keeps_the_period_of_era5_months(solver):
     stamps = np.datetime64("2018-01") + np.arange(36)
     dataset = make_records(stamps, [100 * 86400] * 36, **ENERGY, GRIB_stepType="avgad")

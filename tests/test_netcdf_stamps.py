@@ -365,6 +365,31 @@ def test_cdo_mean_of_selected_month_end_stamps_is_refused(solver):
     assert "settbounds,month" in read_refusal(solver)
 
 
+@pytest.mark.parametrize(
+    "operators",
+    [
+        "yearmean -selmon,6/8",
+        "yearmonmean -selmon,6,7,8",
+        "seasmean -selseas,JJA",
+        "selseas,JJA -seasmean",
+        "seasmean -selmon,12,1,2",
+        "--timestat_date last seasmean -selseas,JJA",
+    ],
+)
+@pytest.mark.parametrize("stamps", [MONTHS[:36], MONTHS[1:37] - 24], ids=["start", "end"])
+def test_cdo_bounds_that_omit_a_selected_month_are_refused(solver, operators, stamps):
+    write_cdo_mean(solver, operators, stamps=stamps)
+    assert "settbounds,month" in read_refusal(solver)
+    write_cdo_mean(solver, f"{operators} -settbounds,month", stamps=stamps)
+    assert 40 * solver.read_forcing("2020-06-01", max_gap_days=400) == pytest.approx(517, abs=1)
+
+
+@pytest.mark.parametrize("day", ["07-02", "07-02T12:00", "07-03"])
+def test_centred_annual_means_stay_at_their_stamps(solver, day):
+    solver.write_input(make_ramp([f"{year}-{day}" for year in (2019, 2020, 2021)], **MEAN))
+    assert solver.read_forcing(f"2020-{day}") == 11
+
+
 def remove_time_bounds(solver):
     dataset = xarray.load_dataset(solver.directory / "input.nc", decode_times=False)
     solver.write_input(dataset[["thetao"]])
@@ -491,7 +516,7 @@ def test_single_cdo_season_or_quarter_needs_start_date(tmp_path):
     assert str(result.time.values[0]) == "2019-02-15 00:00:00"
 
 
-@pytest.mark.parametrize("day", ["06-16", "07-15"])
+@pytest.mark.parametrize("day", ["06-16", "06-29", "07-04T12:00", "07-15"])
 def test_annual_means_with_off_centre_stamps_need_the_key_time_stamp(solver, day):
     solver.write_input(make_ramp([f"{year}-{day}" for year in (2017, 2018, 2019)], **MEAN))
     assert "set time_stamp" in read_refusal(solver)

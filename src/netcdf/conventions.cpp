@@ -294,6 +294,30 @@ bool has_month_selection(const Variable& variable) {
   return find_history_before(variable, kSelection) && !has_off_centre_stamp_option(variable);
 }
 
+std::optional<MonthRange> find_averaged_months(const Variable& variable) {
+  static const std::regex kAnySelection(R"([ -](selmon|selseas|select,|delete,))");
+  static const std::regex kMean(R"([ -](tim|timsel|run|seas|year|yearmon)(mean|avg)[ ,])");
+  static const std::regex kMonths(
+      R"([ -]selmon(?:th)?,(\d{1,2})(?:/|(?:,\d{1,2}){0,10},)(\d{1,2}) )");
+  static const std::regex kSeason(R"([ -]selseas(?:on)?,(DJF|MAM|JJA|SON) )");
+  static const std::map<std::string, MonthRange> kSeasonMonths = {
+      {"DJF", {12, 2}}, {"MAM", {3, 5}}, {"JJA", {6, 8}}, {"SON", {9, 11}}};
+  const std::string history = join_histories(variable);
+  std::smatch mean, selection;
+  if (!find_history_before(variable, kMean) || !std::regex_search(history, mean, kMean) ||
+      std::distance(std::sregex_iterator(history.begin(), history.end(), kAnySelection), {}) != 1 ||
+      !is_one_of(mean.str(1), {"seas", "year", "yearmon"})) {
+    return std::nullopt;
+  }
+  if (std::regex_search(history, selection, kSeason)) {
+    return kSeasonMonths.at(selection.str(1));
+  }
+  if (!std::regex_search(history, selection, kMonths)) return std::nullopt;
+  const MonthRange months{std::stoi(selection[1]), std::stoi(selection[2])};
+  const bool is_season = months.first % 3 == 0 && months.last == (months.first + 2) % 12;
+  return is_season || mean[1] != "seas" ? std::optional(months) : std::nullopt;
+}
+
 bool has_instants(const Variable& variable, const Variable& time) {
   return find_time_cell_method(variable, time) == "point";
 }

@@ -10,6 +10,12 @@
 
 namespace parareal::netcdf {
 
+// Inclusive, from 1 to 12. `last` is below `first` if the range contains the end of a year.
+struct MonthRange {
+  int first;
+  int last;
+};
+
 enum class TimeMethod {
   kUndeclared,
   kInstant,
@@ -53,7 +59,7 @@ bool has_cdo_history_without_sum(const Variable& variable);
 bool has_cdo_time_statistic(const Variable& variable);
 // The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
 int find_running_mean_count(const Variable& variable);
-// The next five ignore an operator in the history if a later one replaces its stamps.
+// The next six ignore an operator in the history if a later one replaces its stamps.
 SeasonStamps identify_season_stamps(const Variable& variable);
 // Whether cdo or NCO averaged monthly means whose attributes mark their stamps as starts.
 bool has_mean_of_month_starts(const Variable& variable, const Variable& time);
@@ -64,6 +70,9 @@ bool has_lost_bounds_of_cdo_mean(const Variable& variable, const Variable& time)
 bool has_mean_of_bounded_months(const Variable& variable);
 // Whether cdo selected one month or season of each year, and no option gave it an off-centre stamp.
 bool has_month_selection(const Variable& variable);
+// The months of cdo's only selection of months, if its last mean is annual or seasonal and can
+// cover all of them.
+std::optional<MonthRange> find_averaged_months(const Variable& variable);
 // Whether the last method of the time axis in cell_methods is "point".
 bool has_instants(const Variable& variable, const Variable& time);
 

@@ -87,6 +87,8 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
            calendar.get_date(record.bounds->last + offset_days).day == 1;
   };
   const bool are_on_last_days = !times.records.empty() && has_month_limits(times.records[0], 1);
+  // The first months of the bounds that lie in the first and last of the months that cdo selected.
+  std::set<double> short_selections;
   bool has_centred_stamp = false, are_start_stamped = true, has_width = false;
   bool are_complete = !are_on_last_days, are_short_running_means = true;
   for (const RecordTime& record : times.records) {
@@ -102,6 +104,12 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
     are_complete &= std::abs(offset + 0.5) < kMonthTolerance;
     are_short_running_means &= last - first + 1 == record.running_mean_count;
     last_months[first] = last;
+    if (const std::optional<MonthRange>& months = record.averaged_months;
+        months && !record.has_mean_of_bounded_months && last > first && last - first < 12 &&
+        calendar.get_date(record.bounds->first).month == months->first &&
+        calendar.get_date(record.bounds->last).month == months->last) {
+      short_selections.insert(first);
+    }
     // After `settbounds`, a centred stamp is no sign that cdo took the bounds from the stamps.
     has_centred_stamp |= std::abs(offset) < kMonthTolerance && !record.has_mean_of_bounded_months;
     are_start_stamped &= record.stamp_convention == StampConvention::kStart;
@@ -117,7 +125,11 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
   const bool do_bounds_adjoin = last_months.contains(last_months.begin()->second);
   // A stamp on a first day may also end the previous month.
   const bool are_months_known = are_start_stamped || are_on_last_days;
-  if (!omits_month && (do_bounds_adjoin || !are_months_known || !has_centred_stamp)) return times;
+  // The source of a single short selection may end before its last month.
+  if (!omits_month && short_selections.size() < 2 &&
+      (do_bounds_adjoin || !are_months_known || !has_centred_stamp)) {
+    return times;
+  }
   if (!omits_month || !are_months_known) {
     const Interval& bounds = *times.records.front().bounds;
     return make_error(ErrorCode::kInvalidArgument,

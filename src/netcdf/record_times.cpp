@@ -239,6 +239,7 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
   const bool lacks_cdo_bounds =
       season_stamps == SeasonStamps::kNone && has_lost_bounds_of_cdo_mean(variable, time);
   const bool averages_bounded_months = has_mean_of_bounded_months(variable);
+  const std::optional<MonthRange> averaged_months = find_averaged_months(variable);
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back({stamp,
                              {},
@@ -252,7 +253,8 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
                              averages_month_starts,
                              selects_month,
                              lacks_cdo_bounds,
-                             averages_bounded_months});
+                             averages_bounded_months,
+                             averaged_months});
   }
 
   if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&

@@ -27,7 +27,8 @@ struct RecordTime {
   bool has_month_selection = false;
   bool has_lost_bounds_of_cdo_mean = false;
   bool has_mean_of_bounded_months = false;
-  bool may_be_season_or_quarter = false;  // See add_season_bounds.
+  std::optional<MonthRange> averaged_months = {};  // See find_averaged_months.
+  bool may_be_season_or_quarter = false;           // See add_season_bounds.
 };
 
 struct RecordTimes {

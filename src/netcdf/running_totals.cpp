@@ -187,9 +187,15 @@ Result<void> check_accumulation_period(const OceanField& field, const TargetGrid
   const double period_s = records.front().period_s;
   if (period_s == 3600) return check_hourly_accumulations(field, grid, records, fluxes);
   // The attribute gives the period of ERA5's monthly means.
-  if (period_s < kSecondsPerDay ||
-      field.source.get_variable().get_normalized_attribute("GRIB_stepType") == "avgad")
-    return {};
+  if (field.source.get_variable().get_normalized_attribute("GRIB_stepType") == "avgad") {
+    const double max_magnitude = std::ranges::max(compute_mean_magnitudes(fluxes, records.size()));
+    if (field.options.uses_earlier_rules || max_magnitude <= kMaxMeanFlux) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "as energies of one day the values have a mean magnitude of {:.4g} W/m^2; "
+                      "expected at most {:g}: set period_s to the accumulation time of one value",
+                      max_magnitude, kMaxMeanFlux);
+  }
+  if (period_s < kSecondsPerDay) return {};
   return check_long_accumulations(field, fluxes);
 }
 

@@ -30,6 +30,15 @@ bool is_at_month_limit(double month) {
   return std::abs(std::remainder(month, 1)) < kMonthTolerance;
 }
 
+// Whether a time near 1 July is too far from the centre of its year for a leap day to explain it.
+bool misses_year_centre(const Calendar& calendar, double day_number) {
+  const double month = calendar.convert_to_month_number(day_number);
+  if (std::abs(std::remainder(month - 6, 12)) > kMonthTolerance) return false;
+  const double centre = std::midpoint(calendar.convert_from_month_number(std::round(month) - 6),
+                                      calendar.convert_from_month_number(std::round(month) + 6));
+  return std::abs(day_number - centre) > 1.5;
+}
+
 void sort_distinct_times(Times& times) {
   std::ranges::sort(times);
   times.erase(std::ranges::unique(times).begin(), times.end());
@@ -304,6 +313,10 @@ std::optional<double> StampSeries::apply_convention(const RecordTime& record) co
     const bool may_be_resampled =
         spacing_months_ > 0 && !is_cycle_ && (pattern_.is_on_first_day || pattern_.is_on_last_day);
     return may_be_resampled ? std::nullopt : std::optional(record.stamp);
+  }
+  if (spacing_months_ == 12 && !record.has_month_selection &&
+      misses_year_centre(calendar, record.stamp + zone_days)) {
+    return std::nullopt;
   }
   if (are_at_month_limits_) {
     if (!position_at_month_limits_) return std::nullopt;

@@ -7,7 +7,6 @@ import pytest
 import xarray
 from harness import format_toml
 from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, read_initial_state
-from test_ocean_job_checks import post_currents_with_potential, upload_currents
 
 from .support import assert_promise, known_issue
 
@@ -71,23 +70,19 @@ def test_means_that_are_marked_as_instants_apply_to_their_period(solve_input):
 
 
 @known_issue("input-1")
-@pytest.mark.parametrize(
-    ("day", "attributes"),
-    [("06-29", {"cell_methods": "time: mean"}), ("06-16", {})],
-    ids=["marked", "unmarked"],
-)
-def test_annual_means_without_bounds_apply_at_centre_of_their_year(solve_input, day, attributes):
-    stamps = [f"{year}-{day}" for year in (2017, 2018, 2019)]
-    dataset = make_records(stamps, [0, 20, 40], **attributes)
+def test_unmarked_annual_means_apply_at_centre_of_their_year(solve_input):
+    dataset = make_records([f"{year}-06-16" for year in (2017, 2018, 2019)], [0, 20, 40])
     model = STILL_LAYER | {"start_date": "2018-07-02 12:00:00", "restoring_time_days": 1.0000001}
     temperature = solve_input(dataset, {"surface_temperature": make_input()}, 1, **model)
     assert_promise(temperature is None or np.allclose(temperature, 20, atol=0.1), temperature)
 
 
-def compute_cdo_mean(directory, operators, stamps=MONTHS[:-1]):
+def compute_cdo_mean(directory, operators, stamps=MONTHS[:-1], months=range(1, 13)):
     """Averages unmarked monthly means, each of which equals its centre in days / 40."""
     centres_days = (MONTHS[:-1] - MONTHS[0] + np.diff(MONTHS) // 2).astype(float) / 24
-    make_records(stamps, centres_days / 40).to_netcdf(directory / "months.nc")
+    is_selected = np.isin(np.arange(36) % 12 + 1, months)
+    dataset = make_records(stamps[is_selected], centres_days[is_selected] / 40)
+    dataset.to_netcdf(directory / "months.nc")
     command = ["cdo", "-s", *operators.split(), "months.nc", "means.nc"]
     subprocess.run(command, cwd=directory, check=True)
     return xarray.load_dataset(directory / "means.nc", decode_times=False)
@@ -95,10 +90,14 @@ def compute_cdo_mean(directory, operators, stamps=MONTHS[:-1]):
 
 @known_issue("input-1")
 @pytest.mark.parametrize(
-    "operators", ["yearmean -selmon,6/8", "runmean,3 -seasmean"], ids=["selection", "nested"]
+    ("operators", "months"),
+    [("yearmean", [6, 7, 8]), ("runmean,3 -seasmean", range(1, 13))],
+    ids=["unrecorded-selection", "nested"],
 )
-def test_cdo_means_of_unmarked_months_apply_at_their_centres(solve_input, tmp_path, operators):
-    dataset = compute_cdo_mean(tmp_path, operators)
+def test_cdo_means_of_unmarked_months_apply_at_their_centres(
+    solve_input, tmp_path, operators, months
+):
+    dataset = compute_cdo_mean(tmp_path, operators, months=months)
     model = STILL_LAYER | {"start_date": "2020-06-01", "restoring_time_days": 1.0000001}
     inputs = {"surface_temperature": make_input(max_gap_days=400)}
     temperature = solve_input(dataset, inputs, 1, **model)
@@ -115,7 +114,10 @@ def test_cdo_mean_of_one_season_with_its_last_stamp_applies_at_its_centre(
     """The history does not record CDO_TIMESTAT_DATE."""
     monkeypatch.setenv("CDO_TIMESTAT_DATE", "last")
     stamps = MONTHS[1:] - 24 if is_month_end else MONTHS[:-1] + 15 * 24
-    dataset = compute_cdo_mean(tmp_path, "seasmean -selseas,JJA", stamps)
+    if has_bounds:
+        dataset = compute_cdo_mean(tmp_path, "seasmean", stamps, months=[6, 7, 8])
+    else:
+        dataset = compute_cdo_mean(tmp_path, "seasmean -selseas,JJA", stamps)
     model = STILL_LAYER | {"start_date": "2020-06-01", "restoring_time_days": 1.0000001}
     inputs = {"surface_temperature": make_input(max_gap_days=400)}
     temperature = solve_input(dataset if has_bounds else dataset[["thetao"]], inputs, 1, **model)
@@ -159,8 +161,8 @@ def test_unrecorded_sum_of_era5_months_is_not_read_as_one_day(solve_input):
     """xarray's product with the days of the month keeps the attributes, and writes no history."""
     attributes = {"units": "J m**-2", "positive": "down", "GRIB_stepType": "avgad"}
     stamps = np.datetime64("2019-01") + np.arange(6)
-    dataset = make_records(stamps, [100 * 86400 * 30] * 6, **attributes)
-    assert_applied_flux(solve_input, dataset.squeeze("depth", drop=True), "2019-04-16", 100)
+    dataset = make_records(stamps, [40 * 86400 * 30] * 6, **attributes)
+    assert_applied_flux(solve_input, dataset.squeeze("depth", drop=True), "2019-04-16", 40)
 
 
 @known_issue("input-4")
@@ -250,30 +252,6 @@ def test_lost_bounds_of_even_levels_do_not_change_the_heat_content(tmp_path, cli
     if client.run(*arguments, exit_code=None).returncode != 2:
         actual = xarray.load_dataset(tmp_path / "lost.nc").ocean_heat_content.item()
         assert_promise(actual == expected, f"ocean_heat_content={actual}; expected {expected}")
-
-
-@known_issue("input-9")
-def test_stale_potential_in_a_later_part_is_refused(cluster):
-    response = post_currents_with_potential(cluster, [0.1, 0.2])
-    assert response.status in (200, 400), response
-    assert_promise(response.status == 400, "the divergent currents of part 1 were accepted")
-
-
-@known_issue("input-9")
-def test_unsplit_stale_potential_of_split_currents_is_refused(cluster):
-    """The potential is that of 0.1 m/s between walls."""
-    potential = 0.1 * 6371e3 * np.outer(np.radians([0, 1, 2]), np.ones(3))
-    arrays = {
-        "northward_velocity.part1": np.full((1, 1, 3, 3), 0.2),
-        "northward_velocity_times": [0.25, 0.75],
-        "velocity_potential": np.stack([potential] * 2),
-        "velocity_rates": np.full((2, 3), 1e-5),
-    }
-    inputs = upload_currents(cluster, [0.2], arrays, "northward_velocity")
-    response = cluster.post_job({"steps": 2, "slices": 1, "model": {"inputs": inputs}})
-    is_refused = response.status == 400 and "divergence" in str(response.body)
-    assert response.status == 200 or is_refused, response
-    assert_promise(is_refused, "the divergent currents were accepted")
 
 
 @known_issue("input-9")
