@@ -20,6 +20,9 @@ whole timeout, before any acknowledged run was polled. Once a run exists, `run` 
 acknowledged runs and then exits with 3. And the timeout could end within a round, before an available run was asked. It is now checked after
 each round, whose runs share it.
 
+A third test found that a long download counted toward the timeout, which now starts with the first failed poll, and that the script retried a
+deleted run without end.
+
 **Cost.** An outage of over 120 s in the middle of a batch leaves its other jobs unsubmitted. Each unavailable run delays the others' results by 5 s. An outage of over 5 s restarts a write that is in progress.
 
 **Tests.** `tests/test_independent_results.py`, `test_allocation_ends_although_its_log_is_unwritable`.

@@ -4,6 +4,7 @@ import contextlib
 import json
 import signal
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -124,3 +125,18 @@ def test_deleted_run_does_not_end_the_command(start_cluster, make_job, tmp_path)
     assert process.returncode == 1
     assert "was deleted" in report
     assert (tmp_path / "kept.nc").exists()
+
+
+def test_download_time_does_not_count_toward_the_retry_timeout(cluster, make_job, tmp_path):
+    outage_end_times = []
+
+    def is_unavailable(path, _):
+        if "/slices?from=0" in path and not outage_end_times:
+            outage_end_times.append(time.monotonic() + 21)
+            time.sleep(8)
+        return path.startswith("/v1/runs/") and time.monotonic() < max(outage_end_times, default=0)
+
+    jobs = [make_job(name=name, slices=1) for name in ("first", "second")]
+    with start_proxy(cluster, tmp_path, is_unavailable) as client:
+        client.run("run", *jobs, "--output", tmp_path, "--retry-timeout", 17)
+    assert sorted(path.name for path in tmp_path.glob("*.nc")) == ["first.nc", "second.nc"]

@@ -90,3 +90,14 @@ def test_allocation_ends_although_its_log_is_unwritable(make_job, tmp_path):
     with start_night(tmp_path, mocks, jobs, BASH_ENV=str(tmp_path / "startup.sh")):
         wait_until((tmp_path / "ended").exists)
     assert sum(path.is_file() for path in tmp_path.glob("results/*.nc")) == 2
+
+
+def test_allocation_ends_if_an_unwritten_run_is_deleted(make_job, tmp_path):
+    (tmp_path / "results/blocked.nc").mkdir(parents=True)
+    client_script = f"""
+        [[ $1 == fetch ]] && {BINARY_DIRECTORY}/parareal delete "$2" > /dev/null
+        exec {BINARY_DIRECTORY}/parareal "$@" """
+    mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
+    with start_night(tmp_path, mocks, [make_job(name="blocked"), make_job(name="other")]):
+        wait_until((tmp_path / "ended").exists)
+    assert [path.name for path in tmp_path.glob("results/*.nc") if path.is_file()] == ["other.nc"]

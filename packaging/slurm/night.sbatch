@@ -99,10 +99,12 @@ mapfile -t run_ids < <(sed -nE 's|^([0-9a-f]+) .*: complete, [0-9/]+ slices, [^,
 while ((${#run_ids[@]} > 0)); do
   run_id=${run_ids[0]}
   run_ids=("${run_ids[@]:1}")
-  if report=$(parareal fetch "$run_id" --output "$output_directory/$run_id.nc"); then
+  if report=$(parareal fetch "$run_id" --output "$output_directory/$run_id.nc" 2>&1); then
     echo "$report"
     continue
   fi
+  echo "$report" >&2
+  [[ $report != *"was deleted"* ]] || continue
   kill -0 "$srun_pid" 2> /dev/null || break
   echo "run $run_id is complete but not written; correct the cause, or scancel to discard it" >&2
   run_ids+=("$run_id")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <utility>
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
@@ -103,7 +104,9 @@ Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
 Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
                        const OutcomeHandler& handle_outcome) {
   ProgressBars progress;
-  Stopwatch outage_time;  // Since the end of the last round with an answer.
+  // Since the first failed poll after the last answer. That poll may have been a long download.
+  Stopwatch outage_time;
+  bool is_outage = false;
   while (const auto pending_count = std::ranges::count_if(runs, &AwaitedRun::is_pending)) {
     const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
     client.set_retry_timeout_s(
@@ -125,17 +128,19 @@ Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vecto
         has_answer |= result && was_pending;
         if (!result && !is_retryable(result)) return result;
         if (!result) last_message = result.error().message;
+        if (!result && !std::exchange(is_outage, true)) outage_time = {};
       }
       if (!run.status.is_null()) bars.push_back(describe_progress(run.status));
     }
-    if (!has_answer && outage_time.get_elapsed_s() >= retry_timeout_s) {
+    if (!has_answer &&
+        outage_time.get_elapsed_s() + client.get_retry_timeout_s() >= retry_timeout_s) {
       return make_error(ErrorCode::kUnavailable, "no run has answered for {:.0f} s; last error: {}",
                         retry_timeout_s, last_message);
     }
     progress.update(std::move(bars));
     if (Result<void> result = wait_for_refresh(runs); !result && !is_retryable(result))
       return result;
-    if (has_answer) outage_time = {};
+    if (has_answer) is_outage = false;
   }
   return {};
 }
