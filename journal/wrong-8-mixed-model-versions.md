@@ -107,12 +107,18 @@ could not be probed. Conversely, the tolerance per variable refused equal files 
 **Cause.** The samples were the only evidence, and they came with the probe. No tolerance separates noise from an outdated trace gas.
 
 **Fix.** The client and the node call `SolverProbe::describe_initial_state`, which needs no probe, and traces `get_initial_state` like a constructor.
-An edited file of the model directory refuses the job. If all traced files are equal, external ones included, the samples may differ by
-10⁻¹² max(1, largest magnitude). A compiled model is not traced, and gets this allowance only if `create` and `write_initial_state` call no `read` and run no program.
+An edited file of the model directory refuses the job.
 
 **Cost.** The node computes the initial state twice for each member, for up to 120 s, since the samples of a random state are dropped. A file of the
-model directory needs equal bytes, no longer only close values. The allowance also hides an outdated variable below that bound if its file is not noticed:
-one that a compiled model only maps or reads in another thread, or one in a Python installation or a directory `.cache`.
+model directory needs equal bytes, no longer only close values.
+
+**Reverted: an allowance for noise.** If all traced files were equal, the samples could differ by 10⁻¹² max(1, largest magnitude). An independent test of that change,
+run by a model, started a member from a client's ozone that was 100 times the nodes'. The value came from an installed module or a directory `.cache`.
+A trace also misses environment variables, mapped files and servers, so it cannot prove that a difference is noise. Such a variable is refused again.
+Test: `test_outdated_small_value_of_an_untraced_file_is_refused`.
+
+**Regression: logs.** The same test found that a job was refused if `get_initial_state` wrote a log that it had opened for update, as Fortran and SQLite do.
+A file that the call has changed is no longer an input. Test: `test_initial_state_may_write_a_log_that_it_opens_for_update`.
 
 **Tests.** `tests/test_perturbed_initial_states.py`. The tests of the samples in `tests/test_initial_files.py` now read external files, which only the samples cover.
 
@@ -148,4 +154,5 @@ which is all that the run's workers compare. Test: `tests/upgrade/test_queued_py
 | An outdated file outside the model directory | The traced files there include valid per-host ones, such as host files, licences and archives that only grow, so their bytes cannot decide. Comparing the nodes' probes would cover only three steps, run the solver on half of the nodes for every job, and refuse clusters whose libm differs. |
 | An input with the same bytes under another name | A node's trace is the same for `flux.txt` renamed to `sink.txt`, and for copies that are named after their hosts, which 8fb0f03 accepted. |
 | A missing data file, if a compared node cannot fetch the inputs within 30 intervals or they exceed half of its free space | That node confirms the files that it could compare. Otherwise one full disk of two would refuse every such job. |
+| A refused variable of pure rounding noise | Its samples equal those of an outdated variable of small magnitude. An allowance was tried, and gave wrong results. |
 | An unsampled initial value of a perturbation, from an external or a compiled model's file | External files may validly differ, and a compiled model is not traced. No digest of the state tolerates another libm, so the client would have to upload the unperturbed state, which needs a new key of the job. |

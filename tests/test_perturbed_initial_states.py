@@ -8,8 +8,6 @@ from harness import Client
 from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 
 SALT_STATEMENT = 'config.add_variable("salt", {"y": 1000})'
-# $NOISE is the rounding error of this host's mathematical library.
-NOISE_EXPRESSION = 'float(os.environ.get("NOISE", 0))'
 
 
 @pytest.fixture
@@ -71,33 +69,55 @@ def test_outdated_external_file_is_refused_without_a_probe(
     submit_job(exit_code=2)
 
 
-def test_variable_of_rounding_noise_is_accepted_with_equal_files(start_client, model_directory):
-    write_salt_model(model_directory, f'np.loadtxt(DIRECTORY / "initial.txt") + {NOISE_EXPRESSION}')
-    (model_directory / "initial.txt").write_text("1e-16")
-    _, submit_job = start_client()
-    submit_job(NOISE=6e-14)
-    submit_job(exit_code=2, NOISE=1e-6)
-
-
-@pytest.mark.parametrize("reads_file", [False, True])
-def test_compiled_model_has_rounding_noise_only_if_it_reads_no_file(
-    start_client, model_directory, tmp_path, reads_file
+@pytest.mark.parametrize(
+    "salt_expression, file_name, template",
+    [
+        ('__import__("climatology").SALT', "climatology.py", "SALT = {}"),
+        ('np.loadtxt(os.environ["HOME"] + "/.cache/salt.txt")', ".cache/salt.txt", "{}"),
+    ],
+    ids=["installed_module", "download_cache"],
+)
+def test_outdated_small_value_of_an_untraced_file_is_refused(
+    start_client, model_directory, model_environment, tmp_path, salt_expression, file_name, template
 ):
-    header = f"""
-static int32_t write_noise(void* instance, double* state) {{
-  state[0] = state[1] = getenv("NOISE") ? atof(getenv("NOISE")) : 0;
-  FILE* file = fopen("{tmp_path}/initial.txt", "r");
-  return file != NULL && (fgetc(file) == EOF || fclose(file) != 0);
-}}
+    write_salt_model(model_directory, salt_expression)
+    for host_name, salt in (("node", 1e-12), ("client", 1e-10)):
+        (tmp_path / host_name / ".cache").mkdir(parents=True)
+        (tmp_path / host_name / file_name).write_text(template.format(salt))
+    model_environment.update(HOME=tmp_path / "node", PYTHONPATH=tmp_path / "node")
+    _, submit_job = start_client()
+    submit_job()
+    submit_job(exit_code=2, HOME=tmp_path / "client", PYTHONPATH=tmp_path / "client")
+
+
+def test_compiled_model_with_another_small_value_is_refused(start_client, model_directory):
+    header = """
+static int32_t write_small_values(void* instance, double* state) {
+  state[0] = state[1] = getenv("VALUE") ? atof(getenv("VALUE")) : 0;
+  return 0;
+}
 """
     compile_slab_plugin(
-        model_directory, header=header, members=".write_initial_state = write_noise,"
+        model_directory, header=header, members=".write_initial_state = write_small_values,"
     )
-    if reads_file:
-        (tmp_path / "initial.txt").write_text("0")
     _, submit_job = start_client(amplitude=0.1)
     submit_job()
-    submit_job(exit_code=2 if reads_file else 0, NOISE=2e-16)
+    submit_job(exit_code=2, VALUE=2e-16)
+
+
+def test_initial_state_may_write_a_log_that_it_opens_for_update(start_client, model_directory):
+    members = """
+    def get_initial_state(self):
+        with open(DIRECTORY / "initial.log", "r+") as log_file:
+            log_file.seek(0, os.SEEK_END)
+            print(time.time(), file=log_file)
+        return {"heat": np.ones(2)}
+"""
+    write_slab_python_model(model_directory, members=members)
+    (model_directory / "initial.log").touch()
+    _, submit_job = start_client()
+    for _ in range(2):
+        submit_job()
 
 
 def test_random_initial_state_is_not_compared(start_client, model_directory):

@@ -109,25 +109,9 @@ bool has_edited_data_file(const pb::ModelFingerprint& left, const pb::ModelFinge
   return std::ranges::any_of(left.data_files(), [&](const File& file) {
     // A cache may differ in a timestamp.
     if (file.is_written() || file.is_solver_output() || file.source_hash() != 0) return false;
-    if (file.path_hash() == 0) return false;  // It is outside the model directory.
     const auto other = std::ranges::find(right.data_files(), file.path_hash(), &File::path_hash);
     return other != right.data_files().end() && other->content_hash() != file.content_hash();
   });
-}
-
-// Whether both models are known to have read the same files.
-bool have_equal_inputs(const pb::ModelFingerprint& left, const pb::ModelFingerprint& right) {
-  const auto list_hashes = [](const pb::ModelFingerprint& fingerprint) {
-    std::set<std::pair<uint64_t, uint64_t>> hashes;
-    for (const pb::ModelFingerprint::File& file : fingerprint.data_files()) {
-      if (!file.is_written() || !file.is_unread())
-        hashes.emplace(file.path_hash(), file.content_hash());
-    }
-    return hashes;
-  };
-  const auto hashes = list_hashes(left);
-  // An empty entry stands for unknown files.
-  return !hashes.contains({0, 0}) && hashes == list_hashes(right);
 }
 
 // The lower median of the distinct magnitudes ignores a fill value, however frequent it is.
@@ -160,13 +144,8 @@ bool has_other_state_samples(const pb::ModelFingerprint& expected, const Complet
   for (const VariableSpan& variable : variables)
     add_magnitudes(count_state_samples(variable.value_count, std::ssize(variables)));
   add_magnitudes(right.size());
-  // A variable may be only rounding noise. Its samples cannot distinguish that from an outdated
-  // variable of small magnitude, but the files can.
-  const double noise_bound = have_equal_inputs(expected, fingerprint)
-                                 ? 1e-12 * std::max(1.0, std::ranges::max(magnitudes))
-                                 : 0;
   for (size_t index = 0; index < left.size(); ++index) {
-    const double tolerance = 1e-6 * std::abs(left[index]) + 1e-9 * magnitudes[index] + noise_bound;
+    const double tolerance = 1e-6 * std::abs(left[index]) + 1e-9 * magnitudes[index];
     const bool is_close = std::isfinite(left[index])
                               ? std::abs(left[index] - right[index]) <= tolerance
                               : !std::isfinite(right[index]);

@@ -399,20 +399,15 @@ pb::ModelFingerprint ModelFiles::compute_fingerprint() const {
 
 void ModelFiles::add_traced_inputs(const FileAccesses& accesses,
                                    pb::ModelFingerprint& fingerprint) const {
-  const auto [local_accesses, external_accesses] = locate_files(accesses, directory_);
-  const auto is_input = [](const FileAccess& access) {
-    return access.is_read && !access.is_created && !access.is_written;
-  };
+  const FileAccesses local_accesses = locate_files(accesses, directory_).local_accesses;
   HashBudget budget;
-  std::string remaining_digests;  // These share one entry.
   for (const auto& [path, access] : local_accesses) {
-    if (!is_input(access) || files_.contains(path) || snapshot_paths_.contains(path)) continue;
+    if (fingerprint.data_files_size() >= kMaxTracedEntryCount) return;
+    const bool is_updated = access.is_writable && read_write_stamp(path) != access.write_stamp;
+    if (!access.is_read || access.is_created || access.is_written || is_updated) continue;
+    if (files_.contains(path) || snapshot_paths_.contains(path)) continue;
     const Result<Digest> digest = compute_data_digest(path, budget.add_file(path));
     if (!digest) continue;  // A temporary file.
-    if (fingerprint.data_files_size() >= kMaxTracedEntryCount) {
-      remaining_digests += *digest;
-      continue;
-    }
     const FileOrigin origin = read_file_origin(path, name_);
     pb::ModelFingerprint::File& entry = *fingerprint.add_data_files();
     entry.set_path_hash(truncate_digest(compute_path_digest(path)));
@@ -421,18 +416,6 @@ void ModelFiles::add_traced_inputs(const FileAccesses& accesses,
     entry.set_source_hash(origin.source_hash);
     entry.set_is_solver_output(origin.is_solver_output);
   }
-  std::set<fs::path> external_paths = external_data_paths_;
-  for (const auto& [path, access] : external_accesses) {
-    if (is_input(access) && !is_platform_file(path) && !is_python_file(path))
-      external_paths.insert(path);
-  }
-  for (const fs::path& path : external_paths) {
-    if (const Result<Digest> digest = compute_data_digest(path, budget.add_file(path)))
-      remaining_digests += *digest;
-  }
-  if (!remaining_digests.empty())
-    fingerprint.add_data_files()->set_content_hash(
-        truncate_digest(compute_digest(remaining_digests)));
 }
 
 Result<void> ModelFiles::compare_contents(const pb::ModelFingerprint& expected) const {

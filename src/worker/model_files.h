@@ -44,8 +44,7 @@ class ModelFiles {
   Digest compute_combined_digest(DigestRules rules) const;
   // Without the probes.
   pb::ModelFingerprint compute_fingerprint() const;
-  // Adds the further data files that `accesses` has read, and those outside the directory that the
-  // import or a constructor has. External files share an entry with path_hash=0.
+  // Adds the further data files in the directory that `accesses` has read without writing them.
   void add_traced_inputs(const FileAccesses& accesses, pb::ModelFingerprint& fingerprint) const;
   Result<void> check_fingerprint(const pb::ModelFingerprint& expected) const;
   // Compares only contents, and omits caches, which a constructor might refresh.

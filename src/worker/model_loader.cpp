@@ -42,7 +42,6 @@ struct LoadedModel {
   // The rounding, flushing and traps that the model has set, which apply only during its calls.
   std::fenv_t floating_point_environment{};
   std::optional<FileAccesses> traced_accesses{};  // Set during trace_used_files.
-  bool has_untraced_inputs = false;               // Of a compiled model's `create` or traced call.
 };
 
 // Guards get_loaded_models().
@@ -177,12 +176,9 @@ int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
   const auto start_time = std::chrono::file_clock::now();
   const std::fenv_t service_environment =
       exchange_floating_point_environment(&model->floating_point_environment);
-  std::optional<FileUseDetector> detector;
-  if (model->used_files == nullptr && (is_creation || model->traced_accesses)) detector.emplace();
   lock.unlock();
   const int32_t status = call_function();
   lock.lock();
-  if (detector && detector->may_have_used_files()) model->has_untraced_inputs = true;
   model->floating_point_environment = exchange_floating_point_environment(&service_environment);
   if (is_creation) {
     exit_on_failure(model->files.add_used_files(model->used_files == nullptr
@@ -323,7 +319,6 @@ Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
   RETURN_IF_ERROR(outcome);
   pb::ModelFingerprint fingerprint = plugin->files.compute_fingerprint();
   plugin->files.add_traced_inputs(accesses, fingerprint);
-  if (plugin->has_untraced_inputs) fingerprint.add_data_files();
   return fingerprint;
 }
 

@@ -43,8 +43,7 @@ pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model);
 Result<void> check_file_fingerprint(const PararealModel& model,
                                     const pb::ModelFingerprint& expected);
 // Runs `call_model`, which makes one call of the model. Returns compute_file_fingerprint with the
-// data files of ModelFiles::add_traced_inputs, or, if a compiled model may have read any in
-// `create` or in that call, with an empty entry.
+// data files of ModelFiles::add_traced_inputs. A compiled model is not traced.
 Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
                                               const std::function<Result<void>()>& call_model);
 // The part of check_file_fingerprint which needs no call of `create`.

@@ -32,3 +32,26 @@ def test_one_outdated_value_of_an_external_file_is_refused(
     )
     process = client.run("submit", job_path, exit_code=None)
     assert_promise(process.returncode != 0, "the member starts from the client's file")
+
+
+@known_issue("wrong-8")
+def test_variable_of_rounding_noise_is_accepted(
+    start_cluster, model_directory, model_environment, make_job
+):
+    # $NOISE is the rounding error of this host's mathematical library.
+    members = """
+    def get_initial_state(self):
+        noise = float(os.environ.get("NOISE", 1e-16))
+        return {"heat": np.full(2, 280.0), "salt": np.full(4, noise)}
+"""
+    write_slab_python_model(
+        model_directory, init_body='config.add_variable("salt", {"y": 4})', members=members
+    )
+    cluster = start_cluster(2, environment=model_environment)
+    client = Client(cluster.config_path, model_environment | {"NOISE": 6e-14})
+    job_path = make_job(
+        **SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": {"heat": 0.1}}}
+    )
+    process = client.run("submit", job_path, exit_code=None)
+    assert process.returncode == 0 or "other data files" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
