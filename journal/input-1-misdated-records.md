@@ -108,3 +108,12 @@ What remains has the metadata of a valid file:
   January to November with bounds. Both have the stamp 16 June and the bounds 1 January and 1 December, so the change was reverted.
 - A selection of June to August that the history does not record gives the stamps and bounds of a correct mean of June and July.
 - Unmarked annual means equal instants that are a year apart, which are correct at any stamp.
+
+## Dropped bounds of settbounds, and nested running means
+
+An independent test of the fix for lost bounds, run by a model, found two more cases. `tests/test_netcdf_stamps.py` shows each.
+
+- `settbounds` in the history disabled the refusal of `yearmean -selmon,6/8`, although xarray had dropped its bounds before the mean. The check of selected months now applies
+  regardless. A selection that the history does not record then stays 15 days early, also with ERA5's attributes: it equals a correct mean after `settbounds` in an earlier command.
+- Only the last running mean counted. Without bounds, the correct `runmean,2 -runmean,12` was refused, and `runmean,3 -runmean,12` was 15 days off. The number of even
+  windows now decides.

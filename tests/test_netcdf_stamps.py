@@ -456,6 +456,28 @@ def test_off_centre_cdo_mean_of_one_season_needs_its_bounds(solver, position, op
     assert "has no time bounds" in read_refusal(solver)
 
 
+@pytest.mark.parametrize("stamps", [MONTH_CENTRES[:36], MONTHS[1:37] - 24], ids=["centre", "end"])
+def test_two_even_running_means_need_no_bounds(solver, stamps):
+    write_cdo_mean(solver, "runmean,2 -runmean,12", stamps=stamps)
+    remove_time_bounds(solver)
+    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1.5)
+
+
+def test_odd_running_mean_of_an_even_one_needs_its_bounds(solver):
+    write_cdo_mean(solver, "runmean,3 -runmean,12")
+    remove_time_bounds(solver)
+    assert "keep the bounds" in read_refusal(solver)
+
+
+def test_cdo_selection_after_lost_bounds_of_settbounds_is_refused(solver):
+    write_cdo_mean(solver, "settbounds,month", GRIB_stepType="avgua")
+    remove_time_bounds(solver)
+    (solver.directory / "input.nc").rename(solver.directory / "months.nc")
+    command = ["cdo", "-s", "yearmean", "-selmon,6/8", "months.nc", "input.nc"]
+    subprocess.run(command, cwd=solver.directory, check=True)
+    assert "omit one month" in read_refusal(solver)
+
+
 def test_cdo_mean_after_settbounds_keeps_its_bounds(solver):
     operators = "yearmean -selmon,6/8 -settbounds,month"
     write_cdo_mean(solver, operators, stamps=MONTH_CENTRES[:36], GRIB_stepType="avgua")

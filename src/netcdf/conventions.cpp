@@ -255,6 +255,21 @@ int find_running_mean_count(const Variable& variable) {
   return std::regex_search(history, match, kRunningMean) ? std::stoi(match[1]) : 0;
 }
 
+bool has_half_record_shift(const Variable& variable) {
+  static const std::regex kStatistic(R"([ -]([a-z]{3,7})(?:mean|avg|sum)(?: |,(\d{1,9})))");
+  const std::string history = join_histories(variable);
+  std::optional<bool> is_shifted;
+  for (std::sregex_iterator match(history.begin(), history.end(), kStatistic), end; match != end;
+       ++match) {
+    if (match->str(1) == "run" && (*match)[2].matched) {
+      is_shifted = is_shifted.value_or(false) != (std::stoi(match->str(2)) % 2 == 0);
+    } else if (is_shifted) {
+      break;
+    }
+  }
+  return is_shifted.value_or(false);
+}
+
 SeasonStamps identify_season_stamps(const Variable& variable) {
   static const std::regex kSeasonalClimatology(R"([ -]yseas(mean|avg) )");
   static const std::regex kSeasonalMean(R"([ -]seas(mean|avg) )");

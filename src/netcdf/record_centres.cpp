@@ -105,7 +105,7 @@ Result<RecordTimes> complete_monthly_bounds(RecordTimes times) {
     are_short_running_means &= last - first + 1 == record.running_mean_count;
     last_months[first] = last;
     if (const std::optional<MonthRange>& months = record.averaged_months;
-        months && !record.has_mean_of_bounded_months && last > first && last - first < 12 &&
+        months && last > first && last - first < 12 &&
         calendar.get_date(record.bounds->first).month == months->first &&
         calendar.get_date(record.bounds->last).month == months->last) {
       short_selections.insert(first);
