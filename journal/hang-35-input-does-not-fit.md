@@ -67,3 +67,17 @@ for frontiers, and a node with a deferred decline polls the run's progress once 
 **Cost.** The slices behind a deferred decline start later. While 56 entries are in use, a further frontier waits for a run's end or the stall timeout.
 
 **Test.** `LargeInputTest.SlicesOfManyRunsLeaveANodeWithoutSpace`.
+
+## Gangs awaited such a node
+
+**Found by** repeating the case of that regression, with twelve runs of 512 slices.
+
+**Symptom.** Some runs paused for 30 to 60 s at a time, with a `queued` frontier and idle slots.
+
+**Cause.** The node accepted a gang's recruitment, and reported the member as queued for as long as it lacked the input.
+
+**Fix.** It refuses the recruitment, as a busy node does, so the leader asks another one.
+
+**Cost.** A leader asks that node again every 2 s while it needs members.
+
+**Test.** `FullDiskTest.NodeWithoutSpaceForTheInputRefusesToJoinAGang`.

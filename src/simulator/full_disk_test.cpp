@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
+#include "scheme/oracles/in_process_executor.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -116,6 +118,38 @@ TEST_P(NearlyFullDiskTest, RepairsSkipNodesWithLessThanOneStateFree) {
 }
 
 INSTANTIATE_TEST_SUITE_P(CopyAndSolve, NearlyFullDiskTest, testing::Bool());
+
+TEST(FullDiskTest, NodeWithoutSpaceForTheInputRefusesToJoinAGang) {
+  ReferenceSet references;
+  pb::Problem problem = make_test_problem({});
+  InProcessRun run = *run_in_process(get_test_model(), problem);
+  problem.set_max_tile_count(8);
+  pb::ModelInput& input = *problem.mutable_model()->add_inputs();
+  input.set_name("forcing");
+  input.add_shape(2'000'000);
+  input.mutable_blob()->set_digest(compute_digest(input.name()));
+  input.mutable_blob()->set_size_bytes(input.shape(0) * sizeof(double));
+  const pb::Job job =
+      make_job(references.add_reference(problem, std::move(run)).get_problem(), 20s);
+  SimulatedCluster cluster(references, {});
+  for (int index = 0; index < 3; ++index) cluster.add_node({.solve_slot_count = 2});
+  cluster.wait_until_formed();
+  cluster.get_node("n2").get_disk().set_free_bytes(8 << 20);
+  cluster.execute_request(cluster.get_node("n0"), make_submit_request("gang", job));
+  cluster.get_loop().run_for(5s);
+
+  std::set<pb::MemberReport::State> states;
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    if (message.source_index == 2 && envelope.has_member_report()) {
+      states.insert(envelope.member_report().state());
+    }
+  });
+  EXPECT_EQ(cluster.wait_for_outcome(compute_run_id("gang"), 10min).run().state(),
+            pb::RUN_STATE_COMPLETE);
+  EXPECT_EQ(states, std::set{pb::MemberReport::STATE_ENDED});
+  EXPECT_EQ(cluster.get_loop().get_violation().value_or(""), "");
+}
 
 }  // namespace
 }  // namespace parareal::simulator

@@ -63,7 +63,11 @@ Report::State SlotLeaseTable::advance_lease(Lease& lease) {
   if (context_.runtime.has_elapsed(lease.confirmed_at, kMemberLeaseTimeout))
     return Report::STATE_ENDED;
   if (lease.task_id == 0) {
-    if (!lease.run->fetch_job(lease.leader_name, update_call_)) return Report::STATE_QUEUED;
+    if (!lease.run->fetch_job(lease.leader_name, update_call_)) {
+      // The leader would await this member instead of recruiting one that can store the inputs.
+      const bool lacks_space = lease.run->has_definition() && lease.run->lacks_space_for_input();
+      return lacks_space ? Report::STATE_ENDED : Report::STATE_QUEUED;
+    }
     ScheduledTask task;
     task.run = lease.run;
     task.member_id = lease.report.member_id();
