@@ -30,6 +30,9 @@ fail no run while another equipped node is absent, and beside them a healthy nod
 Broken hosts beside an absent healthy one give exactly the same events, and those runs must complete when the node returns. No rule can
 serve both, so the run stays `running` with a `stall_cause` that quotes the crash. `tests/known_issues/test_scheduling.py` shows it.
 
+An independent test, run by a model, found the same stall while a live node lacks the disk space for the run's input. That node counts as untried.
+It may regain space and be the only healthy one, as an absent node may, so no fix was attempted.
+
 **Failed attempts.**
 
 1. Failing the run after an absence of 10 minutes. The simulator's checker rejected that under guarantee 6.

@@ -248,6 +248,26 @@ TEST(RecordMaintenanceTest, EarlierReplyOfAFastClockExpiresNoRun) {
   expect_complete_records(scenario, run_ids);
 }
 
+// A forward step does not count, so each node starts with its fast clock.
+TEST(RecordMaintenanceTest, EarlierReplyOfANodeThatStartedWithAFastClockExpiresNoRun) {
+  Scenario scenario({.node_count = 5, .problem = kOneSlice});
+  const std::vector<std::string> run_ids = submit_runs(scenario, 20, /*retention_days=*/7);
+  scenario.get_loop().run_for(2min);
+  const auto restart_with_clock_offset = [&](int index, int64_t offset_ms) {
+    scenario.get_node(index).crash(CrashKind::kProcess);
+    scenario.get_node(index).get_faults().wall_clock_offset_ms = offset_ms;
+    scenario.get_node(index).start();
+    scenario.get_loop().run_for(30s);
+  };
+  restart_with_clock_offset(0, kEightDaysMs);
+  restart_with_clock_offset(1, kEightDaysMs);
+  query_every_node(scenario.get_cluster());
+  scenario.get_node(1).crash(CrashKind::kProcess);
+  restart_with_clock_offset(2, kEightDaysMs);
+  scenario.get_loop().run_for(15min);
+  expect_complete_records(scenario, run_ids);
+}
+
 TEST(RecordMaintenanceTest, ClockThatIsSetBackPostponesNoExpiry) {
   Scenario scenario({.node_count = 3, .problem = kOneSlice});
   submit_runs(scenario, 9, /*retention_days=*/2.0 / (24 * 60));

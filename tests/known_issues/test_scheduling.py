@@ -1,5 +1,6 @@
 """Runs that wait for a slot, or stall instead of failing."""
 
+import resource
 import time
 
 import pytest
@@ -57,6 +58,22 @@ def test_crashing_wide_runs_fail_while_a_large_node_is_down(crashing_cluster):
 @known_issue("hang-5", is_race=True)
 def test_crashing_wide_runs_fail_while_a_large_node_is_drained(crashing_cluster):
     assert_wide_runs_fail(crashing_cluster, large_node_indexes=(1, 2), is_drained=True)
+
+
+@known_issue("hang-5")
+def test_crashing_run_fails_while_a_node_lacks_space_for_its_input(
+    start_cluster, model_directory, model_environment
+):
+    create_body = 'config->get_input(config, "forcing");'
+    compile_slab_plugin(model_directory, "if (first_step_index > 0) abort();", create_body)
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS, environment=model_environment)
+    model = SLAB_JOB["model"] | {"inputs": {"forcing": cluster.upload_array([1] * 1_000_000, 0)}}
+    resource.prlimit(cluster.nodes[2]["pid"], resource.RLIMIT_FSIZE, (6_000_000,) * 2)
+    run_id = submit_to_node(cluster, 0, SLAB_JOB | {"model": model})
+    has_failed = poll_until(
+        lambda: cluster.get_status(run_id).get("state") == "failed", RECOVERY_TIMEOUT_S
+    )
+    assert_promise(has_failed, "the crashing run is still running")
 
 
 @known_issue("hang-17")
