@@ -14,7 +14,8 @@ series in an existing directory, which was checked only at the start. Each commi
 
 That alarm, like a second SIGINT, left the temporary file. Their handler now removes the paths in a list that forked processes share. It renames a
 staging directory first, so that a writer cannot commit it with files missing. A later test sent two signals while the NetCDF file was being created,
-before its path was in that list. The path is now registered before the file exists.
+before its path was in that list. The path is now registered before the file exists. Two signals also left `PARTIAL.*.tmp` in an existing
+`--raw` directory, so that file is now written in the staging directory and renamed, which costs one more fsync.
 
 **Cost.** None.
 

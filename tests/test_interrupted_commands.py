@@ -172,3 +172,28 @@ int nc_create(const char* path, int mode, int* file_id) {
     process = Client(environment={"LD_PRELOAD": library_path}).run(*arguments, exit_code=None)
     assert process.returncode == -signal.SIGINT
     assert list(output_directory.iterdir()) == []
+
+
+def test_fatal_signal_during_write_of_partial_label_leaves_no_temporary_file(make_job, tmp_path):
+    # The second signal is fatal. Both arrive in the fsync of the label's temporary file.
+    source = """
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+  char link_path[64], path[4096] = {0};
+  sprintf(link_path, "/proc/self/fd/%d", descriptor);
+  if (readlink(link_path, path, sizeof(path) - 1) > 0 && strstr(path, "/PARTIAL.")) {
+    raise(SIGTERM);
+    raise(SIGTERM);
+  }
+  return 0;
+}
+"""
+    compile_library(library_path := tmp_path / "libinterrupt.so", source)
+    (output_directory := tmp_path / "raw").mkdir()
+    arguments = ["serial", make_job(**TINY_JOB), "--raw", output_directory]
+    process = Client(environment={"LD_PRELOAD": library_path}).run(*arguments, exit_code=None)
+    assert process.returncode == -signal.SIGTERM
+    assert list(output_directory.iterdir()) == []

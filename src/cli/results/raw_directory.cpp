@@ -115,8 +115,12 @@ Result<void> RawDirectory::commit(const std::string& partial_label) {
   const bool keeps_partial_states =
       fs::exists(label_path) && std::ranges::any_of(fs::directory_iterator(path_), is_kept_state);
   // The label also covers the time in which the directory holds both old and new states.
-  if (!partial_label.empty() || (files.size() > 1 && !keeps_partial_states))
-    RETURN_IF_ERROR(replace_file(label_path, partial_label));
+  if (!partial_label.empty() || (files.size() > 1 && !keeps_partial_states)) {
+    // A fatal signal removes the temporary file only if it is in the staging directory.
+    RETURN_IF_ERROR(replace_file(get_staged_path(kPartialLabelFileName), partial_label));
+    fs::rename(get_staged_path(kPartialLabelFileName), label_path);
+    RETURN_IF_ERROR(sync_path(path_));
+  }
   for (const fs::path& file : files) fs::rename(file, path_ / file.filename());
   if (partial_label.empty() && !keeps_partial_states) {
     // Without this fsync, a power loss could keep the removal and lose a rename.
