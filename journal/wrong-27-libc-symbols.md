@@ -56,11 +56,21 @@ had the same mistake, and now uses the run's binding. Only a new job is refused.
 | `int daylight;` with `localtime`, `localtime_r` or `mktime` | It is libc's, as with `tzset` and in 8fb0f03. |
 | A function such as `yn` that a library imports from libm, as a libgfortran under `/opt` does | Removed for the Bessel functions: the library calls libm's, as in 8fb0f03. Exempting libraries by name would miss others. It stays for the obsolete `gamma`, unless its definition was linked with `-Bsymbolic`, and now also in a model directory under `/usr/lib`, where a packaged model computed wrong values. |
 | Any conflict with `-nostartfiles` or `-init` and initializers | Refused only for a variable with the name of a function, which was never correct. Another variable stays libc's, and a function is bound after the initializers. |
-| `extern double time`, which looks like a pointer to the function | It is bound to the variable, except in a library under `/usr/lib` or `/lib` outside the directory of the definition. |
+| `extern double time`, which looks like a pointer to the function | See below. |
 
-A call of `j0` only through a pointer crashed if the plug-in had a variable `j0`, since the reference equals `extern double j0`. No static rule
-separates the two. A variable is not executable, so the call faults at its address, and a SIGSEGV handler in `call_redirection.cpp` continues it at the function.
-The handler is installed only for such a reference, and each such call costs a signal.
+**Failed attempt: a SIGSEGV handler.** A pointer to the function `j0` has the same symbol and relocation as `extern double j0`. The reference was bound to the
+plug-in's variable, and a handler continued a call that faulted there at the function. An independent test of it, run by a model, found two regressions:
+
+- With gold or `-z noseparate-code`, a `const double y0` is in an executable segment, so its bytes ran as code. 8 of 12 values died of SIGILL or SIGSEGV.
+- The call crashed in a thread that blocks all signals, and after gfortran installed its backtrace handler.
+
+The handler is removed. Such a reference now has these rules:
+
+| Reference | Now |
+|---|---|
+| The linker resolved it to the function, and it is in a system library or in a static initializer, such as a table of Bessel functions | It stays the function, as in 8fb0f03. |
+| The linker left it unresolved, and the function is obsolete, as `step` is, or is not glibc's | It is bound to the variable. |
+| Any other | A new job is refused by name. This includes `integrate(j0)` with a variable `j0` under `-Bsymbolic`, which 8fb0f03 solved. `-lm` is no remedy there, since it resolves `extern double j0` to the function too. |
 
 **Open.**
 
@@ -68,7 +78,8 @@ The handler is installed only for such a reference, and each such call costs a s
 - The client, unlike a worker, ignores a replaced `operator new`, because it has loaded libstdc++ before. Rebinding the plug-in's `new` and `delete`
   was tried: with an allocator that adds a header, a `std::string` aborted with "free(): invalid pointer", since libstdc++ allocates what
   inline code frees. Rebinding libstdc++ too would do the same to the client's own strings. A refusal would stop `submit` for a plug-in that nodes run correctly.
-- That redirected call still crashes if the model blocks SIGSEGV or replaces its handler.
+- A static `double* parameter = &y0;` points to libm's function if its library was linked with `-lm`, was not linked to the variable, and has no other reference to it.
+  A refusal would include every table of functions.
 - The initializers of a library with `-nostartfiles` or `-init` call libc's function of the same name, and the library keeps libc's variables.
 - A library that calls a function of libc or libm, and was not linked with the plug-in's definition of that name, calls libc's. A refusal would
   include every plug-in that has its own `error` or `erf` and links a library that needs libc's.

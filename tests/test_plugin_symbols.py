@@ -226,10 +226,10 @@ def test_library_without_libm_calls_function_through_got(
 
 def test_library_without_plt_reads_variable_of_plugin(evaluate_in_plugin, tmp_path):
     source = (
-        "extern double y0; double j0(double); double get_value(double x) { return y0 + j0(x); }"
+        "extern double step; double j0(double); double get_value(double x) { return step + j0(x); }"
     )
     compile_library(library_path := tmp_path / "libocean.so", source, "-fno-plt")
-    header = "double j0 = 1, y0 = 5, get_value(double);"
+    header = "double j0 = 1, step = 5, get_value(double);"
     assert evaluate_in_plugin(header, "j0 + get_value(0)", ["-xnone", library_path]) == 7
 
 
@@ -283,46 +283,59 @@ def test_conflict_in_initializer_without_start_files_is_refused(
     assert 'the symbol "step"' in read_refusal()
 
 
-@pytest.mark.parametrize("name", ["time", "gamma"])
-def test_library_reads_variable_that_the_linker_resolved_to_a_function(
-    evaluate_in_plugin, tmp_path, name
+@pytest.mark.parametrize("options", [[], ["-lm"]])
+@pytest.mark.parametrize("name", ["time", "gamma", "y0"])
+def test_variable_with_name_of_function_needs_link_to_its_definition(
+    evaluate_in_plugin, model_directory, read_refusal, tmp_path, name, options
 ):
     source = f"extern double {name}; double get_value(void) {{ return {name}; }}"
-    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", *options)
     header = f"double {name} = 7, get_value(void);"
-    assert evaluate_in_plugin(header, "get_value()", ["-xnone", library_path]) == 7
+    link_options = ["-fno-builtin", "-Wl,-soname,slab.so", "-xnone", library_path]
+    fine_body = "state[0] = get_value();"
+    compile_slab_plugin(model_directory, fine_body, header=header, options=link_options)
+    assert f'the variable "{name}"' in read_refusal()
+
+    plugin_path = model_directory / "slab.so"
+    compile_library(library_path, source, "-fno-builtin", "-xnone", plugin_path, *options)
+    assert evaluate_in_plugin(header, "get_value()", link_options) == 7
 
 
-@pytest.mark.parametrize("options", [[], ["-lm"]])
-@pytest.mark.parametrize("storage", ["auto", "static"])
-def test_library_calls_function_with_name_of_variable_only_through_pointer(
-    evaluate_in_plugin, tmp_path, storage, options
-):
-    source = f"""
+POINTER_SOURCE = """
 double j0(double);
 double get_value(void) {{
   {storage} double (*volatile function)(double) = j0;
   return function(0) + function(0);
 }}
 """
-    compile_library(library_path := tmp_path / "libocean.so", source, *options)
-    header = "double j0 = 5, get_value(void);"
-    assert evaluate_in_plugin(header, "j0 + get_value()", ["-xnone", library_path]) == 7
 
 
-@pytest.mark.parametrize("fault", ["*(volatile int*)8 = 0;", "raise(11);"])
-def test_redirection_of_calls_hides_no_segmentation_fault(
-    model_environment, model_directory, make_job, tmp_path, fault
+@pytest.mark.parametrize(("storage", "options"), [("auto", []), ("auto", ["-lm"]), ("static", [])])
+def test_ambiguous_function_pointer_is_refused_unless_variable_is_static(
+    evaluate_in_plugin, model_directory, read_refusal, tmp_path, storage, options
 ):
-    source = "extern double y0; double get_value(void) { return y0; }"
-    compile_library(library_path := tmp_path / "libocean.so", source)
-    header = "double y0 = 7, get_value(void); int raise(int);"
-    options = ["-xnone", library_path]
-    compile_slab_plugin(model_directory, f"get_value(); {fault}", header=header, options=options)
-    arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
-    process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
-    assert process.returncode != 0
-    assert "signal 11" in process.stderr
+    source = POINTER_SOURCE.format(storage=storage)
+    compile_library(library_path := tmp_path / "libocean.so", source, *options)
+    header = "double j0 = 5; double get_value(void);"
+    link_options = ["-xnone", library_path]
+    fine_body = "state[0] = j0 + get_value();"
+    compile_slab_plugin(model_directory, fine_body, header=header, options=link_options)
+    message = read_refusal()
+    assert 'the variable "j0"' in message
+    assert ("with -lm" in message) == (storage == "static")
+    assert evaluate_in_plugin(f"static {header}", "j0 + get_value()", link_options) == 7
+
+
+@pytest.mark.parametrize("qualifier", ["", "const"])
+@pytest.mark.parametrize("options", [[], ["-Wl,-Bsymbolic,-z,noseparate-code"]])
+def test_static_pointer_of_library_with_libm_calls_function_without_signal(
+    evaluate_in_plugin, tmp_path, qualifier, options
+):
+    source = POINTER_SOURCE.format(storage="static")
+    compile_library(library_path := tmp_path / "libocean.so", source, "-lm")
+    header = f"#include <signal.h>\n{qualifier} double j0 = 5; double get_value(void);"
+    expression = "(signal(SIGSEGV, SIG_DFL), j0 + get_value())"
+    assert evaluate_in_plugin(header, expression, [*options, "-xnone", library_path]) == 7
 
 
 @pytest.mark.parametrize(

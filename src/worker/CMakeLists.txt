@@ -1,7 +1,7 @@
 set(loader_sources model_environment.cpp model_files.cpp model_loader.cpp model_process.cpp
                    python_model.cpp python_process.cpp program_search.cpp ocean_job_checks.cpp
                    data_file_comparison.cpp file_identity.cpp open_log.cpp file_locations.cpp
-                   symbol_binding.cpp call_redirection.cpp solver_probe.cpp)
+                   symbol_binding.cpp solver_probe.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
                        EXCLUDE ${loader_sources})
 

@@ -17,7 +17,6 @@
 #include <vector>
 
 #include "common/file.h"
-#include "worker/call_redirection.h"
 #include "worker/dynamic_section.h"
 #include "worker/model_loader.h"
 
@@ -179,18 +178,13 @@ const link_map* find_owner(void* address) {
   return _dl_find_object(address, &owner) == 0 ? owner.dlfo_link_map : nullptr;
 }
 
-// The symbol's address in the slot of an address relocation.
-Elf64_Addr read_bound_address(const link_map* library, const Elf64_Rela& relocation) {
-  Elf64_Addr value = 0;
-  std::memcpy(&value, std::bit_cast<void*>(library->l_addr + relocation.r_offset), sizeof(value));
-  return value - relocation.r_addend;
-}
-
 // The library that the dynamic linker chose for `relocation`, or will choose at a lazy call.
 const link_map* find_bound_library(const link_map* library, const Elf64_Rela& relocation,
                                    const char* name, std::optional<Elf64_Addr> expected_value) {
   if (is_address_relocation(relocation)) {
-    const Elf64_Addr value = read_bound_address(library, relocation);
+    Elf64_Addr value = 0;
+    std::memcpy(&value, std::bit_cast<void*>(library->l_addr + relocation.r_offset), sizeof(value));
+    value -= relocation.r_addend;
     const link_map* owner = find_owner(std::bit_cast<void*>(value));
     const bool is_lazy = ELF64_R_TYPE(relocation.r_info) == R_X86_64_JUMP_SLOT &&
                          owner == library && value != expected_value;
@@ -309,6 +303,13 @@ bool is_system_library(const link_map* library, const link_map* model_library) {
          !path.starts_with(model_path.substr(0, model_path.rfind('/') + 1));
 }
 
+// Whether `library` is libc or libm, and its symbol `name` is not obsolete, as `step` is.
+bool is_current_glibc_symbol(const link_map* library, std::string_view name) {
+  const std::string_view path = library->l_name;
+  return (path.ends_with("/libc.so.6") || path.ends_with("/libm.so.6")) &&
+         collect_definitions(std::array{const_cast<link_map*>(library)}).contains(name);
+}
+
 std::atomic<bool> are_conflicts_ignored = false;
 
 // Returns success if the caller is to leave the reference as the dynamic linker resolved it.
@@ -356,10 +357,20 @@ Result<void> bind_references(link_map* library, const Definitions& definitions,
     const bool replaces_function = is_variable && defines_function(owner, name);
     if (replaces_function && definition_type == STT_OBJECT && is_import &&
         ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT) {
-      if (is_versioned_import && is_system_library(library, definition.library)) continue;
       // `extern double time` and a pointer to libc's `time` have the same symbol and relocation.
-      redirect_calls(definition.library->l_addr + definition.symbol->st_value,
-                     read_bound_address(library, relocation));
+      const bool is_linked_to_function = is_versioned_import || is_function(symbol);
+      const bool is_static_pointer = ELF64_R_TYPE(relocation.r_info) == R_X86_64_64;
+      if (is_linked_to_function &&
+          (is_static_pointer || is_system_library(library, definition.library)))
+        continue;
+      if (is_linked_to_function || is_current_glibc_symbol(owner, name)) {
+        RETURN_IF_ERROR(report_conflict(
+            "variable", name, definition.library, owner,
+            fmt::format("link {} to the variable's library first if it uses the variable{}",
+                        library->l_name,
+                        is_static_pointer ? ", or with -lm if it uses libm's function" : "")));
+        continue;
+      }
     } else if (is_versioned_import && !has_unversioned_definition(owner, name)) {
       // The version names the library that the linker chose. But libm's `gamma` is an obsolete
       // name of `lgamma`, so its caller needs the model's function, unless that is declared local.

@@ -1,7 +1,6 @@
 """Symbols of a plug-in that are not bound to its own definitions."""
 
 import pytest
-from harness import Client
 from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
 from symbol_conflicts import compile_plugin_with_library, compute_first_value
 
@@ -78,19 +77,17 @@ def test_library_calls_function_of_plugin_with_name_in_libc(
 
 
 @known_issue("wrong-27")
-def test_call_through_pointer_with_default_segmentation_fault_handler(
+def test_static_pointer_of_library_points_to_variable_of_plugin(
     model_environment, model_directory, make_job, tmp_path
 ):
     source = """
-double j0(double);
-double (*volatile function)(double) = j0;
-double get_value(void) { return function(0); }
+extern double y0;
+double* volatile parameter = &y0;
+double get_value(void) { return *parameter; }
 """
-    compile_library(library_path := tmp_path / "libocean.so", source)
-    header = "#include <signal.h>\ndouble j0 = 6, get_value(void);"
-    options = ["-xnone", library_path]
-    fine_body = "signal(SIGSEGV, SIG_DFL); state[0] = j0 + get_value();"
-    compile_slab_plugin(model_directory, fine_body, header=header, options=options)
-    arguments = ["serial", make_job(**SLAB_JOB), "--raw", "raw"]
-    process = Client(environment=model_environment).run(*arguments, cwd=tmp_path, exit_code=None)
-    assert_promise(process.returncode == 0, process.stderr)
+    compile_library(library_path := tmp_path / "libocean.so", source, "-fno-builtin", "-lm")
+    header = "double y0 = 7, get_value(void);"
+    options = ["-fno-builtin", "-xnone", library_path]
+    compile_slab_plugin(model_directory, "state[0] = get_value();", header=header, options=options)
+    value = compute_first_value(model_environment, make_job(**SLAB_JOB), tmp_path)
+    assert_promise(value == 7, f"the plug-in computed {value=}; expected 7")
