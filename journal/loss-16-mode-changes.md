@@ -76,3 +76,22 @@ a change that takes effect, so each error says which round failed, and `cluster 
 **Cost.** None.
 
 **Tests.** `test_refused_removal_of_a_running_node_has_no_effect` and `test_failed_removal_says_whether_it_may_take_effect`.
+
+## An acknowledged removal made every run unavailable
+
+**Found by** an independent test of that fix, run by a model. 8fb0f03 has it too.
+
+**Symptom.** With 1 of 4 or 2 of 6 nodes down, `cluster remove` of a running node succeeded. Every run then answered 503 until an absent node returned.
+
+**Cause.** The remaining nodes were a majority of the new roster, but not of a record's holders, among which the removed node counts until it is replaced.
+
+**Fix.** If a leaving node is alive, the first round needs the answers of all remaining nodes, or of as many as a majority of the present roster.
+The removal of dead nodes is unchanged.
+
+**Cost.** Such a removal must wait until an absent node has been restarted or removed. The rule counts nodes, so it does not cover a record
+whose holders are only some of them.
+
+**Test.** `test_refused_removal_of_a_running_node_has_no_effect`, with four and six nodes.
+
+**A changed test.** Three of 2,000 simulator seeds requested such a removal beside a destroyed node, and repeated it for ever. The simulated operator
+now follows the error's advice there too, and also removes the destroyed node. No check has changed.

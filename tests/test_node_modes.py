@@ -300,9 +300,9 @@ def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):
     wait_until(lambda: set_mode(cluster, 0, 2, "removed", **keys).status == 200)
 
 
-@pytest.mark.parametrize("node_count", [3, 5])
+@pytest.mark.parametrize("node_count", [3, 4, 5, 6])
 def test_refused_removal_of_a_running_node_has_no_effect(start_cluster, node_count):
-    """The nodes that run are a majority, but would be none without node 1."""
+    """The nodes that run are a majority of the holders, but would be none without node 1."""
     cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0)
     absent_indexes = range(node_count // 2 + 1, node_count)

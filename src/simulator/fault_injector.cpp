@@ -276,11 +276,18 @@ std::string FaultInjector::repeat_mode_changes() {
   // As the error advises, the operator also removes destroyed nodes that leave no majority.
   const auto choose_removals = [this](const pb::ClusterStatus& cluster) {
     int margin = 0;
+    int leaving_count = 0;
+    bool has_live_leaving_node = false;
     for (const pb::MemberStatus& member : cluster.members()) {
       const bool is_absent = destroyed_names_.contains(member.name()) ||
                              &cluster_.get_node(member.name()) == disconnected_node_;
       if (!is_removed(member.name())) margin += is_absent ? -1 : 1;
+      if (!is_removed(member.name()) || member.mode() == pb::NODE_MODE_REMOVED) continue;
+      ++leaving_count;
+      has_live_leaving_node |= !is_absent;
     }
+    // The removal of a live node needs a majority of the present roster.
+    if (has_live_leaving_node) margin -= leaving_count;
     std::vector<std::string> names;
     for (const pb::MemberStatus& member : cluster.members()) {
       const std::string& name = member.name();

@@ -38,7 +38,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   void require_answer(const std::string& name) { required_names_.insert(name); }
 
   // The nodes of `leaving_names` vote only while they are alive, and the other voters must be a
-  // majority without them too.
+  // majority without them too. If one is alive, see keeps_runs_available.
   void start_calls(std::set<std::string> leaving_names) {
     leaving_names_ = std::move(leaving_names);
     for (const pb::Member* member : context_.membership.get_roster()) {
@@ -61,8 +61,16 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
     bool has_majority() const { return 2 * answer_count > voter_count; }
   };
 
+  // A removed node stops at once, but counts among a record's holders until they have replaced it.
+  // The remaining nodes therefore need a majority of the present roster, unless none is absent.
+  bool keeps_runs_available() const {
+    return votes_.voter_count == remaining_votes_.voter_count ||
+           remaining_votes_.answer_count == remaining_votes_.voter_count ||
+           2 * remaining_votes_.answer_count > member_count_;
+  }
+
   void advance_calls() {
-    if (votes_.has_majority() && remaining_votes_.has_majority() &&
+    if (votes_.has_majority() && remaining_votes_.has_majority() && keeps_runs_available() &&
         (required_names_.empty() || quorum_.is_met())) {
       return std::exchange(handler_, nullptr)({});
     }
@@ -96,7 +104,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
 
   Error describe_failure() const {
     const Votes& votes = votes_.has_majority() ? remaining_votes_ : votes_;
-    if (votes.has_majority()) {
+    if (votes.has_majority() && keeps_runs_available()) {
       return make_error(
           ErrorCode::kUnavailable,
           "node {} did not confirm its removal; without it, expected a majority of "
@@ -106,9 +114,10 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
     }
     return make_error(
         ErrorCode::kUnavailable,
-        "only {} of {} {}nodes confirmed the mode change to node {}; expected a majority{}",
+        "only {} of {} {}nodes confirmed the mode change to node {}; expected a majority{}{}",
         votes.answer_count, votes.voter_count, votes_.has_majority() ? "remaining " : "",
         context_.runtime.get_name(),
+        votes.has_majority() ? fmt::format(" of the present {} nodes", member_count_) : "",
         dead_names_.empty()
             ? ""
             : fmt::format(". Restart or reconnect the others or, only if they are permanently "
@@ -126,6 +135,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   std::set<std::string> leaving_names_;
   Votes votes_;
   Votes remaining_votes_;  // Without `leaving_names_`.
+  const size_t member_count_ = context_.membership.get_roster().size();
   size_t pending_count_ = 0;
 };
 
