@@ -193,6 +193,7 @@ and `test_first_job_may_build_a_cache_from_a_source_that_python_reads`.
 | Files that only solves use, and first steps that take too long | Validation cannot run the later steps, so their files are unknown when the job is stored. Covering them needs the hashes in each slice's record, which is a new format, and a rule for files that solvers write. |
 | A file that a persistent child opens for update | The trace equals that of its log. Covering it was tried, and failed valid Fortran solvers ("Valid constructors"). |
 | An added or removed input of a child that outlasts `__init__` or creates files | Two equal constructors also differ in these reads. Requiring them was tried, and failed pools and mesh generators. |
+| An added or removed input of a C library, if one worker builds a cache that another finds | A constructor that finds its cache skips the sources, which a user may also have deleted. The trace does not show which inputs are sources. |
 | A cache whose source is no file | Copies with other timestamps and copies of other downloads both have other bytes and equal traced sources. |
 | The unhashed blocks of large files | Hashing whole archives exceeded the validation's timeout. |
 | Code behind an outdated `NAME.build-id` | The file declares different binaries equivalent, so a rebuild of one source looks like a change of it. |

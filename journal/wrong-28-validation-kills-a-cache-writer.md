@@ -23,6 +23,13 @@ Otherwise the submission waits for the current call. It gets no probe digest in 
 **Cost.** A slow model that writes such files delays its submission by one call of three steps, up to 120 s. Each validation lists up to 10,000 paths.
 Up to two cancelled workers per node run outside the solve slots, each for at most 120 s. Without that limit, repeated cancellations could exhaust the memory.
 
+An independent test of these changes, run by a model, measured two of the costs.
+
+| Cost | Why it stays |
+|---|---|
+| With steps of 20 s and an open log outside `TMPDIR`, `submit` of 12 jobs took 246 s, and 3 s in 8fb0f03. Always waiting would give every such model that delay. | A cache may be open for appending too, so the descriptor does not identify a log. |
+| A hung `__init__` kept its `flock` for 120 s after `cancel`, and the next submission got 503. 8fb0f03 killed it at once. | A hung constructor looks like one that is writing a cache. Killing that one gives later runs wrong results without an error. |
+
 **Open.** The model is still killed after 120 s, and after 5 s if its only output is closed at that moment and is no new path of the model directory.
 As in 8fb0f03, so is a cancelled solve or gang member, a third cancelled constructor, and the sample of `plan` after 30 s. A concurrent worker can also read a cache that is being written:
 with an external cache, the original test now leaves complete files, but its runs still have wrong slices. Serializing a node's constructors would delay every

@@ -109,7 +109,8 @@ could not be probed. Conversely, the tolerance per variable refused equal files 
 **Fix.** The client and the node call `SolverProbe::describe_initial_state`, which needs no probe, and traces `get_initial_state` like a constructor.
 An edited file of the model directory refuses the job.
 
-**Cost.** The node computes the initial state twice for each member, for up to 120 s, since the samples of a random state are dropped. A file of the
+**Cost.** The node computes the initial state twice for each member, for up to 120 s, since the samples of a random state are dropped.
+With an initial state of 8 s, one measurement of 20 members took 109 s for `submit` and 370 s for `plan`; 8fb0f03 took 14 s and 17 s. A file of the
 model directory needs equal bytes, no longer only close values.
 
 **Reverted: an allowance for noise.** If all traced files were equal, the samples could differ by 10⁻¹² max(1, largest magnitude). An independent test of that change,
@@ -145,6 +146,15 @@ An independent test of the upgrade, run by a model, found that such a run failed
 so the compared nodes took each of their inputs for an added one. The request now says so with `accepts_any_model`, and only the model ID is compared,
 which is all that the run's workers compare. Test: `tests/upgrade/test_queued_python_run.py`.
 
+## A node without the job's inputs
+
+A review of the known issues found that a compared node that could not fetch the inputs, as with a full disk, confirmed files that it had not compared.
+One full disk of three thus let an outdated node decide. Such a node now counts as one that cannot load the model.
+
+**Cost.** Where the nodes' listings or caches differ, a job with inputs gets 503 if most nodes cannot fetch them.
+
+**Test.** `test_node_that_cannot_fetch_the_input_confirms_nothing`.
+
 ## Open
 
 `tests/known_issues/test_model_digests.py` and `test_perturbed_states.py` have a test of each form.
@@ -153,6 +163,6 @@ which is all that the run's workers compare. Test: `tests/upgrade/test_queued_py
 |---|---|
 | An outdated file outside the model directory | The traced files there include valid per-host ones, such as host files, licences and archives that only grow, so their bytes cannot decide. Comparing the nodes' probes would cover only three steps, run the solver on half of the nodes for every job, and refuse clusters whose libm differs. |
 | An input with the same bytes under another name | A node's trace is the same for `flux.txt` renamed to `sink.txt`, and for copies that are named after their hosts, which 8fb0f03 accepted. |
-| A missing data file, if a compared node cannot fetch the inputs within 30 intervals or they exceed half of its free space | That node confirms the files that it could compare. Otherwise one full disk of two would refuse every such job. |
+| A missing data file, if half of the nodes lack it, and the others cannot fetch the inputs within 30 intervals or half of their free space | Their reply equals that of a node that cannot load the model, which must not block a cluster of two. Another reply needs a new field. |
 | A refused variable of pure rounding noise | Its samples equal those of an outdated variable of small magnitude. An allowance was tried, and gave wrong results. |
 | An unsampled initial value of a perturbation, from an external or a compiled model's file | External files may validly differ, and a compiled model is not traced. No digest of the state tolerates another libm, so the client would have to upload the unperturbed state, which needs a new key of the job. |

@@ -4,6 +4,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import faults
 import numpy as np
 import pytest
 from harness import Client, wait_until
@@ -114,6 +115,24 @@ def test_missing_data_file_is_found_if_only_the_validating_node_has_the_input(
     (directories[0] / "unread.txt").touch()
     status, body = post_job(2)
     assert status == 200, body
+
+
+@pytest.mark.parametrize("has_data_file, expected_status", [(False, 503), (True, 200)])
+def test_node_that_cannot_fetch_the_input_confirms_nothing(
+    start_with_import_hooks, has_data_file, expected_status
+):
+    cluster, directories = start_with_import_hooks(3, FLUX_SUM_STATEMENT)
+    for directory in directories if has_data_file else directories[1:]:
+        np.ones(1).tofile(directory / "flux.f64")
+    (directories[0] / "unread.txt").touch()  # The compared nodes must run the constructor.
+    faults.mount_small_disks(cluster, 1)
+    faults.fill_disk(cluster, 1)
+    metric = b"\nparareal_free_disk_bytes 0\n"
+    wait_until(lambda: metric in cluster.send_request(1, "GET", "/metrics").body)
+    cluster.wait_until_connected()
+    inputs = {"initial_state": cluster.upload_array([0, 0])}
+    status, body = cluster.post_job(SLAB_JOB | {"model": {"name": "slab", "inputs": inputs}})
+    assert status == expected_status and (has_data_file or "flux.f64" in str(body)), body
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import pytest
 from model_builders import SLAB_JOB, write_slab_python_model
 from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
 
-from .support import assert_promise, fill_disk_until_noticed, known_issue
+from .support import assert_promise, known_issue
 
 
 @known_issue("wrong-10")
@@ -29,6 +29,7 @@ def test_outdated_node_accepts_no_job(
     other_directory = tmp_path / "other-models"
     pattern = 'f"{DIRECTORY}.txt"' if form == "external_file" else 'f"{DIRECTORY}/*.txt"'
     init_body = f"self.fluxes = {{path: np.loadtxt(path) for path in glob.glob({pattern})}}"
+    init_body += '; config.get_input("archive")'
     step_body = (
         'heat += sum(-flux if "sink" in path else flux for path, flux in self.fluxes.items())'
     )
@@ -38,17 +39,19 @@ def test_outdated_node_accepts_no_job(
     (model_directory / "flux.txt").write_text("1")
     if form == "renamed_input":
         (other_directory / "sink.txt").write_text("1")
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS, environment=model_environment)
-    cluster.kill_node(2)
-    cluster.configure_node(2, model_directory=str(other_directory))
+    last_index = 1 if form == "uncopied_input" else 2
+    cluster = start_cluster(last_index + 1, *HEARTBEAT_OPTIONS, environment=model_environment)
+    cluster.kill_node(last_index)
+    cluster.configure_node(last_index, model_directory=str(other_directory))
     cluster.start_nodes()
     model = {"name": "slab"}
     if form == "uncopied_input":
-        faults.mount_small_disks(cluster, 0)
-        fill_disk_until_noticed(cluster, 0)
-        model["inputs"] = {"initial_state": cluster.upload_array([0, 0], 2)}
+        faults.mount_small_disks(cluster, 0, size_mib=400)
+        # The node reserves 80 MiB, and the input needs over half of the other 28 MiB.
+        faults.fill_disk(cluster, 0, free_mib=108)
+        model["inputs"] = {"archive": cluster.upload_array([0] * (2 << 20), last_index)}
     cluster.wait_until_connected()
-    response = cluster.post_job(SLAB_JOB | {"model": model}, node_index=2)
+    response = cluster.post_job(SLAB_JOB | {"model": model}, node_index=last_index)
     assert_promise(response.status != 200, "the outdated node accepted the job")
 
 

@@ -167,6 +167,22 @@ def test_cache_of_a_changed_download_fails_the_run(start_stopped_run, model_dire
 
 
 @known_issue("wrong-10")
+@pytest.mark.usefixtures("require_extended_attributes")
+def test_deleted_input_of_a_c_library_fails_the_run_that_built_a_cache(
+    start_stopped_run, model_directory
+):
+    init_body = (
+        'file = ctypes.CDLL(None).fopen(bytes(DIRECTORY / "correction.txt"), b"r")'
+        "; self.flux = read_cached_flux() * (1 if file else 100)"
+    )
+    write_flux_model(model_directory, header=HEADER, init_body=init_body)
+    (model_directory / "correction.txt").write_text("1")
+    run = start_stopped_run()
+    (model_directory / "correction.txt").unlink()
+    assert_one_version(run)
+
+
+@known_issue("wrong-10")
 @pytest.mark.parametrize("writer", ["constructor", "solver"])
 def test_cache_needs_no_extended_attributes(start_stopped_run, model_directory, writer):
     init_body = "self.flux = 1; CACHE_PATH.exists() and np.memmap(CACHE_PATH, mode='r')"

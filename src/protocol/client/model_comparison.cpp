@@ -121,7 +121,7 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
       return handler(make_error(
           ErrorCode::kUnavailable,
           "only {} of {} live nodes have confirmed the files of model.name={:?}; {} failed to load "
-          "the model and {} did not answer within {} s, such as {}",
+          "the model or its inputs and {} did not answer within {} s, such as {}",
           equal_count_, equal_count_ + other_count + undecided_names.size(),
           request_.model_comparison_request().problem().model().name(), failed_names_.size(),
           pending_count, kComparisonTimeout.count(), undecided_names.front()));
@@ -145,7 +145,8 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   size_t other_id_count_ = 0;
   size_t node_count_ = 0;  // With the problem's model ID, dead ones included.
   std::vector<std::string> differences_;
-  std::vector<std::string> failed_names_;  // Of the nodes that could not load the model.
+  std::vector<std::string>
+      failed_names_;  // Of the nodes that could not load the model or its inputs.
 };
 
 // Answers one request. Fetches the job's inputs from the validating node if `create` must run.
@@ -167,7 +168,7 @@ class ComparisonResponder : public std::enable_shared_from_this<ComparisonRespon
   void handle_outcome(const Result<void>& outcome) {
     if (outcome || !outcome.error().message.ends_with(kMissingInputDescription))
       return send_reply(outcome);
-    if (fetch_start_time_) return send_reply({});
+    if (fetch_start_time_) return send_reply(outcome);
     fetch_start_time_ = context_.runtime.get_time();
     is_fetching_ = true;
     poll_inputs();
@@ -196,8 +197,8 @@ class ComparisonResponder : public std::enable_shared_from_this<ComparisonRespon
         !context_.runtime.has_elapsed(*fetch_start_time_, kInputWaitTimeout))
       return;
     is_fetching_ = false;
-    // Without the inputs, the files that were compared so far decide.
-    state == FetchState::kPresent ? compare_files() : send_reply({});
+    if (state == FetchState::kPresent) return compare_files();
+    send_reply(make_error(ErrorCode::kUnavailable, "cannot fetch the job's inputs"));
   }
 
   void send_reply(const Result<void>& outcome) {
