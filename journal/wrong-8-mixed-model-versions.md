@@ -165,4 +165,5 @@ One full disk of three thus let an outdated node decide. Such a node now counts 
 | An input with the same bytes under another name | A node's trace is the same for `flux.txt` renamed to `sink.txt`, and for copies that are named after their hosts, which 8fb0f03 accepted. |
 | A missing data file, if half of the nodes lack it, and the others cannot fetch the inputs within 30 intervals or half of their free space | Their reply equals that of a node that cannot load the model, which must not block a cluster of two. Another reply needs a new field. |
 | A refused variable of pure rounding noise | Its samples equal those of an outdated variable of small magnitude. An allowance was tried, and gave wrong results. |
+| Refused copies of a cache of `get_initial_state`, without extended attributes | Such a copy looks like an outdated input. |
 | An unsampled initial value of a perturbation, from an external or a compiled model's file | External files may validly differ, and a compiled model is not traced. No digest of the state tolerates another libm, so the client would have to upload the unperturbed state, which needs a new key of the job. |

@@ -55,3 +55,26 @@ def test_variable_of_rounding_noise_is_accepted(
     process = client.run("submit", job_path, exit_code=None)
     assert process.returncode == 0 or "other data files" in process.stderr, process.stderr
     assert_promise(process.returncode == 0, process.stderr)
+
+
+@known_issue("wrong-8")
+def test_copies_of_the_initial_state_cache_need_no_extended_attributes(
+    start_cluster, model_directory, model_environment, make_job, tmp_path
+):
+    members = """
+    def get_initial_state(self):
+        return {"heat": np.full(2, np.loadtxt(DIRECTORY / "cache.txt"))}
+"""
+    write_slab_python_model(model_directory, members=members)
+    # A file that the test writes equals the model's own on a file system without the attributes.
+    (model_directory / "cache.txt").write_text("35 # created=01:00")
+    cluster = start_cluster(2, environment=model_environment)
+    client_directory = shutil.copytree(model_directory, tmp_path / "client-models")
+    (client_directory / "cache.txt").write_text("35 # created=02:00")
+    client = Client(
+        cluster.config_path, model_environment | {"PARAREAL_MODEL_DIRECTORY": client_directory}
+    )
+    job_path = make_job(**SLAB_JOB, ensemble={"perturbation": {"count": 1, "amplitude": 0.1}})
+    process = client.run("submit", job_path, exit_code=None)
+    assert process.returncode == 0 or "other data files" in process.stderr, process.stderr
+    assert_promise(process.returncode == 0, process.stderr)
