@@ -117,3 +117,13 @@ An independent test of the fix for lost bounds, run by a model, found two more c
   regardless. A selection that the history does not record then stays 15 days early, also with ERA5's attributes: it equals a correct mean after `settbounds` in an earlier command.
 - Only the last running mean counted. Without bounds, the correct `runmean,2 -runmean,12` was refused, and `runmean,3 -runmean,12` was 15 days off. The number of even
   windows now decides.
+
+**Failed attempt: counting even windows.** An independent test of that change, run by a model, found that `ensmean -runmean,12 a.nc -runmean,12 b.nc` counted as two nested
+means. Without bounds it was 15 days off, where the commit before refused it. Now any even window among the last consecutive running means is refused without bounds.
+`test_even_running_means_of_two_operands_need_their_bounds` shows it. Cost: the correct `runmean,2 -runmean,12` is again refused without its bounds, although 8fb0f03 read it correctly.
+
+The same test found two cases that 8fb0f03 misdates too. No fix was attempted, since the last changes to these rules each caused a regression.
+`test_cdo_means_of_off_centre_stamps_apply_at_their_centres` is their expected failure.
+
+- `runmean,2 -runmean,12` with its bounds is 15 days early for ERA5's months, despite their attributes, and 15 days late for month-end records.
+- `seasmean -selseas,DJF` of unmarked first-of-month or month-end records is 15 days off once its bounds are lost.

@@ -457,10 +457,21 @@ def test_off_centre_cdo_mean_of_one_season_needs_its_bounds(solver, position, op
 
 
 @pytest.mark.parametrize("stamps", [MONTH_CENTRES[:36], MONTHS[1:37] - 24], ids=["centre", "end"])
-def test_two_even_running_means_need_no_bounds(solver, stamps):
+def test_two_even_running_means_need_their_bounds(solver, stamps):
     write_cdo_mean(solver, "runmean,2 -runmean,12", stamps=stamps)
     remove_time_bounds(solver)
-    assert 40 * solver.read_forcing("2020-06-01") == pytest.approx(517, abs=1.5)
+    assert "keep the bounds" in read_refusal(solver)
+
+
+@pytest.mark.parametrize("operator", ["ensmean", "divc,2 -add"])
+def test_even_running_means_of_two_operands_need_their_bounds(solver, operator):
+    write_cdo_mean(solver, "copy", GRIB_stepType="avgua")
+    (solver.directory / "input.nc").rename(solver.directory / "operand.nc")
+    operands = ["-runmean,12", "operand.nc"] * 2
+    command = ["cdo", "-s", *operator.split(), *operands, "input.nc"]
+    subprocess.run(command, cwd=solver.directory, check=True)
+    remove_time_bounds(solver)
+    assert "keep the bounds" in read_refusal(solver)
 
 
 def test_odd_running_mean_of_an_even_one_needs_its_bounds(solver):

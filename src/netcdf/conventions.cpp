@@ -255,19 +255,20 @@ int find_running_mean_count(const Variable& variable) {
   return std::regex_search(history, match, kRunningMean) ? std::stoi(match[1]) : 0;
 }
 
-bool has_half_record_shift(const Variable& variable) {
+bool has_even_running_mean(const Variable& variable) {
   static const std::regex kStatistic(R"([ -]([a-z]{3,7})(?:mean|avg|sum)(?: |,(\d{1,9})))");
   const std::string history = join_histories(variable);
-  std::optional<bool> is_shifted;
+  bool has_running_mean = false;
   for (std::sregex_iterator match(history.begin(), history.end(), kStatistic), end; match != end;
        ++match) {
     if (match->str(1) == "run" && (*match)[2].matched) {
-      is_shifted = is_shifted.value_or(false) != (std::stoi(match->str(2)) % 2 == 0);
-    } else if (is_shifted) {
+      if (std::stoi(match->str(2)) % 2 == 0) return true;
+      has_running_mean = true;
+    } else if (has_running_mean) {
       break;
     }
   }
-  return is_shifted.value_or(false);
+  return false;
 }
 
 SeasonStamps identify_season_stamps(const Variable& variable) {

@@ -59,9 +59,9 @@ bool has_cdo_history_without_sum(const Variable& variable);
 bool has_cdo_time_statistic(const Variable& variable);
 // The window length in records of the last `cdo runmean` or `runsum` in the history, or 0.
 int find_running_mean_count(const Variable& variable);
-// Whether an odd number of cdo's last consecutive running means have an even window. Each moves the
-// stamps by half a record.
-bool has_half_record_shift(const Variable& variable);
+// Whether any of cdo's last consecutive running means has an even window, which moves the stamps by
+// half a record. Two need not cancel: they may belong to different operands.
+bool has_even_running_mean(const Variable& variable);
 // The next six ignore an operator in the history if a later one replaces its stamps.
 SeasonStamps identify_season_stamps(const Variable& variable);
 // Whether cdo or NCO averaged monthly means whose attributes mark their stamps as starts.

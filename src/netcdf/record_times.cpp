@@ -240,7 +240,7 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       season_stamps == SeasonStamps::kNone && has_lost_bounds_of_cdo_mean(variable, time);
   const bool averages_bounded_months = has_mean_of_bounded_months(variable);
   const std::optional<MonthRange> averaged_months = find_averaged_months(variable);
-  const bool is_shifted = has_half_record_shift(variable);
+  const bool has_even_window = has_even_running_mean(variable);
   for (const double stamp : stamps->day_numbers) {
     times.records.push_back({stamp,
                              {},
@@ -256,7 +256,7 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
                              lacks_cdo_bounds,
                              averages_bounded_months,
                              averaged_months,
-                             is_shifted});
+                             has_even_window});
   }
 
   if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&

@@ -28,7 +28,7 @@ struct RecordTime {
   bool has_lost_bounds_of_cdo_mean = false;
   bool has_mean_of_bounded_months = false;
   std::optional<MonthRange> averaged_months = {};  // See find_averaged_months.
-  bool has_half_record_shift = false;
+  bool has_even_running_mean = false;
   bool may_be_season_or_quarter = false;  // See add_season_bounds.
 };
 

@@ -197,7 +197,7 @@ Result<double> StampSeries::infer_centre(const RecordTime& record) const {
 Result<void> StampSeries::check_averaged_stamp(const RecordTime& record) const {
   if (uses_earlier_rules_) return {};
   // A running mean of an odd number of months has the stamp of its middle month, like that month.
-  const bool has_even_window = record.has_half_record_shift;
+  const bool has_even_window = record.has_even_running_mean;
   // The centre of an odd number of months lies in mid-month, and that of an even number at a limit.
   // Annual records may be the means of any number of months.
   const double month_count = std::round(spacing_days_ / (365.0 / 12));

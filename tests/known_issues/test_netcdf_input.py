@@ -124,6 +124,34 @@ def test_cdo_mean_of_one_season_with_its_last_stamp_applies_at_its_centre(
     assert_promise(temperature is None or np.allclose(40 * temperature, 517, atol=2), temperature)
 
 
+@known_issue("input-1")
+@pytest.mark.parametrize(
+    ("operators", "is_month_end", "attributes", "has_bounds"),
+    [
+        ("runmean,2 -runmean,12", False, {"GRIB_stepType": "avgua"}, True),
+        ("runmean,2 -runmean,12", True, {}, True),
+        ("seasmean -selseas,DJF", False, {}, False),
+        ("seasmean -selseas,DJF", True, {}, False),
+    ],
+    ids=["nested-era5", "nested-month-end", "season-month-start", "season-month-end"],
+)
+def test_cdo_means_of_off_centre_stamps_apply_at_their_centres(
+    solve_input, tmp_path, operators, is_month_end, attributes, has_bounds
+):
+    """Each monthly mean equals its centre in days since 2017 / 50."""
+    months = (np.datetime64("2017-01") + np.arange(61)).astype("datetime64[h]")
+    centres_days = (months[:-1] - months[0] + np.diff(months) // 2).astype(float) / 24
+    stamps = months[1:] - 24 if is_month_end else months[:-1]
+    make_records(stamps, centres_days / 50, **attributes).to_netcdf(tmp_path / "months.nc")
+    command = ["cdo", "-s", *operators.split(), "months.nc", "means.nc"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    dataset = xarray.load_dataset(tmp_path / "means.nc", decode_times=False)
+    model = STILL_LAYER | {"start_date": "2019-06-10", "restoring_time_days": 1.0000001}
+    inputs = {"surface_temperature": make_input(max_gap_days=400)}
+    temperature = solve_input(dataset if has_bounds else dataset[["thetao"]], inputs, 1, **model)
+    assert_promise(temperature is None or np.allclose(50 * temperature, 890, atol=2.5), temperature)
+
+
 def assert_initial_date(solve_input, directory, dataset, expected_date):
     if solve_input(dataset, {"initial_temperature": make_input()}, 0) is not None:
         date = str(xarray.load_dataset(directory / "result.nc").time.values[0])
