@@ -155,6 +155,10 @@ One full disk of three thus let an outdated node decide. Such a node now counts 
 
 **Test.** `test_node_that_cannot_fetch_the_input_confirms_nothing`.
 
+**A regression.** An independent test of that fix, run by a model, got 503 for a job with a stored input of 16 MB and a new one of 16 bytes, with 24 MB free.
+The check of free space summed all inputs on every poll, including those that were stored or had just arrived. It now sums only
+those without a file. Test: `test_stored_input_needs_no_free_space`.
+
 ## Open
 
 `tests/known_issues/test_model_digests.py` and `test_perturbed_states.py` have a test of each form.

@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from execution_benchmark.link_proxies import LinkProxies
+from harness import wait_until
 from history.inventory import scan_disk
 from model_builders import compile_library
 
@@ -95,6 +96,17 @@ def fill_disk(cluster, node_index, free_mib=20):
     with path.open("wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(mount_point).free - free_mib * MIB)
     return path
+
+
+def limit_blob_space(cluster, node_index, free_mib):
+    """Calls fill_disk, and waits until the node reports about `free_mib` of space for new blobs."""
+    fill_disk(cluster, node_index, free_mib + 64)  # kMinFreeBytes is not available for blobs.
+
+    def read_free_bytes():
+        metrics = cluster.send_request(node_index, "GET", "/metrics").body
+        return float(metrics.split(b"\nparareal_free_disk_bytes ")[1].split()[0])
+
+    wait_until(lambda: read_free_bytes() < (free_mib + 4) * MIB)
 
 
 def install_link_proxies(cluster):

@@ -135,6 +135,21 @@ def test_node_that_cannot_fetch_the_input_confirms_nothing(
     assert status == expected_status and (has_data_file or "flux.f64" in str(body)), body
 
 
+def test_stored_input_needs_no_free_space(start_with_import_hooks):
+    cluster, directories = start_with_import_hooks(3, 'config.get_input("archive")')
+    (directories[0] / "unread.txt").touch()  # The compared nodes must run the constructor.
+    faults.mount_small_disks(cluster, 1, 2, size_mib=400)
+    cluster.wait_until_connected()
+    archive = np.zeros(2 << 20)
+    for node_index in range(3):
+        inputs = {"archive": cluster.upload_array(archive, node_index)}
+    for node_index in (1, 2):
+        faults.limit_blob_space(cluster, node_index, free_mib=24)  # Under twice the archive.
+    inputs["initial_state"] = cluster.upload_array([3, 4])
+    status, body = cluster.post_job(SLAB_JOB | {"model": {"name": "slab", "inputs": inputs}})
+    assert status == 200, body
+
+
 @pytest.mark.parametrize(
     "own_fluxes, other_fluxes, expected_status",
     [

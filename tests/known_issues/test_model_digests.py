@@ -47,8 +47,7 @@ def test_outdated_node_accepts_no_job(
     model = {"name": "slab"}
     if form == "uncopied_input":
         faults.mount_small_disks(cluster, 0, size_mib=400)
-        # The node reserves 80 MiB, and the input needs over half of the other 28 MiB.
-        faults.fill_disk(cluster, 0, free_mib=108)
+        faults.limit_blob_space(cluster, 0, free_mib=28)  # Under twice the input.
         model["inputs"] = {"archive": cluster.upload_array([0] * (2 << 20), last_index)}
     cluster.wait_until_connected()
     response = cluster.post_job(SLAB_JOB | {"model": model}, node_index=last_index)

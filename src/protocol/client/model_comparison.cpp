@@ -184,9 +184,13 @@ class ComparisonResponder : public std::enable_shared_from_this<ComparisonRespon
   void fetch_inputs() {
     if (!is_fetching_) return;
     const auto& inputs = message_.model_comparison_request().problem().model().inputs();
-    int64_t size_bytes = 0;
-    for (const pb::ModelInput& input : inputs) size_bytes += input.blob().size_bytes();
-    FetchState state = size_bytes < context_.runtime.get_environment().get_free_disk_bytes() / 2
+    const Environment& environment = context_.runtime.get_environment();
+    int64_t missing_bytes = 0;
+    for (const pb::ModelInput& input : inputs) {
+      if (!environment.has_blob_file(input.blob().digest()))
+        missing_bytes += input.blob().size_bytes();
+    }
+    FetchState state = missing_bytes <= environment.get_free_disk_bytes() / 2
                            ? FetchState::kPresent
                            : FetchState::kExhausted;
     // One input at a time. Each call also keeps those that have arrived.
