@@ -89,7 +89,7 @@ a change that takes effect, so each error says which round failed, and `cluster 
 The removal of dead nodes is unchanged.
 
 **Cost.** Such a removal must wait until an absent node has been restarted or removed. The rule counts nodes, so it does not cover a record
-whose holders are only some of them.
+whose holders are only some of them. [hang-38](hang-38-removal-during-an-outage.md) has the cases that remain.
 
 **Test.** `test_refused_removal_of_a_running_node_has_no_effect`, with four and six nodes.
 

@@ -1,4 +1,4 @@
-"""The removal of nodes that are only cut off."""
+"""The removal of nodes that are only cut off, or that run while others are absent."""
 
 import signal
 
@@ -11,8 +11,12 @@ from .support import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
+    TINY_JOB,
     assert_promise,
+    assert_run_completes,
     compile_waiting_plugin,
+    complete_on_node,
+    get_member,
     kill_nodes,
     known_issue,
     submit_to_node,
@@ -68,3 +72,40 @@ def test_permanently_lost_removes_no_majority_that_is_only_cut_off(start_cluster
     body = {"mode": "removed", "additional_node_names": ["node-2"], "permanently_lost": True}
     response = cluster.send_request(0, "PUT", "/v1/nodes/node-1/mode", body)
     assert_promise(response.status != 200, "node-0 has removed two running nodes")
+
+
+def remove_during_outage(cluster, absent_indexes, removed_indexes):
+    """Kills `absent_indexes`, requests the removal, and returns the ID of a complete run."""
+    cluster.wait_until_connected()
+    run_id = complete_on_node(cluster, 0)
+    kill_nodes(cluster, *absent_indexes)
+    cluster.wait_until_connected([i for i in range(len(cluster.nodes)) if i not in absent_indexes])
+    complete_on_node(cluster, 0, request_id="outage")
+    names = [f"node-{index}" for index in removed_indexes]
+    cluster.make_client(0).run("cluster", "remove", *names, "--retry-timeout", 3, exit_code=None)
+    for index in removed_indexes:
+        if get_member(cluster, index)["mode"] == "removed":
+            cluster.kill_node(index)  # It would exit by itself.
+    return run_id
+
+
+@known_issue("hang-38")
+def test_removal_with_uneven_domains_keeps_runs_available(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, "aaabc")
+    assert_run_completes(cluster, remove_during_outage(cluster, [4], [3]))
+
+
+# The holders may replace the first node before the second one is removed.
+@known_issue("hang-38", is_race=True)
+def test_removal_of_two_running_nodes_keeps_runs_available(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    assert_run_completes(cluster, remove_during_outage(cluster, [5], [1, 2]))
+
+
+@known_issue("hang-38")
+def test_removal_keeps_submissions_available(start_cluster):
+    cluster = start_cluster(7, *HEARTBEAT_OPTIONS)
+    remove_during_outage(cluster, [5, 6], [1])
+    is_accepted = poll_until(lambda: cluster.post_job(TINY_JOB).status == 200, RECOVERY_TIMEOUT_S)
+    assert_promise(is_accepted, "no submission succeeds after the removal")
