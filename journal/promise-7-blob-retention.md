@@ -82,3 +82,16 @@ restarted node's intact copy just when it may be the last one.
 **Cost.** Those verifications start 8 s earlier, so also for an outage of 6 to 14 s. Until they end, the status can still show the copy.
 
 **Test.** `CopyReleaseTest.ReleasedCopyIsNotReportedWhileAReplacementIsDown`.
+
+## Outages of other nodes prolong the retention
+
+**Found by** an independent test with a history checker, run by a model.
+
+**Symptom.** With 450 stored runs and another node down for 8 of every 16 intervals, a restarted node kept a deleted run's blobs for all 200 observed intervals,
+instead of 40. They left once the outages ended.
+
+**Cause,** by reading. `retain_recovered_blobs` restarts its timeout whenever there is a record backlog, which each membership change can create again.
+
+**Open.** No fix was attempted. Counting only the first backlog would delete blobs earlier, possibly before a holder has pinned them again.
+
+**Test.** `test_outages_of_another_node_do_not_prolong_retention`. It depends on the load, and showed the bug in one of three runs.

@@ -1,6 +1,7 @@
 """Copies that stay on a disk for too long."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import faults
@@ -16,6 +17,7 @@ from .support import (
     kill_nodes,
     known_issue,
     run_disabled_simulator_test,
+    send_until_acknowledged,
     upload_job_input,
 )
 
@@ -119,3 +121,29 @@ def test_input_leaves_the_disk_of_a_former_record_holder(start_cluster):
         lambda: 1 not in faults.find_copies(cluster, digest), RECOVERY_TIMEOUT_S
     )
     assert_promise(is_removed, "node-1 still stores the input")
+
+
+# A node may finish its record backlog between two outages.
+@known_issue("promise-7", is_race=True)
+def test_outages_of_another_node_do_not_prolong_retention(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    for _ in range(450):
+        wait_until(lambda: cluster.post_job(TINY_JOB).status == 200)
+    wait_until(lambda: cluster.send_request(0, "GET", "/v1/runs?active=1").body.get("runs") == [])
+    run_id = complete_on_node(
+        cluster, 0, TINY_JOB | {"steps": 400, "slices": 8, "model": {"grid": [8, 8, 4]}}
+    )
+    digests = [entry["sha256"] for entry in cluster.list_slices(run_id)]
+    paths = [faults.get_blob_path(cluster, 2, digest) for digest in digests]
+    assert any(path.exists() for path in paths)
+    send_until_acknowledged(cluster, 2, "DELETE", f"/v1/runs/{run_id}")
+    cluster.kill_node(2)
+    cluster.start_node(2)
+    cluster.wait_until_connected()
+    for _ in range(5):  # 80 intervals; the retention is about 40.
+        if poll_until(lambda: not any(path.exists() for path in paths), 8 * HEARTBEAT_INTERVAL_S):
+            return
+        cluster.kill_node(0)
+        time.sleep(8 * HEARTBEAT_INTERVAL_S)
+        cluster.start_node(0)
+    assert_promise(not any(path.exists() for path in paths), "node-2 keeps the deleted slices")

@@ -1,4 +1,4 @@
-"""The removal of nodes that are only cut off, or that run while others are absent."""
+"""The removal of nodes that are only cut off, or that still hold records."""
 
 import signal
 
@@ -11,6 +11,7 @@ from .support import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
+    SLEEPING_JOB,
     TINY_JOB,
     assert_promise,
     assert_run_completes,
@@ -100,7 +101,10 @@ def test_removal_with_uneven_domains_keeps_runs_available(start_cluster):
 @known_issue("hang-38", is_race=True)
 def test_removal_of_two_running_nodes_keeps_runs_available(start_cluster):
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
-    assert_run_completes(cluster, remove_during_outage(cluster, [5], [1, 2]))
+    run_ids = [complete_on_node(cluster, 0, request_id=f"run-{index}") for index in range(8)]
+    remove_during_outage(cluster, [5], [1, 2])
+    for run_id in run_ids:
+        assert_run_completes(cluster, run_id)
 
 
 @known_issue("hang-38")
@@ -109,3 +113,19 @@ def test_removal_keeps_submissions_available(start_cluster):
     remove_during_outage(cluster, [5, 6], [1])
     is_accepted = poll_until(lambda: cluster.post_job(TINY_JOB).status == 200, RECOVERY_TIMEOUT_S)
     assert_promise(is_accepted, "no submission succeeds after the removal")
+
+
+# The holders may replace one node before the next is removed.
+@known_issue("hang-39", is_race=True)
+def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
+    cluster = start_cluster(5, "--solve-slots", 1)  # Longer heartbeat intervals favour the race.
+    run_ids = [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(8)]
+    arguments = ["cluster", "remove", "node-1", "node-2", "node-3", "--retry-timeout", 3]
+    cluster.make_client(0).run(*arguments, exit_code=None)
+
+    def find_failed_status():
+        statuses = map(cluster.get_status, run_ids)
+        return next((status for status in statuses if status.get("state") == "failed"), None)
+
+    failed_status = poll_until(find_failed_status, RECOVERY_TIMEOUT_S)
+    assert_promise(not failed_status, failed_status)
