@@ -12,8 +12,10 @@
 
 The first case ended when the absent node returned, and the second when it was removed.
 
-**Open.** No fix was attempted. The check could also require a quorum of the settled roster without the leaving nodes, and count
-removed nodes that records still list. A stricter check can refuse the removals that end an outage, and the last change of this one
-already stalled three simulator seeds. The bug was found too shortly before the release to test another.
+The fix of [hang-39](hang-39-removal-of-most-running-nodes.md) corrects the second case.
 
-**Tests.** The three tests of hang-38 in `tests/known_issues/test_node_modes.py`.
+**Open.** No fix of the others was attempted. The check could also require a quorum of the settled roster without the leaving nodes, and count
+removed nodes that records still list. A stricter check can refuse the removals that end an outage, and the last change of this one
+already stalled three simulator seeds.
+
+**Tests.** The tests of hang-38 in `tests/known_issues/test_node_modes.py`.

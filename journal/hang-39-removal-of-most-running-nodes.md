@@ -8,7 +8,11 @@ then failed with `record_lost`; in 8fb0f03, none of 12. Complete runs still veri
 **Cause.** As in [hang-38](hang-38-removal-during-an-outage.md), the command sends each removal before the records have replaced the previous node.
 `may_have_lost_outcome`, which is new in format 4, then counts 2 surviving holders of 5.
 
-**Open.** No fix was attempted; the bug was found too shortly before the release to test one. The command could wait until no run refers to a removed
-node before it removes the next running one. Dropping `may_have_lost_outcome` could let a run get a second outcome after a real loss.
+**Fix.** Before it removes a running node, the command waits until no run refers to the nodes that it has just removed. Dropping
+`may_have_lost_outcome` instead could let a run get a second outcome after a real loss.
 
-**Test.** `test_removal_of_most_running_nodes_fails_no_active_run` in `tests/known_issues/test_node_modes.py`.
+**Cost.** The command lasts as long as those repairs, and fails after 60 s without progress.
+
+**What remains.** Separate commands and HTTP requests do not wait; the README lists that under hang-38.
+
+**Tests.** `tests/test_removal_sequences.py`.

@@ -6,18 +6,16 @@ import faults
 from harness import poll_until
 from model_builders import SLAB_JOB
 from outdated_roster import grow_without_first_node
+from test_removal_sequences import find_run_failed_by_removals, remove_during_outage
 
 from .support import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
-    SLEEPING_JOB,
     TINY_JOB,
     assert_promise,
     assert_run_completes,
     compile_waiting_plugin,
-    complete_on_node,
-    get_member,
     kill_nodes,
     known_issue,
     submit_to_node,
@@ -75,36 +73,11 @@ def test_permanently_lost_removes_no_majority_that_is_only_cut_off(start_cluster
     assert_promise(response.status != 200, "node-0 has removed two running nodes")
 
 
-def remove_during_outage(cluster, absent_indexes, removed_indexes):
-    """Kills `absent_indexes`, requests the removal, and returns the ID of a complete run."""
-    cluster.wait_until_connected()
-    run_id = complete_on_node(cluster, 0)
-    kill_nodes(cluster, *absent_indexes)
-    cluster.wait_until_connected([i for i in range(len(cluster.nodes)) if i not in absent_indexes])
-    complete_on_node(cluster, 0, request_id="outage")
-    names = [f"node-{index}" for index in removed_indexes]
-    cluster.make_client(0).run("cluster", "remove", *names, "--retry-timeout", 3, exit_code=None)
-    for index in removed_indexes:
-        if get_member(cluster, index)["mode"] == "removed":
-            cluster.kill_node(index)  # It would exit by itself.
-    return run_id
-
-
 @known_issue("hang-38")
 def test_removal_with_uneven_domains_keeps_runs_available(start_cluster):
     cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
     faults.assign_failure_domains(cluster, "aaabc")
     assert_run_completes(cluster, remove_during_outage(cluster, [4], [3]))
-
-
-# The holders may replace the first node before the second one is removed.
-@known_issue("hang-38", is_race=True)
-def test_removal_of_two_running_nodes_keeps_runs_available(start_cluster):
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
-    run_ids = [complete_on_node(cluster, 0, request_id=f"run-{index}") for index in range(8)]
-    remove_during_outage(cluster, [5], [1, 2])
-    for run_id in run_ids:
-        assert_run_completes(cluster, run_id)
 
 
 @known_issue("hang-38")
@@ -116,16 +89,7 @@ def test_removal_keeps_submissions_available(start_cluster):
 
 
 # The holders may replace one node before the next is removed.
-@known_issue("hang-39", is_race=True)
-def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
-    cluster = start_cluster(5, "--solve-slots", 1)  # Longer heartbeat intervals favour the race.
-    run_ids = [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(8)]
-    arguments = ["cluster", "remove", "node-1", "node-2", "node-3", "--retry-timeout", 3]
-    cluster.make_client(0).run(*arguments, exit_code=None)
-
-    def find_failed_status():
-        statuses = map(cluster.get_status, run_ids)
-        return next((status for status in statuses if status.get("state") == "failed"), None)
-
-    failed_status = poll_until(find_failed_status, RECOVERY_TIMEOUT_S)
+@known_issue("hang-38", is_race=True)
+def test_separate_removals_of_most_running_nodes_fail_no_active_run(start_cluster):
+    failed_status = find_run_failed_by_removals(start_cluster, ["node-1"], ["node-2"], ["node-3"])
     assert_promise(not failed_status, failed_status)

@@ -18,6 +18,10 @@ using namespace std::chrono_literals;
 
 constexpr auto kPollInterval = 1s;
 
+Result<nlohmann::json> get_drain_status(ClusterClient& client, const std::string& name) {
+  return client.call("GET", fmt::format("/v1/nodes/{}/drain", escape_url_component(name)));
+}
+
 Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& name,
                                      double timeout_s) {
   // A roster that has just changed needs more votes until it has settled.
@@ -27,8 +31,7 @@ Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& n
   int64_t previous_count = 0;
   Stopwatch time_since_progress;
   for (;;) {
-    const Result<nlohmann::json> status =
-        client.call("GET", fmt::format("/v1/nodes/{}/drain", escape_url_component(name)));
+    const Result<nlohmann::json> status = get_drain_status(client, name);
     RETURN_IF_ERROR(status);
     const int64_t count = status->at("reference_count");
     highest_count = std::max(highest_count, count);
@@ -43,6 +46,27 @@ Result<void> wait_until_safe_to_stop(ClusterClient& client, const std::string& n
       return make_error(ErrorCode::kResourceExhausted,
                         "{} is not safe to stop after {:.0f} s without progress: {}", name,
                         elapsed_s, obstacle.at("message").get<std::string>());
+    }
+    RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
+  }
+}
+
+// A removed node counts among the holders of a record until the others have replaced it.
+Result<void> wait_until_replaced(ClusterClient& client, const std::string& removed_name,
+                                 const std::string& next_name) {
+  constexpr double kStallTimeoutS = 60;
+  int64_t previous_count = 0;
+  for (Stopwatch time_since_progress;;) {
+    const Result<nlohmann::json> status = get_drain_status(client, removed_name);
+    RETURN_IF_ERROR(status);
+    const int64_t count = status->at("reference_count");
+    if (count == 0) return {};
+    if (std::exchange(previous_count, count) != count) time_since_progress = {};
+    if (time_since_progress.get_elapsed_s() > kStallTimeoutS) {
+      return make_error(ErrorCode::kResourceExhausted,
+                        "{} was not removed: {} copies or records of the removed {} were not "
+                        "replaced in {} s. Add nodes or disk space, or remove {} by itself",
+                        next_name, count, removed_name, kStallTimeoutS, next_name);
     }
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
   }
@@ -232,8 +256,13 @@ struct RemoveCommand : NodeModeCommand {
     std::vector<std::string> lost_names = node_names;
     std::erase_if(lost_names, [&](const std::string& name) { return probe.is_running(name); });
     if (!lost_names.empty()) RETURN_IF_ERROR(remove_nodes(**client, probe, lost_names));
+    std::vector<std::string> removed_names = std::move(lost_names);
     for (const std::string& name : node_names) {
-      if (probe.is_running(name)) RETURN_IF_ERROR(remove_nodes(**client, probe, {name}));
+      if (!probe.is_running(name)) continue;
+      for (const std::string& removed_name : std::exchange(removed_names, {name})) {
+        RETURN_IF_ERROR(wait_until_replaced(**client, removed_name, name));
+      }
+      RETURN_IF_ERROR(remove_nodes(**client, probe, {name}));
     }
     return ExitCode::kSuccess;
   }

@@ -1,0 +1,56 @@
+"""One `cluster remove` of several running nodes."""
+
+from harness import poll_until
+from known_issues.support import (
+    HEARTBEAT_OPTIONS,
+    RECOVERY_TIMEOUT_S,
+    SLEEPING_JOB,
+    complete_on_node,
+    get_member,
+    kill_nodes,
+    submit_to_node,
+)
+
+
+def remove_during_outage(cluster, absent_indexes, removed_indexes, retry_timeout_s=3):
+    """Kills `absent_indexes`, requests the removal, and returns the ID of a complete run."""
+    cluster.wait_until_connected()
+    run_id = complete_on_node(cluster, 0)
+    kill_nodes(cluster, *absent_indexes)
+    cluster.wait_until_connected([i for i in range(len(cluster.nodes)) if i not in absent_indexes])
+    complete_on_node(cluster, 0, request_id="outage")
+    names = [f"node-{index}" for index in removed_indexes]
+    cluster.make_client(0).run(
+        "cluster", "remove", *names, "--retry-timeout", retry_timeout_s, exit_code=None
+    )
+    for index in removed_indexes:
+        if get_member(cluster, index)["mode"] == "removed":
+            cluster.kill_node(index)  # It would exit by itself.
+    return run_id
+
+
+def test_removal_of_two_running_nodes_keeps_runs_available(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    run_ids = [complete_on_node(cluster, 0, request_id=f"run-{index}") for index in range(8)]
+    remove_during_outage(cluster, [5], [1, 2], retry_timeout_s=30)
+    assert [get_member(cluster, index)["mode"] for index in (1, 2)] == ["removed"] * 2
+    for run_id in run_ids:
+        cluster.wait_for_state(run_id, "complete")
+
+
+def find_run_failed_by_removals(start_cluster, *name_lists):
+    """Runs one command for each list, and returns the status of a failed run, if any."""
+    cluster = start_cluster(5, "--solve-slots", 1)  # Longer heartbeat intervals favour the race.
+    run_ids = [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(8)]
+    for names in name_lists:
+        cluster.make_client(0).run("cluster", "remove", *names)
+
+    def find_failed_status():
+        statuses = map(cluster.get_status, run_ids)
+        return next((status for status in statuses if status.get("state") == "failed"), None)
+
+    return poll_until(find_failed_status, RECOVERY_TIMEOUT_S)
+
+
+def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
+    assert not find_run_failed_by_removals(start_cluster, ["node-1", "node-2", "node-3"])
