@@ -1,6 +1,7 @@
-"""One `cluster remove` of several running nodes."""
+"""Removals of several running nodes."""
 
-from harness import poll_until
+import faults
+from harness import parse_node_indexes, poll_until, wait_until
 from known_issues.support import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
@@ -54,3 +55,27 @@ def find_run_failed_by_removals(start_cluster, *name_lists):
 
 def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
     assert not find_run_failed_by_removals(start_cluster, ["node-1", "node-2", "node-3"])
+
+
+def remove_second_domain(start_cluster):
+    """Returns a cluster of nodes 0 and 1, a complete run, and the index of its only holder."""
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, "aab")
+    cluster.wait_until_connected()
+    run_id = complete_on_node(cluster, 0)
+    cluster.make_client(0).run("cluster", "remove", "node-2")
+    cluster.kill_node(2)  # It would exit by itself.
+    wait_until(lambda: len(cluster.get_status(run_id).get("record_holders", ())) == 1)
+    (holder_index,) = parse_node_indexes(cluster.get_status(run_id)["record_holders"])
+    return cluster, run_id, holder_index
+
+
+def test_only_record_holder_is_not_removed(start_cluster):
+    cluster, run_id, holder_index = remove_second_domain(start_cluster)
+    name, other_index = f"node-{holder_index}", 1 - holder_index
+    client = cluster.make_client(other_index)
+    assert (
+        f"only record of run {run_id}" in client.run("cluster", "remove", name, exit_code=2).stderr
+    )
+    assert get_member(cluster, holder_index)["mode"] == "active"
+    assert cluster.get_status(run_id, other_index)["state"] == "complete"

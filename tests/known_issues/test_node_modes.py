@@ -6,7 +6,11 @@ import faults
 from harness import poll_until
 from model_builders import SLAB_JOB
 from outdated_roster import grow_without_first_node
-from test_removal_sequences import find_run_failed_by_removals, remove_during_outage
+from test_removal_sequences import (
+    find_run_failed_by_removals,
+    remove_during_outage,
+    remove_second_domain,
+)
 
 from .support import (
     FINAL_STATES,
@@ -93,3 +97,14 @@ def test_removal_keeps_submissions_available(start_cluster):
 def test_separate_removals_of_most_running_nodes_fail_no_active_run(start_cluster):
     failed_status = find_run_failed_by_removals(start_cluster, ["node-1"], ["node-2"], ["node-3"])
     assert_promise(not failed_status, failed_status)
+
+
+@known_issue("loss-30")
+def test_removal_of_the_only_record_holder_by_http_loses_no_run(start_cluster):
+    cluster, run_id, holder_index = remove_second_domain(start_cluster)
+    other_index = 1 - holder_index
+    path = f"/v1/nodes/node-{holder_index}/mode"
+    if cluster.send_request(other_index, "PUT", path, {"mode": "removed"}).status == 200:
+        cluster.kill_node(holder_index)  # It would exit by itself.
+    status = cluster.wait_for_state(run_id, *FINAL_STATES, node_index=other_index)
+    assert_promise(status["state"] == "complete", status)

@@ -65,11 +65,29 @@ Result<void> wait_until_replaced(ClusterClient& client, const std::string& remov
     if (time_since_progress.get_elapsed_s() > kStallTimeoutS) {
       return make_error(ErrorCode::kResourceExhausted,
                         "{} was not removed: {} copies or records of the removed {} were not "
-                        "replaced in {} s. Add nodes or disk space, or remove {} by itself",
-                        next_name, count, removed_name, kStallTimeoutS, next_name);
+                        "replaced in {} s. Add disk space, or nodes in a second failure domain, "
+                        "and repeat the command",
+                        next_name, count, removed_name, kStallTimeoutS);
     }
     RETURN_IF_ERROR(sleep_interruptibly(kPollInterval));
   }
+}
+
+// With one failure domain left, a record can have one holder. A node that cannot list the runs
+// does not block the removal, which has its own quorum.
+Result<void> check_record_holders(const ClusterClient& client, const std::string& node_url,
+                                  const std::string& name) {
+  const Result<nlohmann::json> list = client.call_node(node_url, "GET", "/v1/runs");
+  if (!list) return {};
+  for (const nlohmann::json& run : list->at("runs")) {
+    if (run.value("record_holders", std::vector<std::string>()) != std::vector{name}) continue;
+    return make_error(
+        ErrorCode::kConflict,
+        "{} was not removed: it has the only record of run {}. Add a node in a second "
+        "failure domain, and drain {} first",
+        name, run.at("run_id").get<std::string>(), name);
+  }
+  return {};
 }
 
 std::string format_mode_path(const std::string& name) {
@@ -279,6 +297,7 @@ struct RemoveCommand : NodeModeCommand {
       // A node always refuses its own removal, which would hide the reason of the others.
       if (refusal && view->value("answering_node", "") == names[0]) return *refusal;
       RETURN_IF_ERROR(probe.check_view(*view, names[0]));
+      if (probe.is_running(names[0])) RETURN_IF_ERROR(check_record_holders(client, url, names[0]));
       const std::string unknown_url =
           probe.find_unknown_url(*view, client.get_node_urls(), is_local_cluster);
       const Result<nlohmann::json> response = client.call_node(
