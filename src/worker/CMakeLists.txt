@@ -42,6 +42,7 @@ if(PARAREAL_BUILD_TESTS)
   add_test_model(faulty ${test_model_directory})
   add_test_model(tiled ${tiled_model_directory})
   add_test_model(uneven ${tiled_model_directory})
+  target_sources(worker_test PRIVATE testing/signal_environment.cpp)
   add_dependencies(worker_test faulty_model tiled_model uneven_model parareald)
   target_compile_definitions(worker_test PRIVATE TEST_MODEL_DIRECTORY="${test_model_directory}"
                              TILED_MODEL_DIRECTORY="${tiled_model_directory}"
