@@ -7,11 +7,12 @@
 
 **Cause.** With one domain left, a record gets no new holder, so it had only one. A removal retires the node's disk at once.
 
-**Fix.** `cluster remove` lists the runs, and refuses a running node that is the only holder of one. The error of hang-39 advises a second domain.
+**Fix.** `cluster remove` lists the runs, and refuses a running node that is the only holder of one. A test of that fix lost 3 of 8 runs while another node was down, since a failed list skipped the check. With one domain, it now refuses.
+The error of hang-39 advises a second domain.
 
 **Cost.** One listing of all runs per attempt to remove a running node.
 
-**What remains.** The check is the client's, so a removal over HTTP lacks it, as does one whose node cannot list the runs. Keeping two holders in a single
+**What remains.** The check is the client's, so a removal over HTTP lacks it, and a stopped node counts as lost. Keeping two holders in a single
 domain would remove the cause, but changes the records' quorums, and was not attempted.
 
-**Tests.** `test_only_record_holder_is_not_removed`, and the expected failure `test_removal_of_the_only_record_holder_by_http_loses_no_run`.
+**Tests.** `tests/test_removal_sequences.py`, and the expected failure `test_removal_of_the_only_record_holder_by_http_loses_no_run`.

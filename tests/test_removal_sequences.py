@@ -79,3 +79,20 @@ def test_only_record_holder_is_not_removed(start_cluster):
     )
     assert get_member(cluster, holder_index)["mode"] == "active"
     assert cluster.get_status(run_id, other_index)["state"] == "complete"
+
+
+def test_single_domain_removes_no_running_node_without_a_list(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, "aaaaab")
+    cluster.wait_until_connected()
+    run_id = complete_on_node(cluster, 0)
+    cluster.make_client(0).run("cluster", "remove", "node-5")
+    cluster.kill_node(5)  # It would exit by itself.
+    wait_until(lambda: len(cluster.get_status(run_id).get("record_holders", ())) == 1)
+    (holder_index,) = parse_node_indexes(cluster.get_status(run_id)["record_holders"])
+    absent_index, other_index, *_ = (index for index in range(5) if index != holder_index)
+    cluster.kill_node(absent_index)
+    wait_until(lambda: cluster.send_request(other_index, "GET", "/v1/runs").status == 503)
+    arguments = ["cluster", "remove", f"node-{holder_index}", "--retry-timeout", 1]
+    assert "only record" in cluster.make_client(other_index).run(*arguments, exit_code=3).stderr
+    assert cluster.get_status(run_id, other_index)["state"] == "complete"
