@@ -172,6 +172,7 @@ bool ClusterClient::record_attempt(const std::string& node_url, const Result<voi
   } else {
     time_since_failure_.erase(node_url);
   }
+  if (result) ++success_count_;
   has_connected_ = has_connected_ || result || result.error().code != ErrorCode::kIo;
   return has_connected_;
 }

@@ -32,6 +32,8 @@ class ClusterClient {
   void set_retry_timeout_s(double timeout_s) { retry_timeout_s_ = timeout_s; }
   // Whether any node has accepted a connection so far.
   bool has_connected() const { return has_connected_; }
+  // The successful calls of retry_on_nodes so far.
+  int64_t get_success_count() const { return success_count_; }
 
   // The configured nodes, in an order that is random but fixed.
   const std::vector<std::string>& get_node_urls() const { return config_.api_urls; }
@@ -57,6 +59,7 @@ class ClusterClient {
   std::mutex mutex_;
   std::map<std::string, Stopwatch> time_since_failure_;
   std::atomic<bool> has_connected_ = false;
+  std::atomic<int64_t> success_count_ = 0;
 };
 
 }  // namespace parareal::cli

@@ -81,6 +81,13 @@ struct AwaitedRun {
   }
 };
 
+// Lasts from the end of the first failed poll to the next round with a successful one.
+struct Outage {
+  Stopwatch time;
+  std::optional<size_t> download_index;  // The last run whose poll failed after some responses.
+  bool has_retried_download = false;
+};
+
 // Returns when a run that answers has ended, or after the refresh interval.
 Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
   const auto is_running = [](const AwaitedRun& run) {
@@ -104,9 +111,7 @@ Result<void> wait_for_refresh(const std::vector<AwaitedRun>& runs) {
 Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vector<AwaitedRun>& runs,
                        const OutcomeHandler& handle_outcome) {
   ProgressBars progress;
-  // Since the first failed poll after the last answer. That poll may have been a long download.
-  Stopwatch outage_time;
-  bool is_outage = false;
+  std::optional<Outage> outage;
   while (const auto pending_count = std::ranges::count_if(runs, &AwaitedRun::is_pending)) {
     const bool is_last = std::ranges::count(runs, false, &AwaitedRun::is_handled) == 1;
     client.set_retry_timeout_s(
@@ -123,24 +128,37 @@ Result<void> poll_runs(ClusterClient& client, double retry_timeout_s, std::vecto
       if (run.needs_poll()) {
         // A retry of the handler that fails locally says nothing about the cluster.
         const bool was_pending = run.is_pending();
+        const int64_t success_count = client.get_success_count();
         const Result<void> result = run.poll(index, handle_outcome);
         run.is_unavailable = !result;
         has_answer |= result && was_pending;
-        if (!result && !is_retryable(result)) return result;
-        if (!result) last_message = result.error().message;
-        if (!result && !std::exchange(is_outage, true)) outage_time = {};
+        if (!result) {
+          if (!is_retryable(result)) return result;
+          last_message = result.error().message;
+          if (outage && client.get_success_count() > success_count) outage->download_index = index;
+          if (!outage) outage.emplace();
+        }
       }
       if (!run.status.is_null()) bars.push_back(describe_progress(run.status));
     }
-    if (!has_answer &&
-        outage_time.get_elapsed_s() + client.get_retry_timeout_s() >= retry_timeout_s) {
-      return make_error(ErrorCode::kUnavailable, "no run has answered for {:.0f} s; last error: {}",
-                        retry_timeout_s, last_message);
+    if (outage && !has_answer &&
+        outage->time.get_elapsed_s() + client.get_retry_timeout_s() >= retry_timeout_s) {
+      const std::optional<size_t> index = outage->download_index;
+      if (!index || std::exchange(outage->has_retried_download, true)) {
+        return make_error(ErrorCode::kUnavailable,
+                          "no run has answered for {:.0f} s; last error: {}", retry_timeout_s,
+                          last_message);
+      }
+      // Several short outages look like one lasting fault of a download's later request. An attempt
+      // with the whole timeout for each request fails only in the second case.
+      client.set_retry_timeout_s(retry_timeout_s);
+      has_answer = static_cast<bool>(runs[*index].poll(*index, handle_outcome));
+      runs[*index].is_unavailable = !has_answer;
     }
     progress.update(std::move(bars));
     if (Result<void> result = wait_for_refresh(runs); !result && !is_retryable(result))
       return result;
-    if (has_answer) is_outage = false;
+    if (has_answer) outage.reset();
   }
   return {};
 }
