@@ -23,6 +23,10 @@ each round, whose runs share it.
 A third test found that a long download counted toward the timeout, which now starts with the first failed poll, and that the script retried a
 deleted run without end.
 
+A review, run by a model, suspected the same loss after a refusal other than 503. With a model whose `__init__` raised for one job on the nodes only, `run` exited
+with 2 at once, and both the temporary cluster and the allocation ended without the result of the acknowledged run. `run` now awaits and writes such runs after
+any error of a submission except an interrupt, and prints the error first as a warning. Its exit code therefore comes only after those runs, on a configured cluster too.
+
 **Cost.** An outage of over 120 s in the middle of a batch leaves its other jobs unsubmitted. Each unavailable run delays the others' results by 5 s. An outage of over 5 s restarts a write that is in progress.
 
-**Tests.** `tests/test_independent_results.py`, `test_allocation_ends_although_its_log_is_unwritable`.
+**Tests.** `tests/test_independent_results.py`, `tests/test_refused_batch_job.py`, `test_allocation_ends_although_its_log_is_unwritable`.

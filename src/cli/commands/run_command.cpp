@@ -153,15 +153,14 @@ struct RunCommand {
       print_note(
           fmt::format("submitted {} as {}", status.at("name").get<std::string>(), run_ids.back()));
     };
-    // An unavailable submission must not keep the results of the acknowledged runs unwritten.
+    // A failed submission must not keep the results of the acknowledged runs unwritten.
     const double retry_timeout_s = (*client)->get_retry_timeout_s();
     const Result<void> submitted = submit_jobs(**client, jobs, "", add_run, [&] {
       (*client)->set_retry_timeout_s(std::min(retry_timeout_s, kLongRetryTimeoutS));
     });
     (*client)->set_retry_timeout_s(retry_timeout_s);
     if (!submitted) {
-      if (run_ids.empty() || submitted.error().code != ErrorCode::kUnavailable)
-        return submitted.error();
+      if (run_ids.empty() || !check_interrupt()) return submitted.error();
       print_note(fmt::format("warning: only {} of {} jobs were submitted: {}", run_ids.size(),
                              jobs.size(), submitted.error().message));
     }
