@@ -30,4 +30,6 @@ shown (`BlameTest.OnlyTheHungNodeIsBlamed`). Any timeout only moves the boundary
 
 **Open.** A partition, or the outdated catalog of a first node that has just resumed, can still let the limit be exceeded
 (`test_active_run_limit_holds_when_first_node_resumes`). An exact limit needs a quorum for each reservation, which was not tried.
-The partition has no test: in three attempts on five nodes, the minority created no run beyond the limit.
+A partition of two of five nodes exceeds it if it ends while they await the votes for a run that they reserved.
+`test_active_run_limit_holds_across_a_short_partition` reached 257 to 259 runs in five of eight trials. Longer partitions, and one isolated node of three, did not exceed it.
+The minority's refused submissions keep their reservations for 60 heartbeat intervals, so its first node then reported up to 340 active runs although 256 had been accepted.

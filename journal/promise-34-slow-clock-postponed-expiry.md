@@ -30,3 +30,6 @@ the first holder again. [loss-6](loss-6-wrong-clock-expires-run.md#a-minority-of
 That fix delays an expiry by up to one period after a suspension of the hosts, a start with slow clocks, or a restart with a slow or absent
 holder. The same readings arise from clocks that are ahead, so removing the delays would restore the early expiries.
 `test_unproven_retention_period_postpones_no_expiry` shows all four.
+
+A holder that was paused for 12 s at a run's end delayed the expiry by 12 s while another of the three was down
+(`tests/known_issues/test_paused_holder_expiry.py`).

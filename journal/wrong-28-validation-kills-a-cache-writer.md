@@ -37,3 +37,4 @@ plug-in's start, and not help on a shared file system. The service cannot tell a
 a rename by the model is safe.
 
 **Tests.** `tests/test_slow_cache_writers.py`, and `tests/known_issues/test_incomplete_caches.py` for the open part.
+`tests/known_issues/test_delayed_submissions.py` shows both delays of a submission.
