@@ -20,7 +20,11 @@ ssh() {
     "sudo systemctl stop parareald") parareal cluster down --directory "$CLUSTER" ;;
     "sudo systemctl start parareald") parareal cluster up --directory "$CLUSTER" ;;
     *)
-      [[ $1 != sudo ]] || set -- run_from_private_home "${@:4}"
+      if [[ $* != "sudo -u parareal "* ]]; then
+        echo "$*: only the owner can open the data directory, whose mode is 0700" >&2
+        exit 1
+      fi
+      set -- run_from_private_home "${@:4}"
       "${@/\\/var\\/lib\\/parareal/$data_directory}" ;;
   esac
 }
