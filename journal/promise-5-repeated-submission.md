@@ -46,3 +46,15 @@ input still answers 503, so the client must know a node that has it.
 
 An independent test of the operator's tools, run by a model, showed that the remaining refusal also follows a failed predecessor. After an upgrade from
 156272f it thus meets every queued continuation, whose predecessor fails with `version_changed`. No fix was attempted.
+
+## A queued HTTP job after its complete predecessor's deletion
+
+**Found by** the history checker of an independent test, run by a model. An identical request got 409.
+
+**Cause.** The node raises a queued job's bound to that of a complete predecessor. Without that run, the repeat had a bound of 0, and queued jobs had to be equal.
+
+**Fix.** Without the predecessor and a digest of the job file, a smaller bound matches, as it does for a run that has started.
+
+**Cost.** Such a request with a smaller `inherited_error_bound` returns the stored run too, whose bound is the larger one.
+
+**Test.** `tests/test_request_ids.py`.

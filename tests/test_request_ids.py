@@ -46,6 +46,20 @@ def test_queued_run_is_not_a_job_with_another_state_or_bound(cluster):
     cluster.wait_for_state(cluster.submit_by_http(queued_job, f"after {first_id}"), "failed")
 
 
+def test_queued_http_job_is_repeatable_without_its_complete_predecessor(cluster):
+    first_job = JOB | {"steps": 4000, "slices": 16, "tolerance": 1e-3, "splitting": False}
+    for _ in range(3):  # The continuation can start before the deletion.
+        first_id = cluster.submit_by_http(first_job)
+        assert cluster.read_json("wait", first_id)["error_bound"] > 0
+        job = first_job | {"predecessor_run_id": first_id, "awaits_predecessor": True}
+        job["first_step"] = first_job["steps"]
+        request_id = f"after-{first_id}"
+        run_id = cluster.submit_by_http(job, request_id)
+        assert cluster.send_request(0, "DELETE", f"/v1/runs/{first_id}").status == 200
+        assert cluster.submit_by_http(job, request_id) == run_id
+        assert cluster.post_job(job | {"inherited_error_bound": 0.5}, request_id).status == 409
+
+
 def test_empty_request_id_is_refused(cluster, make_job):
     process = cluster.run("submit", make_job(**JOB), "--request-id", "", exit_code=2)
     assert "--request-id is empty" in process.stderr
