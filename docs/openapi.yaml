@@ -60,7 +60,8 @@ paths:
       summary: Drains, reactivates or permanently removes a node.
       description: >-
         Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
-        the change may still take effect.
+        the change may still take effect. The removal of a running node gets 409 if it is the only
+        holder of a run's record, and 503 if it would fail an active run or take away a quorum.
       requestBody:
         required: true
         content:

@@ -14,8 +14,17 @@ The first case ended when the absent node returned, and the second when it was r
 
 The fix of [hang-39](hang-39-removal-of-most-running-nodes.md) corrects the second case.
 
-**Open.** No fix of the others was attempted. The check could also require a quorum of the settled roster without the leaving nodes, and count
-removed nodes that records still list. A stricter check can refuse the removals that end an outage, and the last change of this one
-already stalled three simulator seeds.
+**Fix.** The check of [loss-30](loss-30-removal-of-the-only-holder.md) also refuses the removal of a live node if
 
-**Tests.** The tests of hang-38 in `tests/known_issues/test_node_modes.py`.
+- a record that it holds has an absent holder, and the live ones that remain are no majority (the first case);
+- the settled roster has a live quorum only with it, while another node is absent (the third case);
+- an active run would keep less than half of its holders, as in the separate removals that hang-39 left open.
+
+None of these applies to dead nodes, so the removal that ends an outage is never refused.
+
+**Cost.** Such a removal gets 503 until the absent nodes are restarted or removed, or the earlier removals are repaired.
+
+**Open.** The check takes no lock. Three concurrent requests to two of five nodes failed an active run with `record_lost` in 2 of 6 trials.
+Ordering them needs agreement on the roster, which is a change of the protocol.
+
+**Tests.** `RemovalTest`, `tests/test_removal_sequences.py`, and the expected failure `test_concurrent_removals_on_two_nodes_fail_no_active_run`.

@@ -13,6 +13,6 @@ then failed with `record_lost`; in 8fb0f03, none of 12. Complete runs still veri
 
 **Cost.** The command lasts as long as those repairs, and fails after 60 s without progress.
 
-**What remains.** Separate commands and HTTP requests do not wait; the README lists that under hang-38.
+Separate commands and HTTP requests do not wait. The later fix of hang-38 refuses them instead.
 
 **Tests.** `tests/test_removal_sequences.py`.

@@ -10,9 +10,15 @@
 **Fix.** `cluster remove` lists the runs, and refuses a running node that is the only holder of one. A test of that fix lost 3 of 8 runs while another node was down, since a failed list skipped the check. With one domain, it now refuses.
 The error of hang-39 advises a second domain.
 
-**Cost.** One listing of all runs per attempt to remove a running node.
+**Second fix.** That check was the client's, so a removal over HTTP lacked it. `check_removal` now runs on the answering node, between the read and the write
+of the modes, and the client's copy is deleted. It reads the catalog, and so needs no list and no quorum of its own. The node first merges the catalog of each
+live leaving node, since its own may lack a run. If that gets no answer within one heartbeat interval, it uses its own.
 
-**What remains.** The check is the client's, so a removal over HTTP lacks it, and a stopped node counts as lost. Keeping two holders in a single
+**Cost.** One catalog query for each live leaving node, and one pass over the catalog.
+
+**What remains.** `cluster remove` declares a stopped node lost, and loses the runs that only it holds. Nothing distinguishes it from a destroyed one,
+whose removal must succeed, with the documented command, to end an outage. Keeping two holders in a single
 domain would remove the cause, but changes the records' quorums, and was not attempted.
 
-**Tests.** `tests/test_removal_sequences.py`, and the expected failure `test_removal_of_the_only_record_holder_by_http_loses_no_run`.
+**Tests.** `tests/test_removal_sequences.py`, `RemovalTest`, and the expected failure `test_removal_of_the_stopped_only_record_holder_loses_no_run`.
+`test_single_domain_removes_no_running_node_without_a_list` now expects exit code 2 instead of 3: the refusal no longer depends on a list.

@@ -14,6 +14,11 @@ days, and the completeness of every successful list of up to 17 nodes.
 The new seeds found one bug, which [hang-30](hang-30-simulated-liveness.md) describes, and one fault of the generator: a paused node
 applied a drain after the operator had seen the later reactivation. The operator now awaits such requests.
 
+**A removal that was repeated for ever.** In seed 9382713, the operator requested the removal of two of five nodes while a third was disconnected.
+The refusal was right, since two of five holders would have remained, and it advised a reconnection. The operator would have done that, but only after
+the removal. It now follows the advice, and removes live nodes one at a time, as `cluster remove` does. No check has changed. `SeedRunTest` has
+the seed, which fails without the reconnection.
+
 **Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or if that
 machine and retired disks block the catch-up of a record's latest holders. The second case replaces the 30 s, which had avoided it.
 Without that, 40 of 1,679 seeds

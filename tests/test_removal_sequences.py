@@ -39,12 +39,34 @@ def test_removal_of_two_running_nodes_keeps_runs_available(start_cluster):
         cluster.wait_for_state(run_id, "complete")
 
 
-def find_run_failed_by_removals(start_cluster, *name_lists):
-    """Runs one command for each list, and returns the status of a failed run, if any."""
+def test_removal_with_uneven_domains_keeps_runs_available(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.assign_failure_domains(cluster, "aaabc")
+    run_id = remove_during_outage(cluster, [4], [3], retry_timeout_s=1)
+    assert get_member(cluster, 3)["mode"] == "active"
+    cluster.wait_for_state(run_id, "complete")
+    cluster.start_node(4)
+    cluster.make_client(0).run("cluster", "remove", "node-3")
+    cluster.wait_for_state(run_id, "complete")
+
+
+def test_removal_keeps_submissions_available(start_cluster):
+    cluster = start_cluster(7, *HEARTBEAT_OPTIONS)
+    remove_during_outage(cluster, [5, 6], [1], retry_timeout_s=1)
+    assert get_member(cluster, 1)["mode"] == "active"
+    complete_on_node(cluster, 0, request_id="after-refusal")
+    cluster.make_client(0).run("cluster", "remove", "node-1", "node-5", "node-6")
+    complete_on_node(cluster, 0, request_id="after-removal")
+
+
+def start_active_runs(start_cluster):
+    """Returns a cluster of five nodes and the IDs of its runs."""
     cluster = start_cluster(5, "--solve-slots", 1)  # Longer heartbeat intervals favour the race.
-    run_ids = [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(8)]
-    for names in name_lists:
-        cluster.make_client(0).run("cluster", "remove", *names)
+    return cluster, [submit_to_node(cluster, 0, SLEEPING_JOB, f"run-{index}") for index in range(8)]
+
+
+def find_failed_run(cluster, run_ids):
+    """Returns the status of a run that fails within RECOVERY_TIMEOUT_S, if any."""
 
     def find_failed_status():
         statuses = map(cluster.get_status, run_ids)
@@ -53,8 +75,20 @@ def find_run_failed_by_removals(start_cluster, *name_lists):
     return poll_until(find_failed_status, RECOVERY_TIMEOUT_S)
 
 
+def find_run_failed_by_removals(start_cluster, *name_lists):
+    """Runs one command for each list, and returns the status of a failed run, if any."""
+    cluster, run_ids = start_active_runs(start_cluster)
+    for names in name_lists:
+        cluster.make_client(0).run("cluster", "remove", *names)
+    return find_failed_run(cluster, run_ids)
+
+
 def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
     assert not find_run_failed_by_removals(start_cluster, ["node-1", "node-2", "node-3"])
+
+
+def test_separate_removals_of_most_running_nodes_fail_no_active_run(start_cluster):
+    assert not find_run_failed_by_removals(start_cluster, ["node-1"], ["node-2"], ["node-3"])
 
 
 def remove_second_domain(start_cluster):
@@ -81,6 +115,33 @@ def test_only_record_holder_is_not_removed(start_cluster):
     assert cluster.get_status(run_id, other_index)["state"] == "complete"
 
 
+def test_only_record_holder_is_removed_by_http_only_as_a_lost_node(start_cluster):
+    cluster, run_id, holder_index = remove_second_domain(start_cluster)
+    other_index = 1 - holder_index
+
+    def request_removal(**keys):
+        path = f"/v1/nodes/node-{holder_index}/mode"
+        return cluster.send_request(other_index, "PUT", path, {"mode": "removed"} | keys).status
+
+    assert request_removal() == 409
+    assert request_removal(permanently_lost=True) == 503
+    assert cluster.get_status(run_id, other_index)["state"] == "complete"
+    cluster.kill_node(holder_index)
+    cluster.wait_until_connected([other_index])
+    assert request_removal() == 503
+    assert request_removal(permanently_lost=True) == 200
+
+
+def test_only_record_holder_is_removed_after_a_drain(start_cluster):
+    cluster, run_id, holder_index = remove_second_domain(start_cluster)
+    name, other_index = f"node-{holder_index}", 1 - holder_index
+    client = cluster.make_client(other_index)
+    client.run("cluster", "drain", name, "--no-wait")
+    wait_until(lambda: client.run("cluster", "remove", name, exit_code=None).returncode == 0)
+    cluster.kill_node(holder_index)  # It would exit by itself.
+    cluster.wait_for_state(run_id, "complete", node_index=other_index)
+
+
 def test_single_domain_removes_no_running_node_without_a_list(start_cluster):
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
     faults.assign_failure_domains(cluster, "aaaaab")
@@ -94,5 +155,5 @@ def test_single_domain_removes_no_running_node_without_a_list(start_cluster):
     cluster.kill_node(absent_index)
     wait_until(lambda: cluster.send_request(other_index, "GET", "/v1/runs").status == 503)
     arguments = ["cluster", "remove", f"node-{holder_index}", "--retry-timeout", 1]
-    assert "only record" in cluster.make_client(other_index).run(*arguments, exit_code=3).stderr
+    assert "only record" in cluster.make_client(other_index).run(*arguments, exit_code=2).stderr
     assert cluster.get_status(run_id, other_index)["state"] == "complete"

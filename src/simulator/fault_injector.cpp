@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/client/mode_outcome.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/membership/catalog.h"
 #include "simulator/client_requests.h"
@@ -270,34 +271,40 @@ bool FaultInjector::is_removed(const std::string& name) const {
   return mode != intended_modes_.end() && mode->second == pb::NODE_MODE_REMOVED;
 }
 
+// As the errors advise, the operator first reconnects or removes the absent nodes that leave no
+// majority. As `cluster remove` does, it removes lost nodes together, and then one live node.
+std::vector<std::string> FaultInjector::choose_removals(const pb::ClusterStatus& cluster) {
+  const auto is_absent = [this](const std::string& name) {
+    return destroyed_names_.contains(name) || &cluster_.get_node(name) == disconnected_node_;
+  };
+  int margin = 0;
+  int leaving_count = 0;
+  bool has_live_leaving_node = false;
+  for (const pb::MemberStatus& member : cluster.members()) {
+    if (!is_removed(member.name())) margin += is_absent(member.name()) ? -1 : 1;
+    if (!is_removed(member.name()) || member.mode() == pb::NODE_MODE_REMOVED) continue;
+    ++leaving_count;
+    has_live_leaving_node |= !is_absent(member.name());
+  }
+  // The removal of a live node needs a majority of the present roster.
+  if (has_live_leaving_node) margin -= leaving_count;
+  const bool is_blocked = margin <= 0 || (has_live_leaving_node && has_absent_nodes_advice_);
+  if (is_blocked && has_live_leaving_node) reconnect_node();
+  std::vector<std::string> lost_names;
+  std::vector<std::string> live_names;
+  for (const pb::MemberStatus& member : cluster.members()) {
+    const std::string& name = member.name();
+    if (is_blocked && destroyed_names_.contains(name))
+      intended_modes_[name] = pb::NODE_MODE_REMOVED;
+    if (!is_removed(name) || member.mode() == pb::NODE_MODE_REMOVED) continue;
+    (cluster_.get_node(name).is_running() ? live_names : lost_names).push_back(name);
+  }
+  return lost_names.empty() && !live_names.empty() ? std::vector{live_names.front()} : lost_names;
+}
+
 // Modes spread by gossip, and a change without a majority fails.
 std::string FaultInjector::repeat_mode_changes() {
   if (intended_modes_.empty()) return "";
-  // As the error advises, the operator also removes destroyed nodes that leave no majority.
-  const auto choose_removals = [this](const pb::ClusterStatus& cluster) {
-    int margin = 0;
-    int leaving_count = 0;
-    bool has_live_leaving_node = false;
-    for (const pb::MemberStatus& member : cluster.members()) {
-      const bool is_absent = destroyed_names_.contains(member.name()) ||
-                             &cluster_.get_node(member.name()) == disconnected_node_;
-      if (!is_removed(member.name())) margin += is_absent ? -1 : 1;
-      if (!is_removed(member.name()) || member.mode() == pb::NODE_MODE_REMOVED) continue;
-      ++leaving_count;
-      has_live_leaving_node |= !is_absent;
-    }
-    // The removal of a live node needs a majority of the present roster.
-    if (has_live_leaving_node) margin -= leaving_count;
-    std::vector<std::string> names;
-    for (const pb::MemberStatus& member : cluster.members()) {
-      const std::string& name = member.name();
-      if (margin <= 0 && destroyed_names_.contains(name)) {
-        intended_modes_[name] = pb::NODE_MODE_REMOVED;
-      }
-      if (is_removed(name) && member.mode() != pb::NODE_MODE_REMOVED) names.push_back(name);
-    }
-    return names;
-  };
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (!node.is_running() || is_removed(node.get_name()) || &node == disconnected_node_) continue;
     const pb::ClientResponse response = cluster_.execute_request(node, make_cluster_request());
@@ -312,10 +319,11 @@ std::string FaultInjector::repeat_mode_changes() {
       const std::vector<std::string> removal_names = choose_removals(response.cluster());
       const pb::ClientRequest request = removal_names.empty() ? make_mode_request(name, mode)
                                                               : make_removal_request(removal_names);
+      const pb::ClientResponse outcome = cluster_.execute_request(node, request);
+      has_absent_nodes_advice_ =
+          outcome.error_message().find(kAbsentNodesAdvice) != std::string::npos;
       // The command fails over to other nodes.
-      if (is_retryable(cluster_.execute_request(node, request))) {
-        cluster_.execute_request(draw_node(), request);
-      }
+      if (is_retryable(outcome)) cluster_.execute_request(draw_node(), request);
       return fmt::format("{} does not see {} as {}", node.get_name(), name,
                          pb::NodeMode_Name(mode));
     }

@@ -1,24 +1,19 @@
 """The removal of nodes that are only cut off, or that still hold records."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import faults
 from harness import poll_until
 from model_builders import SLAB_JOB
 from outdated_roster import grow_without_first_node
-from test_removal_sequences import (
-    find_run_failed_by_removals,
-    remove_during_outage,
-    remove_second_domain,
-)
+from test_removal_sequences import find_failed_run, remove_second_domain, start_active_runs
 
 from .support import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
-    TINY_JOB,
     assert_promise,
-    assert_run_completes,
     compile_waiting_plugin,
     kill_nodes,
     known_issue,
@@ -77,34 +72,29 @@ def test_permanently_lost_removes_no_majority_that_is_only_cut_off(start_cluster
     assert_promise(response.status != 200, "node-0 has removed two running nodes")
 
 
-@known_issue("hang-38")
-def test_removal_with_uneven_domains_keeps_runs_available(start_cluster):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    faults.assign_failure_domains(cluster, "aaabc")
-    assert_run_completes(cluster, remove_during_outage(cluster, [4], [3]))
-
-
-@known_issue("hang-38")
-def test_removal_keeps_submissions_available(start_cluster):
-    cluster = start_cluster(7, *HEARTBEAT_OPTIONS)
-    remove_during_outage(cluster, [5, 6], [1])
-    is_accepted = poll_until(lambda: cluster.post_job(TINY_JOB).status == 200, RECOVERY_TIMEOUT_S)
-    assert_promise(is_accepted, "no submission succeeds after the removal")
-
-
-# The holders may replace one node before the next is removed.
+# One node may learn of the other's removals before its own check.
 @known_issue("hang-38", is_race=True)
-def test_separate_removals_of_most_running_nodes_fail_no_active_run(start_cluster):
-    failed_status = find_run_failed_by_removals(start_cluster, ["node-1"], ["node-2"], ["node-3"])
+def test_concurrent_removals_on_two_nodes_fail_no_active_run(start_cluster):
+    cluster, run_ids = start_active_runs(start_cluster)
+
+    def request_removal(node_index, member_index):
+        path = f"/v1/nodes/node-{member_index}/mode"
+        return cluster.send_request(node_index, "PUT", path, {"mode": "removed"})
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(request_removal, [0, 0, 4], [1, 2, 3]))
+    failed_status = find_failed_run(cluster, run_ids)
     assert_promise(not failed_status, failed_status)
 
 
 @known_issue("loss-30")
-def test_removal_of_the_only_record_holder_by_http_loses_no_run(start_cluster):
+def test_removal_of_the_stopped_only_record_holder_loses_no_run(start_cluster):
     cluster, run_id, holder_index = remove_second_domain(start_cluster)
     other_index = 1 - holder_index
-    path = f"/v1/nodes/node-{holder_index}/mode"
-    if cluster.send_request(other_index, "PUT", path, {"mode": "removed"}).status == 200:
-        cluster.kill_node(holder_index)  # It would exit by itself.
+    cluster.kill_node(holder_index)
+    cluster.wait_until_connected([other_index])
+    arguments = ["cluster", "remove", f"node-{holder_index}", "--retry-timeout", 3]
+    if cluster.make_client(other_index).run(*arguments, exit_code=None).returncode != 0:
+        cluster.start_node(holder_index)
     status = cluster.wait_for_state(run_id, *FINAL_STATES, node_index=other_index)
     assert_promise(status["state"] == "complete", status)

@@ -73,31 +73,6 @@ Result<void> wait_until_replaced(ClusterClient& client, const std::string& remov
   }
 }
 
-// With one failure domain left, a record can have one holder. With more, a node that cannot list
-// the runs does not block the removal, which has its own quorum.
-Result<void> check_record_holders(const ClusterClient& client, const std::string& node_url,
-                                  const nlohmann::json& view, const std::string& name) {
-  const Result<nlohmann::json> list = client.call_node(node_url, "GET", "/v1/runs");
-  if (!list) {
-    std::set<std::string> failure_domains;
-    for (const nlohmann::json& node : view.at("nodes")) {
-      if (node.at("mode") != "removed") failure_domains.insert(node.value("failure_domain", ""));
-    }
-    if (failure_domains.size() > 1) return {};
-    return make_error(list.error().code, "{} may have the only record of a run: {}", name,
-                      list.error().message);
-  }
-  for (const nlohmann::json& run : list->at("runs")) {
-    if (run.value("record_holders", std::vector<std::string>()) != std::vector{name}) continue;
-    return make_error(
-        ErrorCode::kConflict,
-        "{} was not removed: it has the only record of run {}. Add a node in a second "
-        "failure domain, and drain {} first",
-        name, run.at("run_id").get<std::string>(), name);
-  }
-  return {};
-}
-
 std::string format_mode_path(const std::string& name) {
   return fmt::format("/v1/nodes/{}/mode", escape_url_component(name));
 }
@@ -305,8 +280,6 @@ struct RemoveCommand : NodeModeCommand {
       // A node always refuses its own removal, which would hide the reason of the others.
       if (refusal && view->value("answering_node", "") == names[0]) return *refusal;
       RETURN_IF_ERROR(probe.check_view(*view, names[0]));
-      if (probe.is_running(names[0]))
-        RETURN_IF_ERROR(check_record_holders(client, url, *view, names[0]));
       const std::string unknown_url =
           probe.find_unknown_url(*view, client.get_node_urls(), is_local_cluster);
       const Result<nlohmann::json> response = client.call_node(

@@ -6,13 +6,16 @@
 #include <set>
 
 #include "protocol/client/mode_outcome.h"
+#include "protocol/client/removal_check.h"
 #include "protocol/core/failure.h"
+#include "protocol/gossip/catalog_pages.h"
 
 namespace parareal {
 namespace {
 
 // Bounds the connections that one change opens at once.
 constexpr size_t kMaxPendingCallCount = 64;
+constexpr Intervals kCatalogTimeout{1};
 
 using OutcomeHandler = std::function<void(const Result<void>& outcome)>;
 
@@ -151,6 +154,33 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     names_.insert(request.node_name());
   }
 
+  // This node's catalog may lack runs of which a leaving node is a holder.
+  void merge_leaving_catalogs() {
+    pb::Envelope message;
+    *message.mutable_catalog_query()->mutable_run_bucket_hashes() =
+        context_.catalog.get_table().get_bucket_hashes();
+    for (const std::string& name : names_) {
+      if (!is_leaving(name) || !context_.membership.is_alive(name)) continue;
+      context_.messenger.call(
+          name, message,
+          await_catalog_pages(context_,
+                              std::bind_front(&ModeChange::handle_catalog, shared_from_this())),
+          kCatalogTimeout);
+      if (++pending_catalog_count_ == kMaxPendingCallCount) break;
+    }
+    if (pending_catalog_count_ == 0) read_modes();
+  }
+
+ private:
+  void handle_catalog(const pb::Envelope* reply) {
+    if (reply) {
+      for (const pb::RunSummary& summary : reply->rumors().runs()) {
+        context_.catalog.merge(summary, /*is_rumor=*/false);
+      }
+    }
+    if (--pending_catalog_count_ == 0) read_modes();
+  }
+
   // A node that is to be removed votes while it is alive, so that it is not mistaken for a lost
   // one.
   void read_modes() {
@@ -163,7 +193,6 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     round->start_calls(mode_ == pb::NODE_MODE_REMOVED ? names_ : std::set<std::string>());
   }
 
- private:
   bool is_leaving(const std::string& name) const {
     return mode_ == pb::NODE_MODE_REMOVED && names_.contains(name);
   }
@@ -190,6 +219,10 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   void write_modes(const Result<void>& read_outcome) {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
     if (!read_outcome) return send_failure(kUnchangedModePrefix, read_outcome.error());
+    if (mode_ == pb::NODE_MODE_REMOVED) {
+      const Result<void> safety = check_removal(context_, names_, are_nodes_lost_);
+      if (!safety) return send_failure(kUnchangedModePrefix, safety.error());
+    }
     for (const std::string& name : names_) context_.membership.set_mode(name, mode_);
     std::make_shared<ModeRound>(context_, names_,
                                 std::bind_front(&ModeChange::handle_write, shared_from_this()))
@@ -214,6 +247,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   const pb::NodeMode mode_;
   const bool are_nodes_lost_;
   const ResponseHandler handler_;
+  size_t pending_catalog_count_ = 0;
 };
 
 }  // namespace
@@ -238,7 +272,7 @@ void serve_mode_exchanges(NodeContext& context) {
 
 void change_node_modes(NodeContext& context, const pb::ClientRequest::SetNodeMode& request,
                        ResponseHandler handler) {
-  std::make_shared<ModeChange>(context, request, std::move(handler))->read_modes();
+  std::make_shared<ModeChange>(context, request, std::move(handler))->merge_leaving_catalogs();
 }
 
 }  // namespace parareal
