@@ -55,6 +55,6 @@ domain down. `RecordQuorumTest.DISABLED_RestartInUnevenDomainsWithAbsentNodesBlo
 
 ## One absent node of five
 
-Seed 7310232 fails, and is not exempted. All five holders of a record restart, and one is then destroyed. Each of two holders that share a failure domain
+Seed 7310232 failed at c0cceca, and was not exempted; a later change of its removals hides the case. All five holders of a record restart, and one is then destroyed. Each of two holders that share a failure domain
 needs three of the other four, and cannot count the other. Only two holders catch up, which is no majority. The rule is the one that keeps a domain's old disks
 from outvoting a decision. `test_restart_of_four_of_five_nodes_keeps_runs_available` shows it on real nodes.
