@@ -80,6 +80,51 @@ TEST_P(HungNodeTest, HungSolveCostsItsDeadlineAndTwoSolves) {
 INSTANTIATE_TEST_SUITE_P(SplitAndTiming, HungNodeTest,
                          testing::Combine(testing::Bool(), testing::Values(0, 3)));
 
+// The hung node has most members, so the gang finds no awaited one. The parameters are that node's
+// index, and a suffix of the request IDs, which determine the slices' owners.
+class HungMajorityTest : public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  // The run's gang recruits the slots of another run, which is cancelled after `cancel_delay`.
+  static void expect_completion(Duration cancel_delay) {
+    const auto [hung_index, suffix] = GetParam();
+    Scenario scenario({.node_count = 0,
+                       .problem = {.step_count = 100, .slice_count = 1, .tolerance = 0},
+                       .max_tile_count = 64,
+                       .solve_duration = 100s});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    for (const int index : {0, 1})
+      cluster.add_node({.solve_slot_count = index == hung_index ? 7 : 1});
+    cluster.wait_until_formed();
+    const auto submit_job = [&](const std::string& request_id, const pb::Job& job) {
+      cluster.execute_request(make_submit_request(request_id, job));
+      scenario.get_loop().run_for(1s);
+      return compute_run_id(request_id);
+    };
+    pb::Job other_job = scenario.get_job();
+    other_job.set_max_gang_size(3);
+    const std::string other_run_id = submit_job(fmt::format("other-{}", suffix), other_job);
+    const std::string run_id = submit_job(fmt::format("run-{}", suffix), scenario.get_job());
+    scenario.get_node(hung_index).set_worker_defect(WorkerDefect::kHangs);
+    scenario.get_loop().run_for(cancel_delay);
+    cluster.execute_request(make_cancel_request(other_run_id));
+    EXPECT_EQ(cluster.wait_for_outcome(run_id, 5min).run().state(), pb::RUN_STATE_COMPLETE);
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+};
+
+// The gang has worked too long to restart for the new members.
+TEST_P(HungMajorityTest, GangWithSpareMembersReleasesASlotForItsHedge) {
+  expect_completion(/*cancel_delay=*/45s);
+}
+
+// The hedge starts on a released slot before the gang recruits it.
+TEST_P(HungMajorityTest, HedgeThatTheGangHasSuspendedRegainsASlot) {
+  expect_completion(/*cancel_delay=*/70s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Placements, HungMajorityTest,
+                         testing::Combine(testing::Range(0, 2), testing::Range(0, 8)));
+
 TEST(BlameTest, OnlyTheHungNodeIsBlamed) {
   for (const bool is_split : {false, true}) {
     ScenarioOptions options = make_options(is_split);

@@ -126,6 +126,11 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
                          &GangMemberAddress::member_id))
     return false;
   if (!queue_.get_current_task()) return true;
+  // A late task may never end, and its hedge may need the slot of a member that must leave.
+  const auto must_leave = [&](const GangMemberAddress& member) {
+    return std::ranges::count(ready_members, member.member_id, &GangMemberAddress::member_id) == 0;
+  };
+  if (should_hedge() && std::ranges::any_of(members_, must_leave)) return true;
 
   const double size = get_size();
   const double new_size = std::ssize(ready_members);
@@ -141,8 +146,7 @@ bool Gang::should_restart(const std::vector<GangMemberAddress>& ready_members,
         resize_count_ < kMaxFreeResizeCount &&
         elapsed_time < std::min(runtime.get_duration(kRetryPeriod), remaining_time / 8);
     return has_just_started ||
-           (must_shrink_now && remaining_time > runtime.get_duration(kMaxUrgentWait)) ||
-           should_hedge();
+           (must_shrink_now && remaining_time > runtime.get_duration(kMaxUrgentWait));
   }
   if (new_size < kMinResizeFactor * size || recruiter_.has_pending_members()) return false;
   // A restart loses the task's work so far, and waiting idles the new slots.

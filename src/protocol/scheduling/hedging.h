@@ -9,7 +9,7 @@
 
 namespace parareal {
 
-// The copies of one task that have started, here or on thieves.
+// The copies of one task that have started, here or on thieves, except a suspended local hedge.
 struct TaskCopies {
   std::vector<std::string> node_names;
   // Of the oldest copy.

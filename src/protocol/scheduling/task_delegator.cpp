@@ -227,10 +227,12 @@ TaskCopies TaskDelegator::list_copies(TaskId task_id, const ScheduledTask& task)
   };
   const Duration task_age = now - task.submitted_at;
   const std::string& own_name = context_.runtime.get_name();
+  // The late gang may have taken its hedge's slot, which only a push to this node reclaims.
+  const bool has_own_copy = task.is_hedge ? task.state == State::kRunning : task.has_started();
   // Queued arithmetic waits only for other arithmetic, which may be hung.
   if (is_arithmetic(task.task)) {
     add_copy(own_name, task_age, task_age, 1);
-  } else if (task.has_started()) {
+  } else if (has_own_copy) {
     add_copy(own_name, now - task.started_at, task.get_active_time(now),
              scheduler_.get_solve_time_ratio());
   }
