@@ -1,12 +1,36 @@
-# A split run does not advance beside one node with hanging workers
+# hang-40: a split run did not advance beside one node with hanging workers
 
-**Found by** simulator seed 95028427, one of 50,000. It has not been tried on real nodes.
+**Found by** simulator seed 95028427, one of 50,000. A sweep of 1,760 simulated runs on two or three nodes, one of which
+hangs, then showed a second cause.
 
-**Symptom.** Of three nodes, one is removed and another's workers hang. A run stays at 0 of 8 slices for the simulated hour.
+**Symptom.** A run saved no slice for the simulated hour, although a healthy node could solve it.
 
-**Cause.** Not established. In the log, the healthy node forms a gang with the hanging one about once per minute, and each attempt suspends the unsplit
-solve of slice 0, which never ends.
+**Cause.** If the hung node has most of a gang's members, none is identified as awaited, so only the owner's hedge can
+finish the task. The gang holds the healthy node's slots, and the hedge never got one, for either of two reasons:
 
-**Open.** No fix was attempted.
+1. The hedge started on the owner's slot while that was briefly free, and a new member suspended it. It still counted
+   as that node's copy, so the node never got a pushed hedge, which alone reclaims a slot. This is the seed's case.
+2. A pushed hedge reclaimed a member, but `Gang::should_restart` ended a late attempt only if the next one was no
+   larger. With spare ready members, it applied the rule for growth, and waited for the end of the hung task.
 
-**Test.** `test_run_advances_beside_a_node_with_hanging_workers` replays the seed.
+**Fix.** A suspended local hedge counts as no copy. A gang whose task is hedged restarts whenever one of its members
+must leave, whatever its next size.
+
+All 1,760 simulated runs then completed; 6 had been stuck. On real processes, one node had 7 slots and blocked in a step
+of the model `uneven`, and the other had 1. A run of 10 s recruited the 3 slots of another run, which was cancelled:
+
+| Cancel after | Before | After |
+|---|---|---|
+| 45 s | 10 of 20 runs were unfinished after 600 or 720 s | All completed in 76 to 138 s |
+| 75 s | 8 of 10 runs were unfinished after 420 s | All completed in 196 to 317 s |
+
+A tiny urgent run, or killing the healthy node's workers, did not trigger the hang.
+
+**Cost.** The hedge of a healthy but late gang (hang-34) can now displace it in these two states too. Of 288 simulated
+fault-free cases with solves of 150 or 600 s, 26 changed, from 21% faster to 25% slower; the total time fell by 0.2%.
+Beside a hung node, single runs took up to 50% longer.
+
+**Not changed.** Recovery still takes several deadlines, since a hedge may go to the hung node first. Each restart of a
+gang resets the stall timer, so the seed's run was never reported as stalled.
+
+**Tests.** `HungMajorityTest` has one case for each cause, and replaces the replay of the seed.
