@@ -68,14 +68,16 @@ def restore_disk(cluster, node_index, snapshot_directory):
     shutil.copytree(snapshot_directory, cluster.get_data_directory(node_index))
 
 
-def mount_small_disks(cluster, *node_indexes, size_mib=200):
-    """Restarts each node with its data on a tmpfs, or skips the test if mounting is not permitted.
-
-    A node keeps 128 MiB free. The caller enters a new mount namespace, so no mount outlives pytest.
-    """
+def enter_mount_namespace():
+    """Ensures that no mount outlives pytest, or skips the test if mounting is not permitted."""
     if ctypes.CDLL(None).unshare(_CLONE_NEWNS) != 0:
         pytest.skip("mounting a tmpfs requires root, with CAP_SYS_ADMIN")
     subprocess.run(["mount", "--make-rslave", "/"], check=True)
+
+
+def mount_small_disks(cluster, *node_indexes, size_mib=200):
+    """Restarts each node with its data on a tmpfs, of which it keeps 128 MiB free."""
+    enter_mount_namespace()
     for index in node_indexes:
         mount_point = cluster.get_node_directory(index) / "mount"
         mount_point.mkdir()

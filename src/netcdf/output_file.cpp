@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <tuple>
 
 namespace parareal::netcdf {
 
@@ -52,14 +53,29 @@ OutputFile::OutputFile(
     return;
   }
   descriptor_ = *std::move(descriptor);
+  // HDF5 1.10 cannot close a file after a failed flush, so each attempt on a disk without space for
+  // the header would leak a descriptor. nc_create frees these blocks again.
+  constexpr off_t kHeaderSizeBytes = 128 << 10;
+  if (fallocate(descriptor_.get(), 0, 0, kHeaderSizeBytes) != 0 &&
+      (errno == ENOSPC || errno == EDQUOT)) {
+    status_ = make_errno_error("write", path_);
+    return;
+  }
   call_library("the header", [&] {
     return nc_create(temporary_path_.c_str(), NC_NETCDF4 | NC_CLOBBER, &file_id_);
   });
 }
 
 OutputFile::~OutputFile() {
-  if (file_id_ != -1) nc_close(file_id_);
-  if (descriptor_.get() != -1) unlink(temporary_path_.c_str());
+  if (descriptor_.get() == -1) return;
+  // On NFS, a rename that reported an error may have succeeded. That file must stay intact.
+  if (unlink(temporary_path_.c_str()) != 0 && errno == ENOENT && file_id_ == -1) return;
+  if (file_id_ != -1) {
+    std::ignore = ftruncate(descriptor_.get(), 0);  // nc_close needs space for the metadata.
+    nc_close(file_id_);
+  }
+  // Frees the blocks even if the library or a child process still has the file open.
+  std::ignore = ftruncate(descriptor_.get(), 0);
 }
 
 int OutputFile::define_dimension(const std::string& name, size_t length) {
