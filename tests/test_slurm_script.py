@@ -5,8 +5,10 @@ import os
 import signal
 import subprocess
 
+import pytest
 import xarray
 from harness import BINARY_DIRECTORY, REPOSITORY, SLOW_JOB, wait_until
+from model_builders import SLAB_JOB, compile_slab_plugin
 
 # The partition is hidden, and the allocation was made with --export=NONE.
 MOCKS = {
@@ -62,11 +64,53 @@ def test_allocation_lasts_until_every_complete_result_is_written(make_job, tmp_p
     assert sorted(xarray.load_dataset(path).title for path in paths) == ["blocked", "other"]
 
 
-def test_allocation_ends_once_the_cluster_is_unreachable(make_job, tmp_path):
-    client_script = f'[[ $1 == cluster ]] || exit 3; exec {BINARY_DIRECTORY}/parareal "$@"'
+def test_allocation_ends_once_all_nodes_have_exited(make_job, tmp_path):
+    mocks = MOCKS | {
+        "parareald": f'echo $$ >> {tmp_path}/pids; exec {BINARY_DIRECTORY}/parareald "$@"',
+        "scancel": f"touch {tmp_path}/ended",
+    }
+    jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
+    with start_night(tmp_path, mocks, jobs) as process:
+        wait_until((tmp_path / "results/short.nc").exists)
+        for pid in (tmp_path / "pids").read_text().split():
+            os.kill(int(pid), signal.SIGKILL)
+        assert process.wait(timeout=60) == 3
+    assert (tmp_path / "ended").exists()
+
+
+@pytest.mark.parametrize("run_id_source", ["list", "log"])
+def test_results_are_written_after_run_is_killed(make_job, tmp_path, run_id_source):
+    """The first list fails. Later ones may omit a new run, as in a cluster of over 17 nodes."""
+    client_script = f"""
+        [[ $1 == list ]] && mkdir {tmp_path}/outage 2> /dev/null && exit 3
+        [[ $1 == list && {run_id_source} == log ]] && exit 0
+        [[ $1 == run ]] || exec {BINARY_DIRECTORY}/parareal "$@"
+        exec {BINARY_DIRECTORY}/parareal "$@" 2> >(while read -r line; do
+            [[ {run_id_source} == log ]] && echo "$line" >&2
+            [[ $line == "submitted long"* ]] && kill -KILL $$
+        done)"""
     mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
-    with start_night(tmp_path, mocks, [make_job()]):
+    jobs = [make_job(name="short"), make_job(name="long", **SLOW_JOB | {"steps": 200, "slices": 4})]
+    with start_night(tmp_path, mocks, jobs):
         wait_until((tmp_path / "ended").exists)
+    titles = [xarray.load_dataset(path).title for path in tmp_path.glob("results/*.nc")]
+    assert set(titles) == {"long", "short"}
+
+
+def test_allocation_ends_after_an_invalid_job(make_job, tmp_path):
+    mocks = MOCKS | {"scancel": f"touch {tmp_path}/ended"}
+    with start_night(tmp_path, mocks, [make_job(steps=-1)]):
+        wait_until((tmp_path / "ended").exists)
+
+
+def test_allocation_ends_after_a_failed_run(make_job, model_directory, tmp_path, capfd):
+    compile_slab_plugin(model_directory, "if (first_step_index > 2) return 1;")
+    mocks = MOCKS | {"scancel": f"touch {tmp_path}/ended"}
+    jobs = [make_job(name="faulty", **SLAB_JOB), make_job(name="other")]
+    with start_night(tmp_path, mocks, jobs, PARAREAL_MODEL_DIRECTORY=str(model_directory)):
+        wait_until((tmp_path / "ended").exists)
+    assert "faulty: failed" in capfd.readouterr().out
+    assert [path.name for path in tmp_path.glob("results/*.nc")] == ["other.nc"]
 
 
 def test_unwritten_result_survives_an_outage(make_job, tmp_path):

@@ -86,28 +86,66 @@ while true; do
   fi
   sleep 1
 done
-exit_code=0
-report=$(parareal run --retry-timeout "$outage_timeout_s" --output "$output_directory" "$@") ||
-  exit_code=$?
-set +e # The log may be on the file system that has just refused a result.
-echo "$report"
+
+# The nodes can outlive an srun that was killed.
+have_nodes_exited() {
+  ! kill -0 "$srun_pid" 2> /dev/null && ! parareal cluster status &> /dev/null
+}
+
+# Succeeds only if run $1 is now written, or has ended without a result.
+save_result() {
+  local reply
+  if reply=$(parareal status --json "$1" 2>&1); then
+    [[ ! $reply =~ \"state\":\"(failed|cancelled)\" ]] || return 0
+    [[ $reply == *'"state":"complete"'* ]] || return 1
+    if reply=$(parareal fetch "$1" --output "$output_directory/$1.nc" 2>&1); then
+      echo "$reply"
+      return 0
+    fi
+  fi
+  echo "$reply" >&2
+  [[ $reply != *"run_id=$1 was deleted"* ]] || return 0
+  echo "run $1 is not written; correct the cause, or scancel to discard it" >&2
+  return 1
+}
+
+report_path=$cluster_directory/report
+run_log_path=$cluster_directory/run.log
+set +e # The log may be on the file system that refuses a result.
+# With /dev/null among its outputs, tee outlasts a failure of all the others.
+parareal run --retry-timeout "$outage_timeout_s" --output "$output_directory" "$@" \
+  > "$report_path" 2> >(tee -p "$run_log_path" /dev/null >&2) &
+run_pid=$!
+while kill -0 "$run_pid" 2> /dev/null; do
+  if have_nodes_exited; then
+    kill "$run_pid"
+    echo "all nodes have exited; see $output_directory/logs" >&2
+    exit 3
+  fi
+  sleep 1
+done
+wait "$run_pid"
+exit_code=$?
+cat "$report_path"
 ((exit_code != 0)) || exit 0
 
-# The nodes have the only copy of a result that was not written, so the allocation lasts until it is,
-# or until they have all exited.
-mapfile -t run_ids < <(sed -nE 's|^([0-9a-f]+) .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+$|\1|p' <<< "$report")
-while ((${#run_ids[@]} > 0)); do
-  run_id=${run_ids[0]}
-  run_ids=("${run_ids[@]:1}")
-  if report=$(parareal fetch "$run_id" --output "$output_directory/$run_id.nc" 2>&1); then
-    echo "$report"
-    continue
-  fi
-  echo "$report" >&2
-  [[ $report != *"was deleted"* ]] || continue
-  kill -0 "$srun_pid" 2> /dev/null || break
-  echo "run $run_id is complete but not written; correct the cause, or scancel to discard it" >&2
-  run_ids+=("$run_id")
+# The nodes have the only copy of a result that was not written, and `run` may have ended at any
+# point. So the allocation lasts until the cluster confirms that no run is left to save.
+declare -A is_saved
+while read -r run_id _; do
+  is_saved[$run_id]=1
+done < <(grep -aE '^[0-9a-f]+ .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+, written to ' "$report_path")
+until have_nodes_exited; do
+  is_done=1
+  run_table=$(parareal list) || is_done=0
+  # Above 17 nodes, a list can omit a new run.
+  mapfile -t run_ids < <(LC_ALL=C sed -nE 's/^([0-9a-f]{16}) .*/\1/p; s/^submitted .* as ([0-9a-f]{16})$/\1/p' \
+    - "$run_log_path" <<< "$run_table" | sort -u)
+  for run_id in "${run_ids[@]}"; do
+    [[ -z ${is_saved[$run_id]:-} ]] || continue
+    if save_result "$run_id"; then is_saved[$run_id]=1; else is_done=0; fi
+  done
+  ((!is_done)) || break
   sleep "$fetch_retry_delay_s"
 done
 exit "$exit_code"

@@ -52,6 +52,19 @@ std::vector<std::string> make_file_stems(const std::vector<LoadedJob>& jobs) {
   return stems;
 }
 
+// Returns any exception of `function` as an error, so that the other runs are still written.
+Result<void> catch_exceptions(const std::function<Result<void>()>& function) try {
+  RETURN_IF_ERROR(run_action([&]() -> Result<ExitCode> {
+    if (const Result<void> result = function(); !result) return result.error();
+    return ExitCode::kSuccess;
+  }));
+  return {};
+} catch (const std::exception& exception) {
+  return make_error(ErrorCode::kIo, "unexpected exception: {}", exception.what());
+} catch (...) {
+  return make_error(ErrorCode::kIo, "unexpected exception of an unknown type");
+}
+
 struct RunCommand {
   Connection connection;
   MemberSelection member_selection;
@@ -128,11 +141,20 @@ struct RunCommand {
                                          const std::vector<OutputOptions>& outputs) {
     for (const LoadedJob& job : jobs) RETURN_IF_ERROR(require_initial_state(job, "--in-process"));
     ExitCode exit_code = ExitCode::kSuccess;
+    std::optional<Error> last_error;
     for (size_t index = 0; index < jobs.size(); ++index) {
-      const Result<json> status = solve_job_in_process(jobs[index], outputs[index]);
-      RETURN_IF_ERROR(status);
-      report_outcome(*status, exit_code);
+      const Result<void> result = catch_exceptions([&]() -> Result<void> {
+        const Result<json> status = solve_job_in_process(jobs[index], outputs[index]);
+        RETURN_IF_ERROR(status);
+        report_outcome(*status, exit_code);
+        return {};
+      });
+      if (result) continue;
+      last_error = result.error();
+      if (!check_interrupt()) break;
+      if (index + 1 < jobs.size()) print_note("warning: " + last_error->message);
     }
+    if (last_error) return *last_error;
     return exit_code;
   }
 
@@ -155,8 +177,10 @@ struct RunCommand {
     };
     // A failed submission must not keep the results of the acknowledged runs unwritten.
     const double retry_timeout_s = (*client)->get_retry_timeout_s();
-    const Result<void> submitted = submit_jobs(**client, jobs, "", add_run, [&] {
-      (*client)->set_retry_timeout_s(std::min(retry_timeout_s, kLongRetryTimeoutS));
+    const Result<void> submitted = catch_exceptions([&] {
+      return submit_jobs(**client, jobs, "", add_run, [&] {
+        (*client)->set_retry_timeout_s(std::min(retry_timeout_s, kLongRetryTimeoutS));
+      });
     });
     (*client)->set_retry_timeout_s(retry_timeout_s);
     if (!submitted) {
@@ -169,14 +193,18 @@ struct RunCommand {
     const auto write_result = [&](size_t run_index, json& status) -> Result<void> {
       const size_t index = job_indexes[run_index];
       if (status.at("state") != "complete" || !outputs[index].require_destination()) return {};
-      const Result<json> summary = fetch_result(*connection.get_run(run_ids[run_index]),
-                                                read_options[run_index], outputs[index]);
-      if (summary) {
+      const Result<void> written = catch_exceptions([&]() -> Result<void> {
+        const Result<json> summary = fetch_result(*connection.get_run(run_ids[run_index]),
+                                                  read_options[run_index], outputs[index]);
+        RETURN_IF_ERROR(summary);
         status.update(*summary);
+        return {};
+      });
+      if (written) {
         write_errors.erase(index);
         return {};
       }
-      const Error error = jobs[index].attribute_error(summary.error());
+      const Error error = jobs[index].attribute_error(written.error());
       const bool is_first_error = write_errors.insert_or_assign(index, error).second;
       if (is_first_error && jobs.size() > 1) print_note("warning: " + error.message);
       return error;

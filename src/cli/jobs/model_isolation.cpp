@@ -22,7 +22,8 @@ using nlohmann::json;
 constexpr int kPollIntervalMs = 50;
 
 // A reply is its size and a CBOR document. Returns the child's exit code.
-int write_reply(const std::function<Result<json>()>& function, int socket) {
+// No exception may reach the handlers that the child inherits from its parent.
+int write_reply(const std::function<Result<json>()>& function, int socket) noexcept {
   // The client forwards a signal that its process group may have received too.
   install_interrupt_handlers(/*is_second_signal_fatal=*/false);
   json reply;

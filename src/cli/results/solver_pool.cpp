@@ -32,7 +32,8 @@ Result<void> serve_requests(LoadedJob job, int socket) {
   return {};
 }
 
-int run_child(const LoadedJob& job, int socket) {
+// No exception may reach the handlers that the child inherits from its parent.
+int run_child(const LoadedJob& job, int socket) noexcept {
   std::signal(SIGINT, SIG_DFL);
   std::signal(SIGTERM, SIG_DFL);
   const Result<void> result = serve_requests(job, socket);

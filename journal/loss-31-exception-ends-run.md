@@ -1,0 +1,24 @@
+# loss-31: an exception in one write ended `run`, and Slurm then deleted every run
+
+**Found by.** An independent test of the clients, run by a model.
+
+**Symptom.** The output directory had mode 000 for 15 s while the first of two runs completed. `run` exited with 2 and printed no run.
+`night.sbatch` ended the allocation, and the nodes deleted the complete and the active run.
+
+**Cause.** `run` deferred only the write errors that were returned, and `std::filesystem` throws. The script knew the runs only from the
+report of `run`, and took an empty report for "nothing to save".
+
+**Fix.**
+
+- `run` converts any exception of a write or of the submission into an error. An exception in the submission would also have deleted a temporary
+  cluster with its acknowledged runs (by reading; no test). The functions of forked children are `noexcept`, so that no child continues in that handler.
+- `run --in-process` continues with the remaining jobs after an error.
+- After any nonzero exit code, the script takes the run IDs from `parareal list` and from the log of `run`, since a list can omit a new run above 17 nodes.
+  It ends only after a successful list, when each run is written, failed, cancelled or deleted.
+- The script ends `run` once `srun` has exited and no node answers. Since loss-28, `run` had waited for the time limit then.
+
+**Cost.** After `run` is killed, a result that it had written is written again as `RUN_ID.nc`. If `run` fails and `list` keeps failing (promise-2), the
+allocation lasts until its time limit or `scancel`.
+
+**Tests.** `test_failed_stat_affects_no_other_result`, `test_results_are_written_after_run_is_killed` and `test_allocation_ends_once_all_nodes_have_exited`.
+The last replaces a test that required the allocation to end after exit code 3 although all nodes were alive.
