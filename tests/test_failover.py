@@ -101,6 +101,14 @@ def test_commands_pass_over_paused_and_dead_nodes(start_cluster, make_job, tmp_p
     cluster.make_client(1).run("submit", make_job(), exit_code=3)
 
 
+def test_zero_retry_timeout_passes_over_a_dead_node(start_cluster):
+    cluster = start_cluster(3)
+    cluster.kill_node(0)
+    for _ in range(20):  # The order of the nodes is random.
+        cluster.make_client(0, 1).run("cluster", "status", "--retry-timeout", 0)
+    cluster.make_client(0).run("cluster", "status", "--retry-timeout", 0, exit_code=3)
+
+
 def test_run_without_majority_is_unreachable_not_unknown(start_cluster, make_job):
     cluster = start_cluster(3)
     run_id = cluster.complete_run(make_job())

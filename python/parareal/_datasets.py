@@ -29,6 +29,8 @@ def open_dataset(path: Path) -> xarray.Dataset:
         _open_same_file, path, _get_file_identity(path), mode="r"
     )
     store = xarray.backends.NetCDF4DataStore(manager, mode="r")  # type: ignore[no-untyped-call]
-    dataset = xarray.open_dataset(store)
+    # The default decoder of xarray 2023.01 raises ValueError for an empty noleap axis.
+    has_records = len(manager.acquire().dimensions["time"]) > 0  # type: ignore[no-untyped-call]
+    dataset = xarray.open_dataset(store, use_cftime=None if has_records else True)
     dataset.encoding["source"] = os.fspath(path)
     return dataset

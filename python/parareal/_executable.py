@@ -21,6 +21,7 @@ from parareal.errors import (
 )
 
 _ERRORS_BY_EXIT_CODE = {1: RunFailedError, 2: RefusedError, 3: ClusterUnavailableError}
+_MAX_RETRY_TIMEOUT_S = 1_000_000  # The limit of --retry-timeout.
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,8 @@ class Executable:
                 f"executable={os.fspath(self.name)!r} was not found; job files and NetCDF need it. "
                 "Put it on PATH, or set PARAREAL_EXECUTABLE"
             )
-        shared_options = {"config": self.config_path, "retry-timeout": self.retry_timeout_s}
+        retry_timeout_s = min(max(self.retry_timeout_s, 0), _MAX_RETRY_TIMEOUT_S)
+        shared_options = {"config": self.config_path, "retry-timeout": retry_timeout_s}
         arguments = [
             f"--{name}" if value is True else f"--{name}={value}"
             for name, value in {**shared_options, **options}.items()

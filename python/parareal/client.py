@@ -35,7 +35,8 @@ class Client:
 
         Args:
             config: The client configuration file. Default: $PARAREAL_CONFIG.
-            retry_timeout_s: How long a request is retried while no node answers.
+            retry_timeout_s: How long a request is retried while no node answers. The executable
+                retries for at most 1,000,000 s.
             executable: The `parareal` program, for job files and NetCDF. Default:
                 $PARAREAL_EXECUTABLE, or else `parareal` on PATH.
         """

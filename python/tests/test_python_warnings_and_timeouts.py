@@ -1,5 +1,6 @@
 """The Python client passes on warnings, and no run or thread disturbs another's result."""
 
+import math
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -67,3 +68,18 @@ def test_unavailable_run_does_not_block_other_threads(cluster, make_job, tmp_pat
         with listener.accept()[0]:
             completion = executor.submit(client.get_run(run_id).wait_until_complete)
             assert completion.result(timeout=15).state == "complete"
+
+
+def test_infinite_retry_timeout_applies_to_the_executable(cluster, make_job, tmp_path):
+    client = parareal.Client(cluster.config_path, executable=EXECUTABLE, retry_timeout_s=math.inf)
+    run = client.get_run(cluster.complete_run(make_job()))
+    assert run.fetch_netcdf(tmp_path / "result.nc").exists()
+
+
+def test_dataset_may_have_no_records(cluster, make_job, tmp_path):
+    first_run_id = cluster.complete_run(make_job(output={"snapshots": SMALL_JOB["steps"]}))
+    client = parareal.Client(cluster.config_path, executable=EXECUTABLE)
+    run = client.submit_job({"steps": 40, "slices": 4, "continue_from": first_run_id})
+    run.wait_until_complete()
+    with run.open_dataset(tmp_path / "result.nc") as dataset:
+        assert dataset.load().sizes["time"] == 0

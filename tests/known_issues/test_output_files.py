@@ -1,6 +1,7 @@
-"""Temporary files that are left behind."""
+"""Temporary files that are left behind, and results that a reader refuses."""
 
-from harness import wait_until
+import xarray
+from harness import SMALL_JOB, format_toml, wait_until
 
 from .support import TINY_JOB, assert_promise, known_issue, start_command
 
@@ -14,3 +15,15 @@ def test_killed_command_leaves_no_temporary_output(client, make_job, tmp_path):
         wait_until(lambda: any(path.stat().st_size for path in output_directory.iterdir()))
     names = [path.name for path in output_directory.iterdir()]
     assert_promise(not names, names)
+
+
+@known_issue("promise-41")
+def test_xarray_opens_a_result_without_records(cluster, make_job, tmp_path):
+    first_run_id = cluster.complete_run(make_job(output={"snapshots": SMALL_JOB["steps"]}))
+    job_path = tmp_path / "continuation.toml"
+    job_path.write_text(format_toml({"steps": 40, "slices": 4, "continue_from": first_run_id}))
+    cluster.run("fetch", cluster.complete_run(job_path), "--output", tmp_path / "result.nc")
+    try:
+        xarray.load_dataset(tmp_path / "result.nc")
+    except ValueError as error:
+        assert_promise(False, error)

@@ -77,6 +77,7 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
   std::optional<Error> error;
   std::optional<Stopwatch> recomputation_time;
   int connected_attempt_count = 0;
+  size_t attempt_count = 0;
   while (true) {
     bool has_connected = false;
     std::map<std::string, Error> answers;  // By URL.
@@ -98,6 +99,10 @@ Result<void> ClusterClient::retry_on_nodes(const Attempt& attempt,
       if (is_recomputing || !time_since_first_failure) time_since_first_failure.emplace();
       const double elapsed_s =
           (is_recomputing ? recomputation_time : time_since_first_failure)->get_elapsed_s();
+      // A refused connection fails over even if `retry_timeout_s_` is 0.
+      const bool has_untried_node =
+          ++attempt_count < preferred_urls.size() + config_.api_urls.size();
+      if (!is_connected && has_untried_node && elapsed_s < kFirstConnectionTimeoutS) continue;
       if (elapsed_s > (is_recomputing ? kRecomputationTimeoutS : get_retry_timeout_s())) {
         return describe_exhaustion(*error, elapsed_s);
       }
