@@ -53,8 +53,8 @@ An independent test of the operator's tools, run by a model, showed that the rem
 
 **Cause.** The node raises a queued job's bound to that of a complete predecessor. Without that run, the repeat had a bound of 0, and queued jobs had to be equal.
 
-**Fix.** Without the predecessor and a digest of the job file, a smaller bound matches, as it does for a run that has started.
+**Fix.** A queued job is stored with the bound that it gives. Its start raises that, as it does after an active predecessor.
 
-**Cost.** Such a request with a smaller `inherited_error_bound` returns the stored run too, whose bound is the larger one.
+**Rejected.** b46b26b let a smaller bound match without the predecessor. A test of that fix, run by a model, showed that it also matched with the predecessor.
 
 **Test.** `tests/test_request_ids.py`.

@@ -8,6 +8,12 @@ from harness import SLOW_JOB, SMALL_JOB
 from netcdf_files import make_dataset, make_input
 
 JOB = SMALL_JOB | {"steps": 100, "slices": 2}
+INEXACT_JOB = JOB | {"steps": 4000, "slices": 16, "tolerance": 1e-3, "splitting": False}
+
+
+def make_queued_job(first_job, first_id):
+    keys = {"predecessor_run_id": first_id, "awaits_predecessor": True}
+    return first_job | keys | {"first_step": first_job["steps"]}
 
 
 @pytest.mark.parametrize("source", ["none", "file", "run"])
@@ -47,17 +53,35 @@ def test_queued_run_is_not_a_job_with_another_state_or_bound(cluster):
 
 
 def test_queued_http_job_is_repeatable_without_its_complete_predecessor(cluster):
-    first_job = JOB | {"steps": 4000, "slices": 16, "tolerance": 1e-3, "splitting": False}
     for _ in range(3):  # The continuation can start before the deletion.
-        first_id = cluster.submit_by_http(first_job)
+        first_id = cluster.submit_by_http(INEXACT_JOB)
         assert cluster.read_json("wait", first_id)["error_bound"] > 0
-        job = first_job | {"predecessor_run_id": first_id, "awaits_predecessor": True}
-        job["first_step"] = first_job["steps"]
+        job = make_queued_job(INEXACT_JOB, first_id)
         request_id = f"after-{first_id}"
         run_id = cluster.submit_by_http(job, request_id)
         assert cluster.send_request(0, "DELETE", f"/v1/runs/{first_id}").status == 200
         assert cluster.submit_by_http(job, request_id) == run_id
         assert cluster.post_job(job | {"inherited_error_bound": 0.5}, request_id).status == 409
+
+
+def test_queued_http_job_inherits_the_bound_of_a_complete_predecessor(cluster):
+    first_id = cluster.submit_by_http(INEXACT_JOB)
+    first_bound = cluster.read_json("wait", first_id)["error_bound"]
+    job = make_queued_job(INEXACT_JOB, first_id) | {"tolerance": 0}
+    run_id = cluster.submit_by_http(job, f"after-{first_id}")
+    assert cluster.read_json("wait", run_id)["error_bound"] >= first_bound > 0
+    assert cluster.submit_by_http(job, f"after-{first_id}") == run_id
+
+
+def test_queued_run_is_not_a_job_with_a_smaller_bound(cluster):
+    first_id = cluster.submit_by_http(JOB | SLOW_JOB)
+    job = make_queued_job(JOB | SLOW_JOB, first_id)
+    statuses = [
+        cluster.post_job(job | keys, request_id=f"after-{first_id}").status
+        for keys in ({"inherited_error_bound": 0.5}, {"inherited_error_bound": 0.25}, {})
+    ]
+    cluster.run("cancel", first_id)
+    assert statuses == [200, 409, 409]
 
 
 def test_empty_request_id_is_refused(cluster, make_job):

@@ -174,6 +174,9 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
                                    respond](const OptionalRun& predecessor) {
     pb::Job bounded_job = given_job;
     apply_predecessor(predecessor, bounded_job);
+    // Only its start raises a queued job's bound, so that a repeat matches without the predecessor.
+    if (given_job.awaits_predecessor())
+      bounded_job.set_inherited_error_bound(given_job.inherited_error_bound());
     const Submission submission{
         request_id, given_job.problem().model(),
         predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,

@@ -97,12 +97,8 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
     return std::max(bound, submission.predecessor_error_bound()) ==
            std::max(stored_bound, submission.predecessor_error_bound());
   }
-  // A queued job was raised too if its predecessor was complete. An HTTP job, which has no
-  // overrides_digest, gets its initial_state_description only while that predecessor exists.
-  const bool may_be_raised =
-      !stored_job.awaits_predecessor() ||
-      (job.overrides_digest().empty() && !job.has_initial_state_description());
-  if (stored_job.predecessor_run_id().empty() || !may_be_raised) return bound == stored_bound;
+  if (stored_job.predecessor_run_id().empty() || stored_job.awaits_predecessor())
+    return bound == stored_bound;
   // A continuation that release 156272f stored reports no bound once its predecessor is gone.
   return bound <= stored_bound || !stored_job.has_inherited_error_bound();
 }
