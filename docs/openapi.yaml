@@ -609,7 +609,7 @@ components:
         degraded_slice_count:
           { type: integer, description: Those of which a blob has fewer than two copies on live nodes. }
         degraded_input_count:
-          { type: integer, description: The inputs with fewer than two copies on live nodes. Absent if 0. }
+          { type: integer, description: The inputs on live nodes of fewer than two failure domains. Absent if 0. }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
         stall_cause: { type: string, description: Present while a running run is stalled. }
         node_reference_count:

@@ -103,7 +103,8 @@ void add_run_metrics(MetricWriter& writer, const pb::ClientResponse& list) {
                     remaining_slice_count);
   writer.add_sample("cluster_degraded_slices", "Saved slices with fewer than two live copies.",
                     degraded_slice_count);
-  writer.add_sample("cluster_degraded_inputs", "Inputs of runs with fewer than two live copies.",
+  writer.add_sample("cluster_degraded_inputs",
+                    "Inputs with live copies in fewer than two failure domains.",
                     degraded_input_count);
   writer.add_sample("cluster_degraded_records", "Runs whose record has holders on retired disks.",
                     degraded_record_count);

@@ -138,6 +138,30 @@ TEST(RepairTest, FullHolderIsReplacedIfAnInputNeedsACopy) {
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+TEST(RepairTest, InputInOneFailureDomainIsDegraded) {
+  Scenario scenario({.node_count = 3, .has_input = true});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (const char* domain : {"n0", "n1", "n2"}) cluster.add_node({.failure_domain = domain});
+  scenario.get_loop().run_for(20s);
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  const pb::RunStatus status = scenario.get_status();
+  ASSERT_EQ(status.degraded_input_count(), 0);
+  const auto is_holder = [&](int index) {
+    return std::ranges::count(status.record_holder_names(), scenario.get_node(index).get_name());
+  };
+  const int intact_domain_index = is_holder(0) && is_holder(3) ? 0 : 1;
+  const Digest& digest = scenario.get_job().problem().model().inputs(0).blob().digest();
+  for (int index = 0; index < 6; ++index) {
+    if (index % 3 == intact_domain_index) continue;
+    scenario.get_node(index).get_disk().set_free_bytes(0);
+    scenario.get_node(index).get_disk().corrupt_blob(digest);
+    scenario.get_node(index).scrub_blobs();
+  }
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(scenario.get_status().degraded_input_count(), 1);
+}
+
 // A status awaits only a majority of the holders.
 TEST(RepairTest, EveryInfrequentStatusCountsALostInput) {
   RepairScenario scenario({.node_count = 9, .has_input = true});

@@ -98,7 +98,8 @@ std::string format_status(const json& status) {
     text += fmt::format("\n{} slices have fewer than two copies on live nodes", count);
   }
   if (const int count = status.value("degraded_input_count", 0); count > 0) {
-    text += fmt::format("\n{} inputs have fewer than two copies on live nodes", count);
+    text += fmt::format(
+        "\n{} inputs have fewer than two copies on live nodes of different failure domains", count);
   }
   if (const int count = status.value("retired_holder_count", 0); count > 0) {
     text += fmt::format("\n{} holders of the run's record are on retired disks", count);

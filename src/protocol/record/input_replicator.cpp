@@ -129,7 +129,12 @@ bool InputReplicator::needs_inputs() const {
 int InputReplicator::count_degraded_inputs() const {
   int degraded_count = 0;
   for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
-    degraded_count += is_degraded(index, state_.get_summary());
+    std::set<std::string> failure_domains;
+    for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+      if (may_have_live_copy(holder, index))
+        failure_domains.insert(context_.membership.get_failure_domain(holder.name()));
+    }
+    degraded_count += std::cmp_less(failure_domains.size(), kRequiredCopyCount);
   }
   return degraded_count;
 }
@@ -154,10 +159,13 @@ bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
   return false;
 }
 
+bool InputReplicator::may_have_live_copy(const pb::NodeReference& holder, int input_index) const {
+  return context_.membership.is_alive(holder) && !sync_.was_input_missing(holder, input_index);
+}
+
 bool InputReplicator::is_degraded(int input_index, const pb::RunSummary& summary) const {
   const auto may_have_copy = [&](const pb::NodeReference& holder) {
-    return is_holder(summary, holder) && context_.membership.is_alive(holder) &&
-           !sync_.was_input_missing(holder, input_index);
+    return is_holder(summary, holder) && may_have_live_copy(holder, input_index);
   };
   return std::cmp_less(std::ranges::count_if(state_.get_summary().holders(), may_have_copy),
                        kRequiredCopyCount);

@@ -24,7 +24,7 @@ class InputReplicator {
   bool is_copying() const { return !requested_digests_.empty() || spare_call_count_ > 0; }
   // Whether this node lacks an input for which it may have disk space.
   bool needs_inputs() const;
-  // The inputs with fewer than two copies on live holders, by their latest answers.
+  // The inputs on live holders of fewer than two failure domains, by their latest answers.
   int count_degraded_inputs() const;
   // As RecordReport.awaited_input_name. The name is empty once the reports have ceased.
   void set_awaited_input_name(const std::string& name);
@@ -62,6 +62,7 @@ class InputReplicator {
   const pb::ModelInput& get_input(int input_index) const;
   pb::CopyRequest make_request(const Digest& digest) const;
   void handle_result(const Digest& digest, bool is_present);
+  bool may_have_live_copy(const pb::NodeReference& holder, int input_index) const;
   // Whether fewer than two of the live holders that `summary` also names may have the input.
   bool is_degraded(int input_index, const pb::RunSummary& summary) const;
   bool is_overdue(int input_index) const;
