@@ -14,3 +14,4 @@
 
 **A second form.** Another such test ran the runbook on Debian hosts with the package, systemd, sshd and sudo. The restore and `swap_data` always failed at
 `sync -f`, which lacked `sudo`, since the data directory has mode 0700. Both now run it as `parareal`, and the mock refuses any other user.
+The restore also failed on a reinstalled host, whose data directory exists only after a first start. It now creates that directory.

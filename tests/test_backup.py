@@ -19,6 +19,8 @@ ssh() {
   case $* in
     "sudo systemctl stop parareald") parareal cluster down --directory "$CLUSTER" ;;
     "sudo systemctl start parareald") parareal cluster up --directory "$CLUSTER" ;;
+    "sudo install -d -o parareal -g parareal -m 700 /var/lib/parareal")
+      mkdir -p "$data_directory" ;;
     *)
       if [[ $* != "sudo -u parareal "* ]]; then
         echo "$*: only the owner can open the data directory, whose mode is 0700" >&2
@@ -76,6 +78,19 @@ def test_documented_restore_returns_to_the_backup(start_cluster, tmp_path):
     assert cluster.read_json("verify", deleted_id, "--serial")["verified"]
     assert later_id not in cluster.run("list").stdout
     assert complete_on_node(cluster, 1, request_id="later") == later_id
+
+
+def test_documented_restore_works_on_a_reinstalled_host(start_cluster, tmp_path):
+    backup_script, *restore_scripts = read_runbook_scripts("Backup and restore")
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    run_runbook_script(cluster, tmp_path, backup_script)
+    cluster.exit_stack.callback(shutil.rmtree, tmp_path / "backup")
+    cluster.stop_nodes()
+    for index in range(3):
+        shutil.rmtree(cluster.get_data_directory(index))
+    run_runbook_script(cluster, tmp_path, "".join(restore_scripts))
+    assert cluster.read_json("verify", run_id, "--serial")["verified"]
 
 
 @pytest.mark.parametrize("retired_index", [0, 2], ids=["retired_first", "retired_last"])
