@@ -85,6 +85,14 @@ class RepairScenario : public Scenario {
     }
   }
 
+  void corrupt_all_states() {
+    for (const pb::SavedSlice& slice : status.slices()) {
+      for (const BlobRole role : list_blob_roles(slice.certificate())) {
+        corrupt_copies(get_blob(slice.certificate(), role));
+      }
+    }
+  }
+
   const pb::Certificate& get_last_certificate() const {
     return status.slices().rbegin()->certificate();
   }
@@ -110,13 +118,21 @@ TEST(RepairTest, ReplayOfAnEndedRunFinishesDespiteAHungNode) {
                            .problem = {.step_count = 4000, .slice_count = 40},
                            .solve_duration = 200ms});
   scenario.get_node(1).set_worker_defect(WorkerDefect::kHangs);
-  for (const pb::SavedSlice& slice : scenario.status.slices()) {
-    for (const BlobRole role : list_blob_roles(slice.certificate())) {
-      scenario.corrupt_copies(get_blob(slice.certificate(), role));
-    }
-  }
+  scenario.corrupt_all_states();
   scenario.wait_until_repaired(20min);
   EXPECT_EQ(scenario.get_violation(), "");
+}
+
+// A replay has tens of tasks per slice, and an ended run's tasks cause no model fault.
+TEST(RepairTest, ReplayOnAHungNodeIsHedgedEarlyAfterAHedgeHasWon) {
+  for (const int hung_index : {0, 1, 2}) {
+    RepairScenario scenario(
+        {.problem = {.step_count = 2000, .slice_count = 20}, .solve_duration = 4s});
+    scenario.get_node(hung_index).set_worker_defect(WorkerDefect::kHangs);
+    scenario.corrupt_all_states();
+    scenario.wait_until_repaired(5min);
+    EXPECT_EQ(scenario.get_violation(), "") << "hung_index=" << hung_index;
+  }
 }
 
 TEST(RepairTest, FullHolderIsReplacedIfAnInputNeedsACopy) {

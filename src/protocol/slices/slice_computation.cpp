@@ -163,7 +163,7 @@ void SliceComputation::require_task(const pb::Task& task) {
   TaskConditions conditions{
       .may_start = may_start_,
       .may_run_here = services_.context.runtime.has_elapsed(task_failed_at_, kTickPeriod),
-      .is_repair = is_repair_,
+      .is_repair = is_repair_ && !has_hedge_won_repair_,
       .sequential_work = log_.find_chain_work(),
       .earlier_solve_count = log_.count_fine_solves()};
   if (const auto sequence = sequences_.find(key); sequence != sequences_.end())
@@ -184,6 +184,9 @@ void SliceComputation::handle_outcome(const pb::Task& task, const TaskOutcome& o
     *record.mutable_result() = *outcome.result;
     log_.add_result(record);
     if (!outcome.thief_name.empty()) add_source(outcome.thief_name);
+    // In an active run, a hung task causes a model fault instead, which moves the slice.
+    has_hedge_won_repair_ = is_repair_ && !outcome.thief_name.empty() &&
+                            services_.context.catalog.has_ended(run_->get_id());
     return;
   }
   // An input that was found corrupt explains the failure, and is regenerated without delay.

@@ -30,7 +30,7 @@ class SliceComputation : private TaskSource {
                    DeferredCall& advance_call);
 
   // Without `may_start`, tasks in progress continue but nothing new is fetched or computed.
-  // With `is_repair`, the tasks use only slots that nothing else needs.
+  // With `is_repair`, the tasks use only slots that nothing else needs, until a hedge wins.
   void begin_pass(bool may_start, bool is_repair);
   // Returns whether the blob is here.
   bool require_blob(const Digest& digest);
@@ -89,6 +89,9 @@ class SliceComputation : private TaskSource {
 
   bool may_start_ = false;
   bool is_repair_ = false;
+  // The last result came from another node during a repair, so this node's workers may hang. As
+  // repairs, the next tasks would wait behind other runs' hung tasks, and be hedged late.
+  bool has_hedge_won_repair_ = false;
   bool is_fetching_ = false;
   std::vector<pb::Task> requested_tasks_;
   std::set<std::string> required_task_keys_;
