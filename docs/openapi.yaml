@@ -61,7 +61,8 @@ paths:
       description: >-
         Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
         the change may still take effect. The removal of a running node gets 409 if it is the only
-        holder of a run's record, and 503 if it would fail an active run or take away a quorum.
+        holder of a run's record, and 503 if it would fail an active run, take away a quorum or
+        retire the last copy of a run's data, or if a run is unavailable.
       requestBody:
         required: true
         content:

@@ -51,5 +51,90 @@ TEST(RemovalTest, LiveNodeIsRemovedOnlyAfterTheLostOnesThatWouldBlockSubmissions
   EXPECT_EQ(scenario.get_violation(), "");
 }
 
+// Returns once the run is complete, and its unsaved blobs have expired.
+void store_run(Scenario& scenario) {
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  scenario.get_loop().run_for(1min);
+}
+
+void block_transfers(Scenario& scenario) {
+  scenario.get_cluster().get_network().set_filter(
+      [](const NetworkMessage& message) { return !parse_envelope(message).has_blob_request(); });
+}
+
+void remove_after_transfers(Scenario& scenario, const std::string& name) {
+  scenario.get_cluster().get_network().set_filter([](const NetworkMessage&) { return true; });
+  scenario.get_cluster().wait_until_clear([&] { return remove_nodes(scenario, {name}); }, 2min);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+const Digest& get_input_digest(const Scenario& scenario) {
+  return scenario.get_job().problem().model().inputs(0).blob().digest();
+}
+
+void corrupt_input(Scenario& scenario, SimulatedNode& node) {
+  if (!node.get_disk().has_durable_blob(get_input_digest(scenario))) return;
+  node.get_disk().corrupt_blob(get_input_digest(scenario));
+  node.scrub_blobs();
+}
+
+TEST(RemovalTest, LastHolderWithAnInputIsRemovedOnlyOnceThatIsCopied) {
+  Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 1h});
+  scenario.submit_job();
+  scenario.get_loop().run_for(10s);
+  block_transfers(scenario);
+  corrupt_input(scenario, scenario.get_node(0));
+  for (int count = 0; count < 2; ++count) scenario.get_cluster().add_node();
+  scenario.get_loop().run_for(20s);
+  EXPECT_THAT(remove_nodes(scenario, {"n1", "n2"}), HasSubstr("model.inputs."));
+  ASSERT_EQ(remove_nodes(scenario, {"n1"}), "");
+  EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr(scenario.get_run_id()));
+  scenario.get_loop().run_for(20s);
+  EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr("model.inputs."));
+  remove_after_transfers(scenario, "n2");
+  scenario.get_loop().run_for(1min);
+  EXPECT_TRUE(scenario.get_node(0).get_disk().has_durable_blob(get_input_digest(scenario)));
+}
+
+TEST(RemovalTest, FormerHolderWithTheLastCopyOfAnInputIsRemovedOnlyOnceThatIsCopied) {
+  Scenario scenario({.has_input = true});
+  store_run(scenario);
+  scenario.get_cluster().execute_request(make_mode_request("n4", pb::NODE_MODE_DRAINING));
+  scenario.get_loop().run_for(1min);
+  ASSERT_THAT(scenario.get_status().record_holder_names(), testing::Not(testing::Contains("n4")));
+  block_transfers(scenario);
+  for (int index = 0; index < 4; ++index) corrupt_input(scenario, scenario.get_node(index));
+  scenario.get_loop().run_for(5s);
+  EXPECT_THAT(remove_nodes(scenario, {"n4"}), HasSubstr("model.inputs."));
+  remove_after_transfers(scenario, "n4");
+}
+
+TEST(RemovalTest, LastNodeWithASavedBlobIsRemovedOnlyOnceThatIsCopied) {
+  Scenario scenario({.problem = {.step_count = 4000, .slice_count = 40}});
+  store_run(scenario);
+  block_transfers(scenario);
+  const pb::RunStatus status = scenario.get_status();
+  const auto slice = std::ranges::find_if(status.slices(), [](const pb::SavedSlice& candidate) {
+    return std::ranges::count(candidate.output_copies(), "n0", &pb::NodeReference::name) == 0;
+  });
+  ASSERT_NE(slice, status.slices().end());
+  const std::vector names{slice->output_copies(0).name(), slice->output_copies(1).name()};
+  EXPECT_THAT(remove_nodes(scenario, names), HasSubstr("an array of slice"));
+  ASSERT_EQ(remove_nodes(scenario, {names[0]}), "");
+  EXPECT_THAT(remove_nodes(scenario, {names[1]}), HasSubstr("an array of slice"));
+  remove_after_transfers(scenario, names[1]);
+}
+
+TEST(RemovalTest, LostInputPreventsNoRemoval) {
+  Scenario scenario({.has_input = true});
+  store_run(scenario);
+  for (SimulatedNode& node : scenario.get_cluster().get_nodes()) corrupt_input(scenario, node);
+  scenario.get_cluster().add_node();
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(remove_nodes(scenario, {"n5"}), "");  // It is no holder.
+  EXPECT_EQ(remove_nodes(scenario, {"n1"}), "");
+}
+
 }  // namespace
 }  // namespace parareal::simulator

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "protocol/client/last_copy_check.h"
 #include "protocol/client/mode_outcome.h"
 #include "protocol/client/removal_check.h"
 #include "protocol/core/failure.h"
@@ -16,8 +17,6 @@ namespace {
 // Bounds the connections that one change opens at once.
 constexpr size_t kMaxPendingCallCount = 64;
 constexpr Intervals kCatalogTimeout{1};
-
-using OutcomeHandler = std::function<void(const Result<void>& outcome)>;
 
 pb::Envelope make_mode_exchange(const Membership& membership, const std::set<std::string>& names) {
   pb::Envelope message;
@@ -222,11 +221,32 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     if (mode_ == pb::NODE_MODE_REMOVED) {
       const Result<void> safety = check_removal(context_, names_, are_nodes_lost_);
       if (!safety) return send_failure(kUnchangedModePrefix, safety.error());
+      if (start_copy_check()) return;
     }
     for (const std::string& name : names_) context_.membership.set_mode(name, mode_);
     std::make_shared<ModeRound>(context_, names_,
                                 std::bind_front(&ModeChange::handle_write, shared_from_this()))
         ->start_calls(/*leaving_names=*/{});
+  }
+
+  // Returns false if no leaving node is alive, or if their copies were checked under this roster.
+  bool start_copy_check() {
+    std::set<std::string> live_names = names_;
+    std::erase_if(live_names,
+                  [&](const std::string& name) { return !context_.membership.is_alive(name); });
+    const uint64_t change_count = context_.membership.count_roster_changes();
+    if (std::exchange(checked_change_count_, change_count) != change_count) checked_names_.clear();
+    if (std::ranges::includes(checked_names_, live_names)) return false;
+    checked_names_ = live_names;
+    check_last_copies(context_, std::move(live_names),
+                      std::bind_front(&ModeChange::handle_copy_check, shared_from_this()));
+    return true;
+  }
+
+  // The check can take seconds, after which the majority must answer again.
+  void handle_copy_check(const Result<void>& outcome) {
+    if (!outcome) return send_failure(kUnchangedModePrefix, outcome.error());
+    read_modes();
   }
 
   void handle_write(const Result<void>& outcome) {
@@ -248,6 +268,9 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   const bool are_nodes_lost_;
   const ResponseHandler handler_;
   size_t pending_catalog_count_ = 0;
+  // The leaving nodes and the roster of the latest check_last_copies.
+  std::set<std::string> checked_names_;
+  uint64_t checked_change_count_ = 0;
 };
 
 }  // namespace
