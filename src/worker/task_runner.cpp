@@ -14,6 +14,9 @@ namespace {
 
 namespace asio = boost::asio;
 
+// If two results of a probe differ, one had a fault, so a single fault cannot affect the third.
+constexpr int kMaxProbeRepetitionCount = 2;
+
 bool is_valid_task_response(const pb::WorkerResponse& response) {
   return response.output_checksums_size() == response.result().outputs_size() &&
          std::isfinite(response.result().work()) &&
@@ -82,11 +85,11 @@ struct TaskRunner::ActiveTask {
   std::vector<BlobHandle> inputs{};  // Those of the task, then those of the job.
   std::string output_path_prefix{};
   std::shared_ptr<const void> refill_pause{};
-  pb::TaskResult result{};
+  pb::TaskResult result{};  // Of the latest execution.
   std::vector<Result<BlobHandle>> outputs{};
   // After the worker's response, the commit of the outputs overlaps the artificial cost.
   int pending_stage_count = 0;
-  bool is_repeated = false;
+  int repetition_count = 0;
   bool has_ended = false;
 };
 
@@ -133,7 +136,8 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto worker = pool_.acquire_worker(problem, task->job->state_description());
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
-  if (!task->is_repeated) choose_output_path(*task, description);  // A failure writes no output.
+  // Neither a failure nor a probe writes an output.
+  if (task->repetition_count == 0) choose_output_path(*task, description);
   request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
@@ -168,19 +172,28 @@ void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerRespo
     response = make_error(ErrorCode::kModelFailure, "the model corrupted its worker's response");
   }
   if (!response) return diagnose_failure(task, response.error());
-  if (!response->result().failure().empty() && !has_proved_model(task->job->problem()) &&
-      !task->has_ended && !std::exchange(task->is_repeated, true)) {
-    return repeat_task(task);
-  }
+  const bool must_repeat = needs_repetition(*task, *response);
   task->result = response->result();
+  if (must_repeat) return repeat_task(task);
   commit_outputs(task, *response);
   charge_cost(task, *response);
 }
 
 // A plug-in may return a status for a fault of the host, such as a killed child process.
+bool TaskRunner::needs_repetition(const ActiveTask& task, const pb::WorkerResponse& response) {
+  if (task.has_ended || has_proved_model(task.job->problem())) return false;
+  if (task.repetition_count == 0)
+    return !response.result().failure().empty() || response.has_ignored_failure();
+  // A model that rejects a perturbation does so each time, and the repetition may have the fault.
+  return response.has_ignored_failure() && task.repetition_count < kMaxProbeRepetitionCount &&
+         response.result().SerializeAsString() != task.result.SerializeAsString();
+}
+
 void TaskRunner::repeat_task(const TaskPointer& task) {
+  ++task->repetition_count;
   // The fault may last in this worker. Coarse solvers fail too often for a new worker each time.
-  if (task->description.kind() == pb::TASK_KIND_FINE) task->worker->terminate();
+  const pb::TaskKind kind = task->description.kind();
+  if (kind == pb::TASK_KIND_FINE || kind == pb::TASK_KIND_PROBE) task->worker->terminate();
   release_worker(*task);
   const std::vector<BlobHandle> pinned_inputs = std::exchange(task->inputs, {});
   if (const auto outcome = dispatch_task(task, task->description); !outcome) {

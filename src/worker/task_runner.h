@@ -43,6 +43,7 @@ class TaskRunner {
   static void start_timeout(ActiveTask& task, Seconds duration);
   void choose_output_path(ActiveTask& task, const pb::Task& description);
   void handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response);
+  static bool needs_repetition(const ActiveTask& task, const pb::WorkerResponse& response);
   void repeat_task(const TaskPointer& task);
   void commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response);
   void charge_cost(const TaskPointer& task, const pb::WorkerResponse& response);

@@ -370,6 +370,7 @@ class WorkerServer {
       response.add_output_checksums(*checksum);
     }
     *response.mutable_result() = std::move(output.result);
+    response.set_has_ignored_failure(output.has_ignored_failure);
     return {};
   }
 

@@ -36,11 +36,17 @@ double choose_perturbation_size(const pb::Problem& problem, double magnitude) {
   return std::max({problem.tolerance(), 1e-9 * magnitude, 1e-30});
 }
 
-std::optional<int> choose_screening_solver(ModelInstance& model, StepRange steps) {
+void record_model_error(GrowthProbeResult& result, const auto& outcome) {
+  if (!outcome && result.model_status) result.model_status = outcome.error();
+}
+
+std::optional<int> choose_screening_solver(ModelInstance& model, StepRange steps,
+                                           GrowthProbeResult& result) {
   std::optional<int> solver_index;
   double max_work = kMaxScreeningSolveCost * static_cast<double>(steps.step_count);
   for (int index = 0; index < model.get_coarse_solver_count(); ++index) {
     const auto estimate = model.estimate_coarse(index, steps.first_step_index, steps.step_count);
+    record_model_error(result, estimate);
     if (!estimate || estimate->work > max_work) continue;
     solver_index = index;
     max_work = estimate->work;
@@ -102,7 +108,7 @@ class GrowthProbe {
   // solve_perturbed, or zeros if the model rejects each of them.
   State try_perturbation(pb::Perturbation perturbation, const State& direction, double size) {
     Result<State> difference = solve_perturbed(perturbation, direction, size);
-    if (!difference && result_.model_status) result_.model_status = difference.error();
+    record_model_error(result_, difference);
     for (const auto get_sign : kFallbackSigns) {
       if (difference) break;
       State fallback(direction.size());
@@ -195,7 +201,7 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
                                 std::span<const double> start_state) {
   GrowthProbeResult result;
   const StepRange steps = get_step_range(problem, slice_index);
-  const std::optional<int> solver_index = choose_screening_solver(model, steps);
+  const std::optional<int> solver_index = choose_screening_solver(model, steps, result);
   if (!solver_index) return result;
   const double size = choose_perturbation_size(problem, compute_norm(problem, start_state));
   std::mt19937_64 engine(slice_index);
@@ -209,8 +215,10 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
   clamp_state(state, model.get_value_range());
   const Result<State> reference =
       solve_coarse(model, *solver_index, steps, start_state, result.work);
+  record_model_error(result, reference);
   if (!reference) return result;
   const Result<State> output = solve_coarse(model, *solver_index, steps, state, result.work);
+  record_model_error(result, output);
   if (output &&
       contradicts_growth_bound(
           get_growth_bound(problem, slice_index),

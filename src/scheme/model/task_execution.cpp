@@ -174,6 +174,7 @@ class TaskExecution {
             ? screen_growth(model_, problem_, probe.slice_index(), inputs_[0])
             : probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
     add_work(result.work);
+    output_.has_ignored_failure = !result.model_status;
     output_.result.set_contradiction(result.violation.value_or(""));
     return {};
   }

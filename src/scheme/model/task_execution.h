@@ -15,6 +15,8 @@ struct TaskOutput {
   // Complete: outputs(i) holds the digest and size of arrays[i].
   pb::TaskResult result;
   std::vector<std::vector<double>> arrays;
+  // Whether a probe has taken a model error for the rejection of a state, which affects `result`.
+  bool has_ignored_failure = false;
 };
 
 // `inputs[i]` holds the values of task.inputs(i). A model error, a non-finite or out-of-range state
