@@ -176,6 +176,16 @@ TEST(RepairTest, InputInOneFailureDomainIsDegraded) {
   }
   scenario.get_loop().run_for(1min);
   EXPECT_EQ(scenario.get_status().degraded_input_count(), 1);
+
+  // A holder that has not answered does not count as a copy.
+  for (int index = 1; index < 6; ++index) {
+    scenario.get_loop().run_for(5min);
+    scenario.get_node(index).pause();
+    const pb::ClientResponse response =
+        cluster.execute_request(scenario.get_node(0), make_get_request(status.run_id()));
+    EXPECT_EQ(response.run().degraded_input_count(), 1) << index;
+    scenario.get_node(index).resume();
+  }
 }
 
 // A status awaits only a majority of the holders.

@@ -131,7 +131,7 @@ int InputReplicator::count_degraded_inputs() const {
   for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
     std::set<std::string> failure_domains;
     for (const pb::NodeReference& holder : state_.get_summary().holders()) {
-      if (may_have_live_copy(holder, index))
+      if (sync_.has_answered(holder) && may_have_live_copy(holder, index))
         failure_domains.insert(context_.membership.get_failure_domain(holder.name()));
     }
     degraded_count += std::cmp_less(failure_domains.size(), kRequiredCopyCount);

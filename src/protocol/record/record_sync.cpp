@@ -149,6 +149,12 @@ InputPresence RecordSync::get_input_presence(const pb::NodeReference& holder,
              : InputPresence::kStored;
 }
 
+bool RecordSync::has_answered(const pb::NodeReference& holder) const {
+  if (is_same_disk(holder, context_.membership.get_self_reference())) return true;
+  const auto entry = peers_by_disk_id_.find(holder.disk_id());
+  return entry != peers_by_disk_id_.end() && entry->second.call_number > 0;
+}
+
 bool RecordSync::was_input_missing(const pb::NodeReference& holder, int input_index) const {
   if (is_same_disk(holder, context_.membership.get_self_reference())) {
     return !blobs_.is_pinned(state_.get_run_id(), get_input_digest(input_index));

@@ -57,6 +57,8 @@ class RecordSync {
   std::vector<int> list_missing_inputs() const;
   // kUnknown unless the holder's current process has answered within kQuorumTimeout.
   InputPresence get_input_presence(const pb::NodeReference& holder, int input_index) const;
+  // Whether the holder is this node, or has answered at any time.
+  bool has_answered(const pb::NodeReference& holder) const;
   // Whether the holder lacked a readable copy in its latest answer, of any age.
   bool was_input_missing(const pb::NodeReference& holder, int input_index) const;
 
