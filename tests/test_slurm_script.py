@@ -4,9 +4,11 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 import xarray
+from faults import enter_mount_namespace
 from harness import BINARY_DIRECTORY, REPOSITORY, SLOW_JOB, wait_until
 from model_builders import SLAB_JOB, compile_slab_plugin
 
@@ -20,6 +22,20 @@ MOCKS = {
         wait""",
     "scancel": ":",
 }
+BRIEF_JOB = SLOW_JOB | {"steps": 200, "slices": 4}
+
+
+def make_pid_mocks(directory):
+    """Returns mocks that record the process IDs of the nodes, and whose scancel terminates them."""
+    return MOCKS | {
+        "parareald": f'echo $$ >> {directory}/pids; exec {BINARY_DIRECTORY}/parareald "$@"',
+        "scancel": f"kill $(< {directory}/pids); touch {directory}/ended",
+    }
+
+
+def signal_processes(pid_path, signal_number):
+    for pid in pid_path.read_text().split():
+        os.kill(int(pid), signal_number)
 
 
 @contextlib.contextmanager
@@ -65,17 +81,89 @@ def test_allocation_lasts_until_every_complete_result_is_written(make_job, tmp_p
 
 
 def test_allocation_ends_once_all_nodes_have_exited(make_job, tmp_path):
-    mocks = MOCKS | {
-        "parareald": f'echo $$ >> {tmp_path}/pids; exec {BINARY_DIRECTORY}/parareald "$@"',
-        "scancel": f"touch {tmp_path}/ended",
+    jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
+    with start_night(tmp_path, make_pid_mocks(tmp_path), jobs) as process:
+        wait_until((tmp_path / "results/short.nc").exists)
+        signal_processes(tmp_path / "pids", signal.SIGKILL)
+        assert process.wait(timeout=60) == 3
+    assert (tmp_path / "ended").exists()
+
+
+def test_allocation_ends_if_all_nodes_exit_after_run_has_failed(make_job, tmp_path):
+    client_script = f"""
+        [[ $1 == run ]] && echo $$ > {tmp_path}/run_pid
+        [[ $1 == fetch ]] && touch {tmp_path}/fetched
+        exec {BINARY_DIRECTORY}/parareal "$@" """
+    mocks = make_pid_mocks(tmp_path) | {
+        "parareal": client_script,
+        "sleep": f"[[ -e {tmp_path}/fetched ]] && touch {tmp_path}/waiting; exec /bin/sleep $1",
     }
     jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
     with start_night(tmp_path, mocks, jobs) as process:
         wait_until((tmp_path / "results/short.nc").exists)
-        for pid in (tmp_path / "pids").read_text().split():
-            os.kill(int(pid), signal.SIGKILL)
-        assert process.wait(timeout=60) == 3
+        signal_processes(tmp_path / "run_pid", signal.SIGKILL)
+        wait_until((tmp_path / "waiting").exists)
+        signal_processes(tmp_path / "pids", signal.SIGKILL)
+        assert process.wait(timeout=60) == 128 + signal.SIGKILL
     assert (tmp_path / "ended").exists()
+
+
+def test_allocation_ends_after_sigterm_to_the_batch_shell(make_job, tmp_path):
+    jobs = [make_job(name="long", **SLOW_JOB), make_job(name="short")]
+    with start_night(tmp_path, make_pid_mocks(tmp_path), jobs) as process:
+        wait_until((tmp_path / "results/short.nc").exists)
+        process.terminate()
+        assert process.wait(timeout=60) == -signal.SIGTERM
+    assert (tmp_path / "ended").exists()
+
+
+def test_runs_survive_an_outage_after_srun_is_killed(make_job, tmp_path):
+    # `cluster status` fails at once during the outage, so that the test need not await its timeout.
+    client_script = f"""
+        [[ $1 == cluster && -e {tmp_path}/outage ]] && exit 3
+        exec {BINARY_DIRECTORY}/parareal "$@" """
+    mocks = make_pid_mocks(tmp_path) | {
+        "parareal": client_script,
+        "srun": f"echo $$ > {tmp_path}/srun_pid\n{MOCKS['srun']}",
+    }
+    jobs = [make_job(name="short"), make_job(name="long", **BRIEF_JOB)]
+    with start_night(tmp_path, mocks, jobs) as process:
+        wait_until((tmp_path / "results/short.nc").exists)
+        signal_processes(tmp_path / "pids", signal.SIGSTOP)
+        (tmp_path / "outage").touch()
+        signal_processes(tmp_path / "srun_pid", signal.SIGKILL)
+        time.sleep(4)
+        (tmp_path / "outage").unlink()
+        signal_processes(tmp_path / "pids", signal.SIGCONT)
+        assert process.wait(timeout=60) == 0
+    assert (tmp_path / "results/long.nc").exists()
+
+
+@pytest.mark.parametrize("is_output_blocked", [False, True])
+def test_results_are_written_although_tmpdir_is_full(
+    make_job, tmp_path, request, capfd, is_output_blocked
+):
+    """With BASH_COMPAT=5.0, each here-string needs a temporary file, as before bash 5.1."""
+    enter_mount_namespace()
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", mount_point], check=True)
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", mount_point], check=True))
+    if is_output_blocked:
+        (tmp_path / "results/first.nc").mkdir(parents=True)
+    client_script = f"""
+        [[ $1 == run ]] && cat /dev/zero > {mount_point}/filler
+        exec {BINARY_DIRECTORY}/parareal "$@" """
+    mocks = make_pid_mocks(tmp_path) | {
+        "parareal": client_script,
+        "srun": f"TMPDIR={tmp_path}\n{MOCKS['srun']}",
+    }
+    jobs = [make_job(name="first"), make_job(name="second")]
+    with start_night(tmp_path, mocks, jobs, TMPDIR=str(mount_point), BASH_COMPAT="5.0") as process:
+        assert process.wait(timeout=60) == (2 if is_output_blocked else 0)
+    paths = [path for path in tmp_path.glob("results/*.nc") if path.is_file()]
+    assert sorted(xarray.load_dataset(path).title for path in paths) == ["first", "second"]
+    assert "second: complete" in capfd.readouterr().out
 
 
 @pytest.mark.parametrize("run_id_source", ["list", "log"])
@@ -90,7 +178,7 @@ def test_results_are_written_after_run_is_killed(make_job, tmp_path, run_id_sour
             [[ $line == "submitted long"* ]] && kill -KILL $$
         done)"""
     mocks = MOCKS | {"parareal": client_script, "scancel": f"touch {tmp_path}/ended"}
-    jobs = [make_job(name="short"), make_job(name="long", **SLOW_JOB | {"steps": 200, "slices": 4})]
+    jobs = [make_job(name="short"), make_job(name="long", **BRIEF_JOB)]
     with start_night(tmp_path, mocks, jobs):
         wait_until((tmp_path / "ended").exists)
     titles = [xarray.load_dataset(path).title for path in tmp_path.glob("results/*.nc")]

@@ -15,6 +15,7 @@ output_directory=${1:?expected the arguments OUTPUT_DIRECTORY JOB...}
 shift
 readonly straggler_timeout_s=60
 readonly startup_timeout_s=300
+readonly connect_timeout_s=5
 readonly fetch_retry_delay_s=10
 readonly outage_timeout_s=1000000 # Only the allocation's time limit discards the runs.
 
@@ -23,6 +24,8 @@ mkdir -p "$output_directory/logs"
 cluster_directory=$(mktemp -d)
 config_directory=$(mktemp -d "$output_directory/config.XXXXXX")
 trap 'rm -rf "$cluster_directory" "$config_directory"' EXIT
+run_log_path=$cluster_directory/run.log
+touch "$run_log_path" # TMPDIR may be full later.
 
 # --all includes hidden partitions.
 slurm_names=()
@@ -34,9 +37,10 @@ done < <(sinfo --all --noheader --Node --nodes "$SLURM_JOB_NODELIST" --format '%
 
 # Ports depend on the allocation, so that two clusters can share a host.
 port=$((20000 + 2 * (SLURM_JOB_ID % 5000)))
+api_port=$((port + 1))
 read -ra init_options <<< "${PARAREAL_INIT_OPTIONS:-}"
 parareal cluster init --directory "$cluster_directory" --data-directory data --port "$port" \
-  --api-port $((port + 1)) --solve-slots "$SLURM_CPUS_PER_TASK" "${init_options[@]}" "${hosts[@]}" \
+  --api-port "$api_port" --solve-slots "$SLURM_CPUS_PER_TASK" "${init_options[@]}" "${hosts[@]}" \
   > /dev/null
 export PARAREAL_CONFIG=$cluster_directory/client.toml
 # A cluster is founded only once all its seeds answer, so this script's host is the only seed.
@@ -87,9 +91,31 @@ while true; do
   sleep 1
 done
 
-# The nodes can outlive an srun that was killed.
+# The nodes can outlive an srun that was killed, and a timeout may be only an outage.
 have_nodes_exited() {
-  ! kill -0 "$srun_pid" 2> /dev/null && ! parareal cluster status &> /dev/null
+  local host reply
+  ! kill -0 "$srun_pid" 2> /dev/null || return 1
+  for host in "${hosts[@]}"; do
+    reply=$(LC_ALL=C timeout "$connect_timeout_s" bash -c ": < /dev/tcp/${host@Q}/$api_port" 2>&1)
+    [[ $reply == *"Connection refused"* ]] || return 1
+  done
+}
+
+# Calls `parareal run` with the jobs $@, and kills it once all nodes have exited.
+run_jobs() {
+  # With /dev/null among its outputs, tee outlasts a failure of all the others.
+  parareal run --retry-timeout "$outage_timeout_s" --output "$output_directory" "$@" \
+    2> >(tee -p "$run_log_path" /dev/null >&2) &
+  local run_pid=$!
+  while kill -0 "$run_pid" 2> /dev/null; do
+    if have_nodes_exited; then
+      kill "$run_pid"
+      echo "all nodes have exited; see $output_directory/logs" >&2
+      return 3
+    fi
+    sleep 1
+  done
+  wait "$run_pid"
 }
 
 # Succeeds only if run $1 is now written, or has ended without a result.
@@ -109,24 +135,12 @@ save_result() {
   return 1
 }
 
-report_path=$cluster_directory/report
-run_log_path=$cluster_directory/run.log
-set +e # The log may be on the file system that refuses a result.
-# With /dev/null among its outputs, tee outlasts a failure of all the others.
-parareal run --retry-timeout "$outage_timeout_s" --output "$output_directory" "$@" \
-  > "$report_path" 2> >(tee -p "$run_log_path" /dev/null >&2) &
-run_pid=$!
-while kill -0 "$run_pid" 2> /dev/null; do
-  if have_nodes_exited; then
-    kill "$run_pid"
-    echo "all nodes have exited; see $output_directory/logs" >&2
-    exit 3
-  fi
-  sleep 1
-done
-wait "$run_pid"
+# TMPDIR and the log may be on the file system that refuses a result. So the report stays in memory,
+# and nothing below uses a here-string, for which bash may need a temporary file.
+set +e
+report=$(run_jobs "$@")
 exit_code=$?
-cat "$report_path"
+echo "$report"
 ((exit_code != 0)) || exit 0
 
 # The nodes have the only copy of a result that was not written, and `run` may have ended at any
@@ -134,14 +148,14 @@ cat "$report_path"
 declare -A is_saved
 while read -r run_id _; do
   is_saved[$run_id]=1
-done < <(grep -aE '^[0-9a-f]+ .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+, written to ' "$report_path")
+done < <(echo "$report" | grep -aE '^[0-9a-f]+ .*: complete, [0-9/]+ slices, [^,]+, W [^,;]+, written to ')
 until have_nodes_exited; do
   is_done=1
-  run_table=$(parareal list) || is_done=0
   # Above 17 nodes, a list can omit a new run.
-  mapfile -t run_ids < <(LC_ALL=C sed -nE 's/^([0-9a-f]{16}) .*/\1/p; s/^submitted .* as ([0-9a-f]{16})$/\1/p' \
-    - "$run_log_path" <<< "$run_table" | sort -u)
-  for run_id in "${run_ids[@]}"; do
+  run_ids=$(parareal list |
+    LC_ALL=C sed -nE 's/^([0-9a-f]{16}) .*/\1/p; s/^submitted .* as ([0-9a-f]{16})$/\1/p' - "$run_log_path" |
+    sort -u) || is_done=0
+  for run_id in $run_ids; do
     [[ -z ${is_saved[$run_id]:-} ]] || continue
     if save_result "$run_id"; then is_saved[$run_id]=1; else is_done=0; fi
   done
