@@ -7,9 +7,9 @@
 #include <ranges>
 #include <utility>
 
-#include "protocol/client/mode_outcome.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/membership/catalog.h"
+#include "protocol/placement/record_group.h"
 #include "simulator/client_requests.h"
 
 namespace parareal::simulator {
@@ -45,6 +45,17 @@ bool has_blocked_record(SimulatedCluster& cluster, const std::set<std::string>& 
     return !run.is_deleted() && std::ranges::any_of(run.holders(), is_absent) &&
            missing_count >= run.holders_size() / 2;
   });
+}
+
+// Whether a record's group may lack a quorum without `missing_count` members of the roster.
+bool may_lack_group_quorum(const pb::ClusterStatus& cluster, int missing_count) {
+  std::map<std::string, int> sizes_by_domain;
+  for (const pb::MemberStatus& member : cluster.members()) {
+    if (member.mode() != pb::NODE_MODE_REMOVED) ++sizes_by_domain[member.failure_domain()];
+  }
+  const auto sizes = std::views::values(sizes_by_domain);
+  const int group_size = choose_group_size(DomainSizes(sizes.begin(), sizes.end()));
+  return group_size - 2 * missing_count < (group_size <= kMaxSmallGroupSize ? 1 : 2);
 }
 
 }  // namespace
@@ -271,35 +282,57 @@ bool FaultInjector::is_removed(const std::string& name) const {
   return mode != intended_modes_.end() && mode->second == pb::NODE_MODE_REMOVED;
 }
 
-// As the errors advise, the operator first reconnects or removes the absent nodes that leave no
-// majority. As `cluster remove` does, it removes lost nodes together, and then one live node.
+// The operator first reconnects or removes the absent nodes that leave no quorum. That follows from
+// the injected faults and never from an error, so that a wrong refusal is a liveness violation.
 std::vector<std::string> FaultInjector::choose_removals(const pb::ClusterStatus& cluster) {
   const auto is_absent = [this](const std::string& name) {
     return destroyed_names_.contains(name) || &cluster_.get_node(name) == disconnected_node_;
   };
   int margin = 0;
+  int absent_count = 0;  // Of the nodes that remain.
   int leaving_count = 0;
   bool has_live_leaving_node = false;
   for (const pb::MemberStatus& member : cluster.members()) {
     if (!is_removed(member.name())) margin += is_absent(member.name()) ? -1 : 1;
+    absent_count += !is_removed(member.name()) && is_absent(member.name());
     if (!is_removed(member.name()) || member.mode() == pb::NODE_MODE_REMOVED) continue;
     ++leaving_count;
     has_live_leaving_node |= !is_absent(member.name());
   }
   // The removal of a live node needs a majority of the present roster.
   if (has_live_leaving_node) margin -= leaving_count;
-  const bool is_blocked = margin <= 0 || (has_live_leaving_node && has_absent_nodes_advice_);
+  const bool is_blocked =
+      margin <= 0 ||
+      (has_live_leaving_node && absent_count > 0 &&
+       (needs_operator() || may_lack_group_quorum(cluster, absent_count + leaving_count)));
   if (is_blocked && has_live_leaving_node) reconnect_node();
-  std::vector<std::string> lost_names;
-  std::vector<std::string> live_names;
+  std::vector<std::string> names;
   for (const pb::MemberStatus& member : cluster.members()) {
     const std::string& name = member.name();
     if (is_blocked && destroyed_names_.contains(name))
       intended_modes_[name] = pb::NODE_MODE_REMOVED;
-    if (!is_removed(name) || member.mode() == pb::NODE_MODE_REMOVED) continue;
-    (cluster_.get_node(name).is_running() ? live_names : lost_names).push_back(name);
+    if (is_removed(name) && member.mode() != pb::NODE_MODE_REMOVED) names.push_back(name);
   }
-  return lost_names.empty() && !live_names.empty() ? std::vector{live_names.front()} : lost_names;
+  return names;
+}
+
+bool FaultInjector::request_mode_change(SimulatedNode& node, const pb::ClientRequest& request) {
+  pb::ClientResponse response = cluster_.execute_request(node, request);
+  // The command fails over to other nodes.
+  if (is_retryable(response)) response = cluster_.execute_request(draw_node(), request);
+  return response.error_code() == 0;
+}
+
+// Two nodes may have both copies of a blob, so a joint removal that includes a live one may never
+// succeed. As `cluster remove` does, the operator then removes the lost nodes, or else one live
+// node.
+void FaultInjector::request_removals(SimulatedNode& node, const std::vector<std::string>& names) {
+  if (request_mode_change(node, make_removal_request(names))) return;
+  std::vector<std::string> first_names = names;
+  std::erase_if(first_names,
+                [this](const auto& name) { return cluster_.get_node(name).is_running(); });
+  if (first_names.empty()) first_names = {names.front()};
+  if (first_names != names) request_mode_change(node, make_removal_request(first_names));
 }
 
 // Modes spread by gossip, and a change without a majority fails.
@@ -317,13 +350,11 @@ std::string FaultInjector::repeat_mode_changes() {
                                   : member->mode() == mode)
         continue;
       const std::vector<std::string> removal_names = choose_removals(response.cluster());
-      const pb::ClientRequest request = removal_names.empty() ? make_mode_request(name, mode)
-                                                              : make_removal_request(removal_names);
-      const pb::ClientResponse outcome = cluster_.execute_request(node, request);
-      has_absent_nodes_advice_ =
-          outcome.error_message().find(kAbsentNodesAdvice) != std::string::npos;
-      // The command fails over to other nodes.
-      if (is_retryable(outcome)) cluster_.execute_request(draw_node(), request);
+      if (removal_names.empty()) {
+        request_mode_change(node, make_mode_request(name, mode));
+      } else {
+        request_removals(node, removal_names);
+      }
       return fmt::format("{} does not see {} as {}", node.get_name(), name,
                          pb::NodeMode_Name(mode));
     }

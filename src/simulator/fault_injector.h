@@ -59,6 +59,9 @@ class FaultInjector {
   void set_node_mode(const SimulatedNode& node, pb::NodeMode mode);
   bool is_removed(const std::string& name) const;
   std::vector<std::string> choose_removals(const pb::ClusterStatus& cluster);
+  // Returns whether `node` or another one has acknowledged the request.
+  bool request_mode_change(SimulatedNode& node, const pb::ClientRequest& request);
+  void request_removals(SimulatedNode& node, const std::vector<std::string>& names);
   // Repeats the first mode change that some node does not show, and returns its description.
   std::string repeat_mode_changes();
   void wait_for_modes();
@@ -110,7 +113,6 @@ class FaultInjector {
   std::set<std::string> excluded_names_;
   std::set<std::string> destroyed_names_;
   std::map<std::string, pb::NodeMode> intended_modes_;
-  bool has_absent_nodes_advice_ = false;  // In the answer to the last repeated mode change.
   std::set<std::string> rolled_back_names_;
 };
 
