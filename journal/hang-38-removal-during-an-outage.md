@@ -24,7 +24,11 @@ None of these applies to dead nodes, so the removal that ends an outage is never
 
 **Cost.** Such a removal gets 503 until the absent nodes are restarted or removed, or the earlier removals are repaired.
 
-**Open.** The check takes no lock. Three concurrent requests to two of five nodes failed an active run with `record_lost` in 2 of 6 trials.
-Ordering them needs agreement on the roster, which is a change of the protocol.
+**Concurrent removals.** The check took no lock. Three concurrent requests to two of five nodes failed an active run with `record_lost` in 2 of 6 trials.
+That became [loss-35](loss-35-concurrent-removals.md).
 
-**Tests.** `RemovalTest`, `tests/test_removal_sequences.py`, and the expected failure `test_concurrent_removals_on_two_nodes_fail_no_active_run`.
+**The simulated operator** at first reconnected and removed nodes whenever the new error advised it, so a wrong refusal could pass, and it sent no joint
+removal of live nodes. It now decides from the injected faults, and sends the joint request first. That also corrects seed 96001152, in which a
+destroyed node blocked the repair of a record with one holder, and the error lacked that advice. A wrong refusal of only the joint request still passes.
+
+**Tests.** `RemovalTest` and `tests/test_removal_sequences.py`.

@@ -14,6 +14,9 @@ The error of hang-39 advises a second domain.
 of the modes, and the client's copy is deleted. It reads the catalog, and so needs no list and no quorum of its own. The node first merges the catalog of each
 live leaving node, since its own may lack a run. If that gets no answer within one heartbeat interval, it uses its own.
 
+**Third fix.** The refusal was a final 409 even while a repair was about to add a holder, so the command exited with 2. It is now 503 if a holder drains, or
+if an active member is in a failure domain without a holder.
+
 **Cost.** One catalog query for each live leaving node, and one pass over the catalog.
 
 **What remains.** `cluster remove` declares a stopped node lost, and loses the runs that only it holds. Nothing distinguishes it from a destroyed one,

@@ -19,13 +19,17 @@ existing messages, and for each run:
 It then reads the modes again, and repeats the check if the roster has changed. The removal of dead nodes is not checked.
 The original case now takes 11 s and loses nothing.
 
+An independent test of removals, run by a model, found a second symptom. One of three nodes was down while 600 runs completed. Directly after its restart, two
+commands removed the others, and up to 550 runs failed with `record_lost`: it was named as a holder, but had not fetched the records. The same check
+prevents that. Three trials with the command and three over HTTP lost nothing.
+
 **Rejected.** Awaiting `degraded_input_count == 0`. That counts a holder that has not answered as a copy, and never ends for a lost input or a full disk.
 
 **Cost.** The removal of a live node reads every record with its slices and calls each holder, 64 runs at a time, and needs one more round of the modes.
 It gets 503 while a last copy is in transfer or cannot be stored, or while any run is unavailable. Seed 2496 showed that the last error must name the absent nodes
 as the other refusals do. `cluster remove` fails if a transfer outlasts `--retry-timeout`.
 
-**What remains.** The check takes no lock ([hang-38](hang-38-removal-during-an-outage.md)): removals that two nodes check at the same moment can each count
-the other's copy. One HTTP request that names several running nodes does not protect what is saved or submitted during its check.
+**What remains.** Concurrent removals are [loss-35](loss-35-concurrent-removals.md).
+One HTTP request that names several running nodes does not protect what is saved or submitted during its check.
 
-**Tests.** `RemovalTest.*IsRemovedOnlyOnceThatIsCopied` and `RemovalTest.LostInputPreventsNoRemoval`.
+**Tests.** `RemovalTest.*IsRemovedOnlyOnceThatIsCopied`, `RemovalTest.HolderThatMissedARun*` and `RemovalTest.LostInputPreventsNoRemoval`.

@@ -1,5 +1,7 @@
 """Removals of several running nodes."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import faults
 from harness import parse_node_indexes, poll_until, wait_until
 from known_issues.support import (
@@ -89,6 +91,18 @@ def test_removal_of_most_running_nodes_fails_no_active_run(start_cluster):
 
 def test_separate_removals_of_most_running_nodes_fail_no_active_run(start_cluster):
     assert not find_run_failed_by_removals(start_cluster, ["node-1"], ["node-2"], ["node-3"])
+
+
+def test_concurrent_removals_on_two_nodes_fail_no_active_run(start_cluster):
+    cluster, run_ids = start_active_runs(start_cluster)
+
+    def request_removal(node_index, member_index):
+        path = f"/v1/nodes/node-{member_index}/mode"
+        return cluster.send_request(node_index, "PUT", path, {"mode": "removed"})
+
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(request_removal, [0, 0, 4], [1, 2, 3]))
+    assert not find_failed_run(cluster, run_ids)
 
 
 def remove_second_domain(start_cluster):

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "protocol/client/mode_outcome.h"
 #include "simulator/scenario.h"
 
 namespace parareal::simulator {
@@ -124,6 +125,70 @@ TEST(RemovalTest, LastNodeWithASavedBlobIsRemovedOnlyOnceThatIsCopied) {
   ASSERT_EQ(remove_nodes(scenario, {names[0]}), "");
   EXPECT_THAT(remove_nodes(scenario, {names[1]}), HasSubstr("an array of slice"));
   remove_after_transfers(scenario, names[1]);
+}
+
+TEST(RemovalTest, HolderThatMissedARunIsLeftAloneOnlyOnceItHasTheRecord) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  scenario.get_node(0).crash(CrashKind::kProcess);
+  scenario.get_loop().run_for(20s);
+  store_run(scenario);
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return message.destination_index != 0 || !parse_envelope(message).has_record_sync();
+  });
+  scenario.get_node(0).start();
+  cluster.wait_until_formed();
+  ASSERT_EQ(cluster.execute_request(make_removal_request({"n1"})).error_message(), "");
+  EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr(scenario.get_run_id()));
+  remove_after_transfers(scenario, "n2");
+  EXPECT_EQ(scenario.wait_until_complete().state(), pb::RUN_STATE_COMPLETE);
+}
+
+TEST(RemovalTest, RefusalOfTheOnlyHolderIsRetryableDuringARepair) {
+  Scenario scenario({.node_count = 2});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  store_run(scenario);
+  ASSERT_EQ(remove_nodes(scenario, {"n1"}), "");
+  SimulatedNode& node =
+      cluster.add_node({.failure_domain = scenario.get_node(0).get_config().failure_domain});
+  scenario.get_loop().run_for(20s);
+  pb::ClientRequest request = make_removal_request({"n0"});
+  request.mutable_set_node_mode()->set_are_nodes_lost(false);
+  EXPECT_TRUE(has_error(cluster.execute_request(node, request), ErrorCode::kConflict));
+  cluster.get_network().set_filter(
+      [](const NetworkMessage& message) { return parse_envelope(message).run_id().empty(); });
+  cluster.add_node();
+  scenario.get_loop().run_for(5s);
+  const pb::ClientResponse response = cluster.execute_request(node, request);
+  EXPECT_THAT(response.error_message(), HasSubstr("only record"));
+  EXPECT_TRUE(is_retryable(response));
+  cluster.get_network().set_filter([](const NetworkMessage&) { return true; });
+  EXPECT_EQ(cluster.execute_request(request).error_message(), "");
+}
+
+TEST(RemovalTest, ConcurrentRemovalsOnDifferentNodesKeepACopyOfEachBlob) {
+  Scenario scenario({.node_count = 7});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  store_run(scenario);
+  const pb::SavedSlice slice = scenario.get_status().slices(0);
+  const std::vector names{slice.output_copies(0).name(), slice.output_copies(1).name()};
+  // Only gossip spreads a removal, so both checks end before either node learns of the other's.
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    return std::ranges::count(parse_envelope(message).mode_exchange().members(),
+                              pb::NODE_MODE_REMOVED, &pb::Member::mode) == 0;
+  });
+  size_t request_count = 0;
+  int change_count = 0;
+  const auto count_change = [&](const pb::ClientResponse& response) {
+    change_count += !response.error_message().starts_with(kUnchangedModePrefix);
+  };
+  for (SimulatedNode& node : cluster.get_nodes()) {
+    if (request_count == names.size() || std::ranges::count(names, node.get_name()) > 0) continue;
+    cluster.send_request(node, make_removal_request({names[request_count++]}), count_change);
+  }
+  scenario.get_loop().run_for(20s);
+  ASSERT_LE(change_count, 1);
+  for (const std::string& name : names) remove_after_transfers(scenario, name);
 }
 
 TEST(RemovalTest, LostInputPreventsNoRemoval) {

@@ -1,13 +1,12 @@
 """The removal of nodes that are only cut off, or that still hold records."""
 
 import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import faults
 from harness import poll_until
 from model_builders import SLAB_JOB
 from outdated_roster import grow_without_first_node
-from test_removal_sequences import find_failed_run, remove_second_domain, start_active_runs
+from test_removal_sequences import remove_second_domain
 
 from .support import (
     FINAL_STATES,
@@ -70,21 +69,6 @@ def test_permanently_lost_removes_no_majority_that_is_only_cut_off(start_cluster
     body = {"mode": "removed", "additional_node_names": ["node-2"], "permanently_lost": True}
     response = cluster.send_request(0, "PUT", "/v1/nodes/node-1/mode", body)
     assert_promise(response.status != 200, "node-0 has removed two running nodes")
-
-
-# One node may learn of the other's removals before its own check.
-@known_issue("hang-38", is_race=True)
-def test_concurrent_removals_on_two_nodes_fail_no_active_run(start_cluster):
-    cluster, run_ids = start_active_runs(start_cluster)
-
-    def request_removal(node_index, member_index):
-        path = f"/v1/nodes/node-{member_index}/mode"
-        return cluster.send_request(node_index, "PUT", path, {"mode": "removed"})
-
-    with ThreadPoolExecutor(3) as executor:
-        list(executor.map(request_removal, [0, 0, 4], [1, 2, 3]))
-    failed_status = find_failed_run(cluster, run_ids)
-    assert_promise(not failed_status, failed_status)
 
 
 @known_issue("loss-30")

@@ -17,6 +17,33 @@ namespace {
 // Bounds the connections that one change opens at once.
 constexpr size_t kMaxPendingCallCount = 64;
 constexpr Intervals kCatalogTimeout{1};
+// Covers the round that requests a RemovalLease, and the write that follows it.
+constexpr Intervals kRemovalLeaseDuration{5};
+
+// Orders the removals of live nodes, each of which was checked as if the others' nodes remained.
+// A removal needs the lease of a majority. Its write changes the roster, which ends the lease.
+// Nothing renews it, so that retries cannot prolong a split vote.
+class RemovalLease {
+ public:
+  bool try_acquire(const Runtime& runtime, uint64_t roster_change_count) {
+    if (roster_change_count <= roster_change_count_ &&
+        !runtime.has_elapsed(acquired_at_, kRemovalLeaseDuration)) {
+      return false;
+    }
+    roster_change_count_ = roster_change_count;
+    acquired_at_ = runtime.get_time();
+    return true;
+  }
+
+ private:
+  uint64_t roster_change_count_ = 0;
+  Instant acquired_at_ = kDistantPast;
+};
+
+Error make_lease_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "another removal of a running node is in progress; repeat the request");
+}
 
 pb::Envelope make_mode_exchange(const Membership& membership, const std::set<std::string>& names) {
   pb::Envelope message;
@@ -29,6 +56,7 @@ pb::Envelope make_mode_exchange(const Membership& membership, const std::set<std
 }
 
 // Merges the entries of some nodes with those of a majority of the voters, in both directions.
+// With empty `names`, it acquires their RemovalLease instead.
 class ModeRound : public std::enable_shared_from_this<ModeRound> {
  public:
   ModeRound(NodeContext& context, const std::set<std::string>& names, OutcomeHandler handler)
@@ -88,6 +116,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   void handle_reply(const std::string& name, const pb::Envelope* reply) {
     if (!handler_) return;
     --pending_count_;
+    is_lease_refused_ |= reply && reply->has_client_response();
     if (reply && reply->has_mode_exchange() && reply->sender().name() == name) {
       const pb::ModeExchange& exchange = reply->mode_exchange();
       for (const pb::Member& member : exchange.members()) {
@@ -105,6 +134,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   }
 
   Error describe_failure() const {
+    if (is_lease_refused_) return make_lease_error();
     const Votes& votes = votes_.has_majority() ? remaining_votes_ : votes_;
     if (votes.has_majority() && keeps_runs_available()) {
       return make_error(
@@ -139,6 +169,7 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   Votes remaining_votes_;  // Without `leaving_names_`.
   const size_t member_count_ = context_.membership.get_roster().size();
   size_t pending_count_ = 0;
+  bool is_lease_refused_ = false;
 };
 
 class ModeChange : public std::enable_shared_from_this<ModeChange> {
@@ -167,7 +198,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
           kCatalogTimeout);
       if (++pending_catalog_count_ == kMaxPendingCallCount) break;
     }
-    if (pending_catalog_count_ == 0) read_modes();
+    if (pending_catalog_count_ == 0) read_modes(names_);
   }
 
  private:
@@ -177,15 +208,15 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
         context_.catalog.merge(summary, /*is_rumor=*/false);
       }
     }
-    if (--pending_catalog_count_ == 0) read_modes();
+    if (--pending_catalog_count_ == 0) read_modes(names_);
   }
 
   // A node that is to be removed votes while it is alive, so that it is not mistaken for a lost
   // one.
-  void read_modes() {
+  void read_modes(const std::set<std::string>& exchanged_names) {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
     const auto round = std::make_shared<ModeRound>(
-        context_, names_, std::bind_front(&ModeChange::write_modes, shared_from_this()));
+        context_, exchanged_names, std::bind_front(&ModeChange::write_modes, shared_from_this()));
     for (const std::string& name : names_) {
       if (is_leaving(name) && may_be_running(name)) round->require_answer(name);
     }
@@ -243,10 +274,10 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     return true;
   }
 
-  // The check can take seconds, after which the majority must answer again.
+  // The check can take seconds, after which the majority must answer again, with its lease.
   void handle_copy_check(const Result<void>& outcome) {
     if (!outcome) return send_failure(kUnchangedModePrefix, outcome.error());
-    read_modes();
+    read_modes(/*exchanged_names=*/{});
   }
 
   void handle_write(const Result<void>& outcome) {
@@ -276,7 +307,9 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
 }  // namespace
 
 void serve_mode_exchanges(NodeContext& context) {
-  context.messenger.set_handler(pb::Envelope::kModeExchange, [&context](const pb::Envelope& call) {
+  const auto lease = std::make_shared<RemovalLease>();
+  context.messenger.set_handler(pb::Envelope::kModeExchange, [&context,
+                                                              lease](const pb::Envelope& call) {
     // Until it has merged a peer's roster, a node may lack a change that it confirmed earlier.
     if (!context.is_ready && call.sender().name() != context.runtime.get_name()) {
       return context.messenger.reply(Caller(call), {});
@@ -286,10 +319,14 @@ void serve_mode_exchanges(NodeContext& context) {
       names.insert(member.name());
       context.membership.merge(member, /*is_rumor=*/true);
     }
-    context.metadata.run_when_durable(
-        [&context, caller = Caller(call), reply = make_mode_exchange(context.membership, names)] {
-          context.messenger.reply(caller, reply);
-        });
+    pb::Envelope reply = make_mode_exchange(context.membership, names);
+    if (names.empty() &&
+        !lease->try_acquire(context.runtime, call.mode_exchange().roster_change_count())) {
+      *reply.mutable_client_response() = make_error_response(make_lease_error());
+    }
+    context.metadata.run_when_durable([&context, caller = Caller(call), reply = std::move(reply)] {
+      context.messenger.reply(caller, reply);
+    });
   });
 }
 

@@ -35,6 +35,19 @@ Error make_absence_error(const GroupSplit& group, const std::string& subject) {
                     fmt::join(group.absent_names, " "));
 }
 
+// Whether a record that only `holder_names` have may get another holder without an operator.
+bool may_gain_holder(const Membership& membership, const std::vector<std::string>& holder_names) {
+  std::set<std::string> holder_domains;
+  for (const std::string& name : holder_names) {
+    if (membership.find(name)->mode() == pb::NODE_MODE_DRAINING) return true;
+    holder_domains.insert(membership.get_failure_domain(name));
+  }
+  return std::ranges::any_of(membership.get_roster(), [&](const pb::Member* member) {
+    return member->mode() == pb::NODE_MODE_ACTIVE &&
+           !holder_domains.contains(member->process().failure_domain());
+  });
+}
+
 Result<void> check_record(const Membership& membership, const pb::RunSummary& summary,
                           const std::set<std::string>& leaving_names, bool are_nodes_lost) {
   GroupSplit holders;
@@ -43,6 +56,13 @@ Result<void> check_record(const Membership& membership, const pb::RunSummary& su
   }
   if (holders.remaining_count == 0 && !holders.leaving_names.empty() &&
       (holders.has_live_leaving_node || !are_nodes_lost)) {
+    if (holders.has_live_leaving_node && may_gain_holder(membership, holders.leaving_names)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the only record of run {} is on {}. Repeat the removal once it is "
+                        "copied. That needs disk space, and may need absent nodes to be restarted "
+                        "or, if they are permanently lost, removed",
+                        summary.run_id(), fmt::join(holders.leaving_names, ", "));
+    }
     // A node that was just lost soon counts as dead.
     return make_error(
         are_nodes_lost ? ErrorCode::kUnavailable : ErrorCode::kConflict,
