@@ -125,6 +125,41 @@ TEST_P(HungMajorityTest, HedgeThatTheGangHasSuspendedRegainsASlot) {
 INSTANTIATE_TEST_SUITE_P(Placements, HungMajorityTest,
                          testing::Combine(testing::Range(0, 2), testing::Range(0, 8)));
 
+// The parameter is a suffix of the request IDs, which determine the slices' owners.
+using SuspendedHedgeTest = testing::TestWithParam<int>;
+
+// The gang has 4 slots of one node. After 60 s, its hedge starts on the fifth slot.
+TEST_P(SuspendedHedgeTest, GangThatExchangesHalosKeepsItsTask) {
+  const auto time_run = [](bool has_other_run) {
+    Scenario scenario(
+        {.node_count = 0,
+         .problem = {.step_count = 200, .slice_count = 1, .tolerance = 0, .has_output = true},
+         .max_tile_count = 64,
+         .solve_duration = 800s});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    for (int count = 0; count < 2; ++count) cluster.add_node({.solve_slot_count = 5});
+    cluster.wait_until_formed();
+    const std::string request_id = fmt::format("run-{}", GetParam());
+    pb::Job job = scenario.get_job();
+    job.set_max_gang_size(4);
+    cluster.execute_request(make_submit_request(request_id, job));
+    scenario.get_loop().run_for(70s);
+    if (has_other_run) {
+      const pb::Problem& problem = scenario.add_problem(
+          {.step_count = 640, .slice_count = 40, .tolerance = 0}, /*max_tile_count=*/64);
+      pb::Job other_job = make_job(problem, /*solve_duration=*/30s);
+      other_job.set_max_gang_size(6);
+      cluster.execute_request(make_submit_request("other-" + request_id, other_job));
+    }
+    const pb::RunStatus status = cluster.wait_for_outcome(compute_run_id(request_id), 1h).run();
+    EXPECT_EQ(scenario.get_violation(), "");
+    return std::chrono::duration<double>(get_duration(status)).count();
+  };
+  EXPECT_LT(time_run(/*has_other_run=*/true), 1.05 * time_run(/*has_other_run=*/false));
+}
+
+INSTANTIATE_TEST_SUITE_P(Placements, SuspendedHedgeTest, testing::Range(0, 4));
+
 TEST(BlameTest, OnlyTheHungNodeIsBlamed) {
   for (const bool is_split : {false, true}) {
     ScenarioOptions options = make_options(is_split);

@@ -14,6 +14,7 @@ namespace {
 using SeedRunTest = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(FixedSeeds, SeedRunTest, testing::Range(0, 500));
 INSTANTIATE_TEST_SUITE_P(RemovalBesideADisconnectedNode, SeedRunTest, testing::Values(9382713));
+INSTANTIATE_TEST_SUITE_P(HedgeSuspendedByAHungGang, SeedRunTest, testing::Values(95028427));
 
 TEST_P(SeedRunTest, KeepsEveryGuarantee) {
   const int seed = GetParam();

@@ -73,6 +73,7 @@ void TaskExecution::advance(const TaskConditions& conditions) {
       const bool is_starved = task->is_hedge && answer_.gang_size == 0 && task->is_frontier() &&
                               scheduler.may_have_hung_task(run);
       if (is_starved || (task->is_hedge && !has_gang_)) scheduler.promote_hedge(task_id_);
+      scheduler.set_gang_progress(task_id_, answer_.has_recent_progress);
       scheduler.set_repair(task_id_, conditions.is_repair);
     }
   }

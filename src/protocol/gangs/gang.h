@@ -49,6 +49,8 @@ class Gang {
   std::optional<GangFailure> find_failure(Intervals silence_timeout) const;
   // Whether the current task is late, and nothing shows that it is merely costly.
   bool should_hedge() const;
+  // Whether a task has recently started, or a member has recently exchanged halos.
+  bool has_recent_progress() const;
 
   // `failed_member_index` is -1 unless that member's node is to be avoided.
   void end_attempt(int failed_member_index = -1);
@@ -71,7 +73,6 @@ class Gang {
   // Both need a current task. The estimate is 0 without a timing.
   Duration estimate_task_time() const;
   bool is_task_late(int extra_expiry_count = 0) const;
-  bool has_recent_progress() const;
   bool is_on_one_node() const {
     return members_.front().node_address == members_.back().node_address;
   }

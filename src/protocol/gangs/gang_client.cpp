@@ -53,7 +53,8 @@ GangAnswer GangClient::request_task(const std::shared_ptr<Run>& run,
     *message.mutable_sweep_request() = request;
     context_.messenger.send(leader_name, std::move(message));
   }
-  return {std::nullopt, entry.answer.state, entry.answer.gang_size, lacks_space_for_output};
+  return {std::nullopt, entry.answer.state, entry.answer.gang_size,
+          entry.answer.has_recent_progress, lacks_space_for_output};
 }
 
 void GangClient::remove_abandoned_requests() {
@@ -71,7 +72,7 @@ void GangClient::handle_reply(const pb::Envelope& message) {
   if (!reply.result().outputs().empty()) {
     request.answer = {reply.result(), std::nullopt, reply.gang_size()};
   } else if (!request.answer.result) {
-    request.answer = {std::nullopt, reply.state(), reply.gang_size()};
+    request.answer = {std::nullopt, reply.state(), reply.gang_size(), reply.has_recent_progress()};
   }
   request.notify();
 }

@@ -16,6 +16,7 @@ struct GangAnswer {
   // Absent until the leader has answered, and while the outputs are fetched.
   std::optional<pb::SweepReply::State> state;
   int gang_size = 0;
+  bool has_recent_progress = false;
   // The task has ended, but an output does not fit this node's disk.
   bool lacks_space_for_output = false;
 };

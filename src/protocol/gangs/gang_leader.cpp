@@ -298,6 +298,7 @@ void GangLeader::answer_requests() {
       *reply.mutable_task() = task;
       reply.set_state(answer.first);
       reply.set_gang_size(answer.second);
+      reply.set_has_recent_progress(gang_.has_recent_progress());
       if (result) *reply.mutable_result() = *result;
       context_.messenger.send(request.requester_name, std::move(message));
     }

@@ -9,7 +9,8 @@
 
 namespace parareal {
 
-// The copies of one task that have started, here or on thieves, except a suspended local hedge.
+// The copies of one task that have started, here or on thieves. A suspended local hedge counts only
+// while its gang makes progress.
 struct TaskCopies {
   std::vector<std::string> node_names;
   // Of the oldest copy.

@@ -60,6 +60,8 @@ struct ScheduledTask {
   // The grants that were pushed to other nodes, whether they were accepted or not.
   int push_count = 0;
   int hedge_count = 0;
+  // Of a hedge: its gang's latest SweepReply.has_recent_progress.
+  bool has_gang_progress = false;
   bool is_waiting_on_thief = false;
   // Of a task that another node has finished. Beyond this active time, this node is faulty.
   std::optional<Duration> probe_end_time;

@@ -32,6 +32,9 @@ class Scheduler {
   void count_push(TaskId task_id) { ++tasks_.at(task_id).push_count; }
   // No gang computes the task any more.
   void promote_hedge(TaskId task_id);
+  void set_gang_progress(TaskId task_id, bool has_progress) {
+    tasks_.at(task_id).has_gang_progress = has_progress;
+  }
   void count_hedge(TaskId task_id) { ++tasks_.at(task_id).hedge_count; }
   void set_waiting_on_thief(TaskId task_id, bool is_waiting) {
     tasks_.at(task_id).is_waiting_on_thief = is_waiting;

@@ -227,8 +227,10 @@ TaskCopies TaskDelegator::list_copies(TaskId task_id, const ScheduledTask& task)
   };
   const Duration task_age = now - task.submitted_at;
   const std::string& own_name = context_.runtime.get_name();
-  // The late gang may have taken its hedge's slot, which only a push to this node reclaims.
-  const bool has_own_copy = task.is_hedge ? task.state == State::kRunning : task.has_started();
+  // A hung gang may have taken its hedge's slot, which only a push to this node reclaims. The same
+  // push would make a gang that advances restart its task.
+  const bool may_gang_be_hung = task.is_hedge && !task.has_gang_progress;
+  const bool has_own_copy = may_gang_be_hung ? task.state == State::kRunning : task.has_started();
   // Queued arithmetic waits only for other arithmetic, which may be hung.
   if (is_arithmetic(task.task)) {
     add_copy(own_name, task_age, task_age, 1);
