@@ -62,7 +62,8 @@ paths:
         Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
         the change may still take effect. The removal of a running node gets 409 if it is the only
         holder of a run's record, and 503 if it would fail an active run, take away a quorum or
-        retire the last copy of a run's data, or if a run is unavailable.
+        retire the last copy of a run's data, or if a run is unavailable. It also gets 409 if the
+        node is resumed or drained during that check.
       requestBody:
         required: true
         content:

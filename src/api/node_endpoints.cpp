@@ -41,10 +41,12 @@ std::optional<DrainObstacle> find_drain_obstacle(const pb::ClusterStatus& cluste
     return DrainObstacle{"not_draining", "its mode is not draining"};
   }
   if (const int64_t count = count_references(list); count > 0) {
-    return DrainObstacle{"referenced",
-                         fmt::format("it holds {} copies or records; they move to active nodes "
-                                     "that have disk space, in two failure domains",
-                                     count)};
+    return DrainObstacle{
+        "referenced",
+        fmt::format("it holds {} copies or records; they move to active nodes "
+                    "that have disk space, in two failure domains. A record stays "
+                    "until its other holders store the run's inputs in two failure domains",
+                    count)};
   }
   if (std::ranges::any_of(list.runs(), &pb::RunStatus::is_unavailable)) {
     return DrainObstacle{"run_unavailable", "the record of a run cannot be read"};

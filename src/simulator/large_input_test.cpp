@@ -100,12 +100,14 @@ class NearlyFullHolderTest : public testing::Test {
     run_for_minute();
   }
   void run_for_minute() { cluster_.get_loop().run_for(std::chrono::minutes(1)); }
-  void expect_drain_to_end() {
-    cluster_.execute_request(make_mode_request("n1", pb::NODE_MODE_DRAINING));
+  void expect_drain_to_end() { EXPECT_EQ(drain_node("n1"), 0); }
+  // Returns the node's reference count after a minute.
+  int drain_node(const std::string& name) {
+    cluster_.execute_request(make_mode_request(name, pb::NODE_MODE_DRAINING));
     run_for_minute();
     pb::ClientRequest request = make_get_request(compute_run_id("large"));
-    request.mutable_get_run()->set_referenced_node_name("n1");
-    EXPECT_EQ(cluster_.execute_request(request).run().node_reference_count(), 0);
+    request.mutable_get_run()->set_referenced_node_name(name);
+    return cluster_.execute_request(request).run().node_reference_count();
   }
   void expect_spare_node_to_copy_input(bool is_lost_node_removed) {
     store_ended_run();
@@ -303,6 +305,69 @@ TEST_F(NearlyFullHolderTest, DrainAwaitsNoCopyThatCannotBeStored) {
   for (int count = 0; count < 3; ++count) cluster_.add_node().get_disk().set_free_bytes(8 << 20);
   run_for_minute();
   expect_drain_to_end();
+}
+
+// The failure domains are {n0, n3}, {n1, n4} and {n2, n5}. The last has no space for the input.
+class NearlyFullDomainTest : public NearlyFullHolderTest {
+ protected:
+  NearlyFullDomainTest() {
+    for (const char* domain : {"n0", "n1", "n2"}) cluster_.add_node({.failure_domain = domain});
+    cluster_.get_node("n5").get_disk().set_free_bytes(8 << 20);
+    run_for_minute();
+    store_ended_run();
+    EXPECT_EQ(drain_node("n4"), 0);
+  }
+
+  int count_degraded_inputs() {
+    const pb::ClientRequest request = make_get_request(compute_run_id("large"));
+    return cluster_.execute_request(request).run().degraded_input_count();
+  }
+};
+
+TEST_F(NearlyFullDomainTest, DrainEndsOnlyOnceASecondDomainHasSpace) {
+  EXPECT_EQ(drain_node("n1"), 1);
+  for (const char* name : {"n2", "n5"}) cluster_.get_node(name).get_disk().set_free_bytes(1 << 30);
+  expect_drain_to_end();
+  EXPECT_TRUE(has_input(cluster_.get_node("n2")) || has_input(cluster_.get_node("n5")));
+}
+
+TEST_F(NearlyFullDomainTest, DrainEndsOnlyOnceAnAddedNodeHasTheInput) {
+  EXPECT_EQ(drain_node("n1"), 1);
+  SimulatedNode& added_node = cluster_.add_node({.failure_domain = "n1"});
+  expect_drain_to_end();
+  EXPECT_TRUE(has_input(added_node));
+}
+
+TEST_F(NearlyFullDomainTest, RemovedHolderIsReleased) {
+  drain_node("n1");
+  EXPECT_EQ(cluster_.execute_request(make_removal_request({"n1"})).error_message(), "");
+  expect_drain_to_end();
+}
+
+TEST_F(NearlyFullDomainTest, DeadHolderIsReplacedWhileADrainIsBlocked) {
+  drain_node("n1");
+  cluster_.get_node("n3").crash(CrashKind::kPowerLoss);
+  SimulatedNode& added_node = cluster_.add_node({.failure_domain = "n0"});
+  run_for_minute();
+  EXPECT_TRUE(has_input(added_node));
+  EXPECT_EQ(drain_node("n3"), 0);
+}
+
+TEST_F(NearlyFullDomainTest, LostInputBlocksNoDrain) {
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (!has_input(node)) continue;
+    node.get_disk().corrupt_blob(job_.problem().model().inputs(0).blob().digest());
+    node.scrub_blobs();
+  }
+  expect_drain_to_end();
+}
+
+// Known issue loss-36.
+TEST_F(NearlyFullDomainTest, DISABLED_DrainOfAStoppedHolderAwaitsASecondDomain) {
+  cluster_.get_node("n1").crash(CrashKind::kProcess);
+  run_for_minute();
+  EXPECT_TRUE(drain_node("n1") > 0 || count_degraded_inputs() == 0)
+      << "the drain ended with the input in one failure domain";
 }
 
 }  // namespace

@@ -123,7 +123,10 @@ TEST(RemovalTest, LastNodeWithASavedBlobIsRemovedOnlyOnceThatIsCopied) {
   const std::vector names{slice->output_copies(0).name(), slice->output_copies(1).name()};
   EXPECT_THAT(remove_nodes(scenario, names), HasSubstr("an array of slice"));
   ASSERT_EQ(remove_nodes(scenario, {names[0]}), "");
-  EXPECT_THAT(remove_nodes(scenario, {names[1]}), HasSubstr("an array of slice"));
+  const std::string refusal = remove_nodes(scenario, {names[1]});
+  EXPECT_THAT(refusal, HasSubstr("an array of slice"));
+  EXPECT_THAT(refusal, HasSubstr("--retry-timeout"));
+  EXPECT_THAT(refusal, testing::Not(HasSubstr("delete")));
   remove_after_transfers(scenario, names[1]);
 }
 
@@ -199,6 +202,42 @@ TEST(RemovalTest, LostInputPreventsNoRemoval) {
   scenario.get_loop().run_for(1min);
   EXPECT_EQ(remove_nodes(scenario, {"n5"}), "");  // It is no holder.
   EXPECT_EQ(remove_nodes(scenario, {"n1"}), "");
+}
+
+TEST(RemovalTest, ModeChangeDuringTheCheckCancelsTheRemoval) {
+  for (const pb::NodeMode mode : {pb::NODE_MODE_ACTIVE, pb::NODE_MODE_DRAINING}) {
+    Scenario scenario;
+    SimulatedCluster& cluster = scenario.get_cluster();
+    store_run(scenario);
+    bool is_checking = false;
+    // Only the replies to its own ModeExchange inform n0 of the mode change.
+    bool has_requested_modes = false;
+    cluster.get_network().set_filter([&](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      if (message.source_index == 0) {
+        has_requested_modes |= is_checking && !envelope.mode_exchange().members().empty();
+        is_checking |= std::ranges::count(envelope.record_sync().revisions(), UINT32_MAX) > 0;
+      }
+      return !is_checking || has_requested_modes || message.destination_index != 0 ||
+             envelope.has_record_sync() ||
+             (envelope.has_mode_exchange() && envelope.mode_exchange().members().empty());
+    });
+    pb::ClientResponse response;
+    cluster.send_request(scenario.get_node(0), make_removal_request({"n4"}),
+                         [&](const pb::ClientResponse& result) { response = result; });
+    for (int count = 0; count < 100'000 && !is_checking; ++count) scenario.get_loop().run_for(10us);
+    scenario.get_node(0).pause();
+    ASSERT_EQ(
+        cluster.execute_request(scenario.get_node(1), make_mode_request("n4", mode)).error_code(),
+        0);
+    scenario.get_node(0).resume();
+    scenario.get_loop().run_for(20s);
+    EXPECT_TRUE(has_error(response, ErrorCode::kConflict)) << response.error_message();
+    EXPECT_EQ(cluster.execute_request(scenario.get_node(0), make_mode_request("n4", mode))
+                  .error_message(),
+              "");
+    remove_after_transfers(scenario, "n4");
+  }
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ from .support import (
     compile_waiting_plugin,
     kill_nodes,
     known_issue,
+    run_disabled_simulator_test,
     submit_to_node,
 )
 
@@ -82,3 +83,11 @@ def test_removal_of_the_stopped_only_record_holder_loses_no_run(start_cluster):
         cluster.start_node(holder_index)
     status = cluster.wait_for_state(run_id, *FINAL_STATES, node_index=other_index)
     assert_promise(status["state"] == "complete", status)
+
+
+@known_issue("loss-36")
+def test_drain_of_stopped_node_keeps_inputs_in_two_failure_domains():
+    run_disabled_simulator_test(
+        "NearlyFullDomainTest.DISABLED_DrainOfAStoppedHolderAwaitsASecondDomain",
+        "the drain ended with the input in one failure domain",
+    )

@@ -148,8 +148,9 @@ class RunCopyCheck : public std::enable_shared_from_this<RunCopyCheck> {
   void send_refusal(const std::string& subject) {
     send_outcome(make_error(
         ErrorCode::kUnavailable,
-        "without {}, no live node is known to have {} of run {}. Repeat the removal once it is "
-        "copied, which needs active nodes with disk space; a drain awaits that. Or delete the run",
+        "without {}, no live node is known to have {} of run {}. Drain the node first, or repeat "
+        "the removal with a longer --retry-timeout: after a restart or another removal, verifying "
+        "and copying many runs takes minutes. A new copy needs an active node with disk space",
         fmt::join(leaving_names_, ", "), subject, run_id_));
   }
 

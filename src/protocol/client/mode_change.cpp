@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -213,10 +214,11 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
 
   // A node that is to be removed votes while it is alive, so that it is not mistaken for a lost
   // one.
-  void read_modes(const std::set<std::string>& exchanged_names) {
+  void read_modes(const std::set<std::string>& exchanged_names,
+                  void (ModeChange::*next_step)(const Result<void>&) = &ModeChange::write_modes) {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
-    const auto round = std::make_shared<ModeRound>(
-        context_, exchanged_names, std::bind_front(&ModeChange::write_modes, shared_from_this()));
+    const auto round = std::make_shared<ModeRound>(context_, exchanged_names,
+                                                   std::bind_front(next_step, shared_from_this()));
     for (const std::string& name : names_) {
       if (is_leaving(name) && may_be_running(name)) round->require_answer(name);
     }
@@ -240,6 +242,13 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
       if (member->mode() == pb::NODE_MODE_REMOVED && mode_ != pb::NODE_MODE_REMOVED) {
         return make_error(ErrorCode::kConflict, "node {} was removed", name);
       }
+      const auto version = initial_mode_versions_.find(name);
+      if (version != initial_mode_versions_.end() && version->second != member->mode_version() &&
+          member->mode() != pb::NODE_MODE_REMOVED) {
+        return make_error(ErrorCode::kConflict,
+                          "{}node {} was resumed or drained during the check of its removal",
+                          kUnchangedModePrefix, name);
+      }
     }
     if (!is_leaving(context_.runtime.get_name())) return {};
     return make_error(ErrorCode::kUnavailable, "node {} cannot remove itself; ask another node",
@@ -250,6 +259,8 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     if (const Result<void> validity = validate_request(); !validity) return send_response(validity);
     if (!read_outcome) return send_failure(kUnchangedModePrefix, read_outcome.error());
     if (mode_ == pb::NODE_MODE_REMOVED) {
+      for (const std::string& name : names_)
+        initial_mode_versions_.try_emplace(name, context_.membership.find(name)->mode_version());
       const Result<void> safety = check_removal(context_, names_, are_nodes_lost_);
       if (!safety) return send_failure(kUnchangedModePrefix, safety.error());
       if (start_copy_check()) return;
@@ -274,8 +285,14 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
     return true;
   }
 
-  // The check can take seconds, after which the majority must answer again, with its lease.
+  // The check can take seconds, after which the majority must answer again: first with the modes,
+  // which may have changed, and then with its lease.
   void handle_copy_check(const Result<void>& outcome) {
+    if (!outcome) return send_failure(kUnchangedModePrefix, outcome.error());
+    read_modes(names_, &ModeChange::acquire_lease);
+  }
+
+  void acquire_lease(const Result<void>& outcome) {
     if (!outcome) return send_failure(kUnchangedModePrefix, outcome.error());
     read_modes(/*exchanged_names=*/{});
   }
@@ -299,6 +316,7 @@ class ModeChange : public std::enable_shared_from_this<ModeChange> {
   const bool are_nodes_lost_;
   const ResponseHandler handler_;
   size_t pending_catalog_count_ = 0;
+  std::map<std::string, uint64_t> initial_mode_versions_;  // After a removal's first round.
   // The leaving nodes and the roster of the latest check_last_copies.
   std::set<std::string> checked_names_;
   uint64_t checked_change_count_ = 0;

@@ -159,6 +159,19 @@ bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
   return false;
 }
 
+bool InputReplicator::needs_new_domain(const pb::RunSummary& next) const {
+  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    const auto may_have_copy = [&](const pb::NodeReference& holder) {
+      return may_have_live_copy(holder, index);
+    };
+    for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+      if (is_holder(next, holder) || !may_have_copy(holder)) continue;
+      if (needs_draining_holder(holder, may_have_copy)) return true;
+    }
+  }
+  return false;
+}
+
 bool InputReplicator::may_have_live_copy(const pb::NodeReference& holder, int input_index) const {
   return context_.membership.is_alive(holder) && !sync_.was_input_missing(holder, input_index);
 }
@@ -261,16 +274,37 @@ bool InputReplicator::is_overdue(int input_index) const {
                                             context_.runtime.get_duration(kInputLossTimeout);
 }
 
+bool InputReplicator::needs_draining_holder(
+    const pb::NodeReference& leaving_holder,
+    const std::function<bool(const pb::NodeReference&)>& has_copy) const {
+  const Membership& membership = context_.membership;
+  if (!membership.is_alive(leaving_holder) ||
+      membership.find(leaving_holder.name())->mode() != pb::NODE_MODE_DRAINING) {
+    return false;
+  }
+  std::set<std::string> failure_domains;
+  for (const pb::NodeReference& holder : state_.get_summary().holders()) {
+    if (!is_same_disk(holder, leaving_holder) && membership.is_alive(holder) && has_copy(holder))
+      failure_domains.insert(membership.get_failure_domain(holder.name()));
+  }
+  return std::cmp_less(failure_domains.size(), kRequiredCopyCount) &&
+         !failure_domains.contains(membership.get_failure_domain(leaving_holder.name()));
+}
+
 bool InputReplicator::can_release_input(int input_index, const pb::NodeReference& leaving_holder,
                                         bool is_replaced) const {
   const Membership& membership = context_.membership;
   const InputPresence leaving_presence = sync_.get_input_presence(leaving_holder, input_index);
   if (leaving_presence == InputPresence::kMissing) return true;
+  const auto has_copy = [&](const pb::NodeReference& holder) {
+    return sync_.get_input_presence(holder, input_index) == InputPresence::kStored;
+  };
+  if (needs_draining_holder(leaving_holder, has_copy)) return false;
   int remaining_count = 0;
   bool is_copy_pending = false;
   for (const pb::NodeReference& holder : state_.get_summary().holders()) {
     if (is_same_disk(holder, leaving_holder) || membership.is_retired(holder)) continue;
-    if (sync_.get_input_presence(holder, input_index) == InputPresence::kStored) {
+    if (has_copy(holder)) {
       ++remaining_count;
     } else {
       is_copy_pending |= membership.is_alive(holder) && membership.is_eligible(holder.name()) &&

@@ -1,6 +1,7 @@
 // Keeps a run's inputs on this holder, and judges their copies on the other holders.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -41,6 +42,8 @@ class InputReplicator {
   bool is_blocked_by_full_holder() const;
   // Whether the holders that `next` retains have fewer than two copies of an input.
   bool needs_new_copies(const pb::RunSummary& next) const;
+  // Whether `next` omits a live draining holder without which an input is in one failure domain.
+  bool needs_new_domain(const pb::RunSummary& next) const;
 
  private:
   // A series of refusals during which every surviving holder was alive.
@@ -66,6 +69,10 @@ class InputReplicator {
   // Whether fewer than two of the live holders that `summary` also names may have the input.
   bool is_degraded(int input_index, const pb::RunSummary& summary) const;
   bool is_overdue(int input_index) const;
+  // Whether `leaving_holder` is alive and draining, and the other live holders that satisfy
+  // `has_copy` are neither in its failure domain nor in two others.
+  bool needs_draining_holder(const pb::NodeReference& leaving_holder,
+                             const std::function<bool(const pb::NodeReference&)>& has_copy) const;
   bool can_release_input(int input_index, const pb::NodeReference& leaving_holder,
                          bool is_replaced) const;
 

@@ -425,14 +425,16 @@ bool RecordReplica::change_holders(pb::Register& value) const {
     return false;
   if (inputs_.allows_holder_change(value.summary()) && can_serve_record(value.summary()))
     return true;
+  const bool needs_new_copies = inputs_.needs_new_copies(value.summary());
   if (value.summary().holders_size() != state_.get_summary().holders_size() ||
-      !inputs_.needs_new_copies(value.summary())) {
+      (!needs_new_copies && !inputs_.needs_new_domain(value.summary()))) {
     return false;
   }
   // Only holders copy the inputs, so the new one joins before the one that it replaces leaves.
   const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
   for (const pb::NodeReference& holder : next.holders())
     add_holder(*value.mutable_summary(), holder);
+  if (!needs_new_copies) return can_serve_record(value.summary());
   // The missing copy justifies a majority that depends on the new holder.
   return 2 * sync_.count_responsive_holders(value.summary()) >= value.summary().holders_size();
 }
