@@ -18,8 +18,9 @@ Only the last result counts. Results without faults are unchanged, and so is the
 
 **Cost.** None if the probes succeed. Otherwise each such probe or screening runs twice and costs a worker's start. The first run of a two-value Python model on
 two nodes, 16 slices, took 1.3 s instead of 0.9 s if its probes are rejected, and 1.8 s instead of 0.9 s if every screening is (one measurement each). Work and bound were equal.
+The cost grows with the model's start time, since a model that rejects every screening starts about once per slice. An independent test of this fix, run by a model,
+measured 48 s instead of 13 s with a start of 2 s (64 slices, 4 nodes, two measurements each), and 113 s instead of 42 s with a start of 10 s (32 slices, 8 nodes, one each).
 
-**Limits.** Faults in two executions of one probe can still change its result, as two failures of one fine solve fail a run. A screening does not take a
-non-finite coarse output with status 0 for a failure.
+**Limits.** See [wrong-29](wrong-29-transient-failure-taken-for-the-model.md).
 
 **Tests.** `tests/test_probe_faults.py`.

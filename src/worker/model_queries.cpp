@@ -24,7 +24,7 @@ constexpr int kMaxRunningComparisonCountPerModel = 2;
 // After this time, the requesting node has given up or repeated its request.
 constexpr std::chrono::seconds kMaxComparisonQueueTime{250};
 
-enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
+enum class QueryEnd { kAnswer, kAnswerAfterFailedProbe, kWorkerDeath, kTimeout };
 using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
 
 std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executor& executor,
@@ -38,8 +38,8 @@ std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executo
 }
 
 // Adds the probes that `worker` finishes in the time of its ProbeWatchdog to `response`, and ends
-// the worker. A solver that fails here is left to fail the run, which reports the slice and retries
-// elsewhere.
+// the worker. Only a failure from the initial state gives kAnswerAfterFailedProbe, since a valid
+// solver may reject the state samples.
 void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady_timer>& timer,
                        const pb::WorkerResponse& response, const QueryHandler& handle_response,
                        bool uses_state_samples = false) {
@@ -50,9 +50,12 @@ void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady
     if (probe) merged_response.MergeFrom(*probe);
     if (probe && !uses_state_samples)
       return add_probe_digests(worker, timer, merged_response, handle_response, true);
-    timer->cancel();
+    const bool has_timed_out = timer->cancel() == 0;
+    const bool has_failed =
+        !uses_state_samples && !has_timed_out && probe.error().code == ErrorCode::kModelFailure;
     worker.terminate();
-    handle_response(std::move(merged_response), QueryEnd::kAnswer);
+    handle_response(std::move(merged_response),
+                    has_failed ? QueryEnd::kAnswerAfterFailedProbe : QueryEnd::kAnswer);
   });
 }
 
@@ -271,6 +274,13 @@ void ProblemCompleter::start_attempt(const Submission& submission) {
   const auto handle_response = [this, submission](const Result<pb::WorkerResponse>& response,
                                                   QueryEnd end) {
     if (end == QueryEnd::kWorkerDeath) return handle_worker_death(submission, response.error());
+    // The cause may be a fault of the host. A solver that also fails in a new worker is left to
+    // fail the run, which reports the slice and retries elsewhere.
+    if (end == QueryEnd::kAnswerAfterFailedProbe && !submission.has_failed_probe) {
+      Submission repetition = submission;
+      repetition.has_failed_probe = true;
+      return start_attempt(repetition);
+    }
     finish_submission(submission, end == QueryEnd::kTimeout
                                       ? Error{ErrorCode::kUnavailable, response.error().message}
                                       : extract_problem(response));

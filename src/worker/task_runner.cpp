@@ -6,7 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "scheme/selection/model_id.h"
+#include "scheme/selection/task_repetition.h"
 #include "worker/worker_channel.h"
 
 namespace parareal {
@@ -14,8 +14,9 @@ namespace {
 
 namespace asio = boost::asio;
 
-// If two results of a probe differ, one had a fault, so a single fault cannot affect the third.
-constexpr int kMaxProbeRepetitionCount = 2;
+bool is_fine_solve_or_probe(const pb::Task& task) {
+  return task.kind() == pb::TASK_KIND_FINE || task.kind() == pb::TASK_KIND_PROBE;
+}
 
 bool is_valid_task_response(const pb::WorkerResponse& response) {
   return response.output_checksums_size() == response.result().outputs_size() &&
@@ -118,7 +119,8 @@ void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
   }
 }
 
-Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description) {
+Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description,
+                                       bool needs_new_worker) {
   const pb::Problem& problem = task->job->problem();
   RETURN_IF_ERROR(store_.check_free_space(problem.state_size_bytes()));
   for (const pb::Blob& input : description.inputs()) {
@@ -133,7 +135,8 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto problem_inputs = find_problem_inputs(store_, problem);
   RETURN_IF_ERROR(problem_inputs);
   task->inputs.insert(task->inputs.end(), problem_inputs->begin(), problem_inputs->end());
-  const auto worker = pool_.acquire_worker(problem, task->job->state_description());
+  const auto worker = pool_.acquire_worker(problem, task->job->state_description(),
+                                           /*first_request=*/nullptr, needs_new_worker);
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
   // Neither a failure nor a probe writes an output.
@@ -172,31 +175,31 @@ void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerRespo
     response = make_error(ErrorCode::kModelFailure, "the model corrupted its worker's response");
   }
   if (!response) return diagnose_failure(task, response.error());
-  const bool must_repeat = needs_repetition(*task, *response);
+  const bool must_repeat =
+      !task->has_ended &&
+      needs_repetition(task->job->problem(), response->result(), response->has_ignored_failure(),
+                       task->repetition_count, task->result);
   task->result = response->result();
   if (must_repeat) return repeat_task(task);
+  if (task->repetition_count > 0 && !task->result.failure().empty() &&
+      !is_fine_solve_or_probe(task->description)) {
+    std::erase_if(jobs_with_coarse_failure_, [](const auto& job) { return job.expired(); });
+    jobs_with_coarse_failure_.insert(task->job);
+  }
   commit_outputs(task, *response);
   charge_cost(task, *response);
 }
 
-// A plug-in may return a status for a fault of the host, such as a killed child process.
-bool TaskRunner::needs_repetition(const ActiveTask& task, const pb::WorkerResponse& response) {
-  if (task.has_ended || has_proved_model(task.job->problem())) return false;
-  if (task.repetition_count == 0)
-    return !response.result().failure().empty() || response.has_ignored_failure();
-  // A model that rejects a perturbation does so each time, and the repetition may have the fault.
-  return response.has_ignored_failure() && task.repetition_count < kMaxProbeRepetitionCount &&
-         response.result().SerializeAsString() != task.result.SerializeAsString();
-}
-
 void TaskRunner::repeat_task(const TaskPointer& task) {
   ++task->repetition_count;
-  // The fault may last in this worker. Coarse solvers fail too often for a new worker each time.
-  const pb::TaskKind kind = task->description.kind();
-  if (kind == pb::TASK_KIND_FINE || kind == pb::TASK_KIND_PROBE) task->worker->terminate();
+  // The fault may last in this worker and in the idle ones. A coarse solver that really fails does
+  // so too often for a new worker each time.
+  const bool needs_new_worker =
+      is_fine_solve_or_probe(task->description) || !jobs_with_coarse_failure_.contains(task->job);
+  if (needs_new_worker) task->worker->terminate();
   release_worker(*task);
   const std::vector<BlobHandle> pinned_inputs = std::exchange(task->inputs, {});
-  if (const auto outcome = dispatch_task(task, task->description); !outcome) {
+  if (const auto outcome = dispatch_task(task, task->description, needs_new_worker); !outcome) {
     return fail_task(task, TaskFailure::kLocal, outcome.error().message);
   }
   if (task->timer.is_suspended()) task->worker->suspend();

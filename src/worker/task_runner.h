@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "protocol/node.h"
@@ -39,11 +40,11 @@ class TaskRunner {
   struct ActiveTask;
   using TaskPointer = std::shared_ptr<ActiveTask>;
 
-  Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description);
+  Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description,
+                             bool needs_new_worker = false);
   static void start_timeout(ActiveTask& task, Seconds duration);
   void choose_output_path(ActiveTask& task, const pb::Task& description);
   void handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response);
-  static bool needs_repetition(const ActiveTask& task, const pb::WorkerResponse& response);
   void repeat_task(const TaskPointer& task);
   void commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response);
   void charge_cost(const TaskPointer& task, const pb::WorkerResponse& response);
@@ -61,6 +62,8 @@ class TaskRunner {
   const double cost_scale_;
   const Handlers handlers_;
   std::map<TaskId, TaskPointer> tasks_;
+  // A task of each, other than a fine solve or a probe, has also failed in a new worker.
+  std::set<std::weak_ptr<const pb::Job>, std::owner_less<>> jobs_with_coarse_failure_;
 };
 
 }  // namespace parareal

@@ -40,7 +40,7 @@ void WorkerPool::prepare_worker(const pb::Problem& problem,
 
 Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
     const pb::Problem& problem, const pb::StateDescription& description,
-    const pb::WorkerRequest* first_request) {
+    const pb::WorkerRequest* first_request, bool needs_new_worker) {
   const auto send_first_request = [first_request](WorkerProcess& worker) {
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
@@ -49,8 +49,8 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
                                        description.fingerprint().SerializeAsString() +
                                        (description.has_fingerprint() ? "1" : "0"));
   for (Entry& entry : entries_) {
-    if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
-        entry.worker->is_running()) {
+    if (!needs_new_worker && entry.idle_since_time && entry.problem_digest == digest &&
+        entry.is_member == is_member && entry.worker->is_running()) {
       entry.idle_since_time.reset();
       send_first_request(*entry.worker);
       return entry.worker;

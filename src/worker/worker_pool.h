@@ -48,9 +48,10 @@ class WorkerPool {
   // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
   // It gets `first_request`, if there is one, before a new model is created; the response is
   // ignored. The worker solves only if its model has the fingerprint of `description`, if any.
+  // `needs_new_worker` excludes the idle workers.
   Result<std::shared_ptr<WorkerProcess>> acquire_worker(
       const pb::Problem& problem, const pb::StateDescription& description = {},
-      const pb::WorkerRequest* first_request = nullptr);
+      const pb::WorkerRequest* first_request = nullptr, bool needs_new_worker = false);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
   // Terminates a worker that is no longer needed. A few that are creating a plug-in's model may

@@ -13,6 +13,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/segments.h"
 #include "scheme/selection/model_id.h"
+#include "scheme/selection/task_repetition.h"
 
 namespace parareal {
 namespace {
@@ -54,6 +55,21 @@ struct Slice {
   }
 };
 
+// Repetitions use the same instance, since a plug-in need not support a second one in its process.
+TaskOutput execute_with_repetitions(ModelInstance& model, const pb::Problem& problem,
+                                    const pb::Task& task,
+                                    std::span<const std::span<const double>> inputs) {
+  pb::TaskResult previous_result;
+  for (int repetition_count = 0;; ++repetition_count) {
+    TaskOutput output = execute_task(model, problem, task, inputs);
+    if (!needs_repetition(problem, output.result, output.has_ignored_failure, repetition_count,
+                          previous_result)) {
+      return output;
+    }
+    previous_result = std::move(output.result);
+  }
+}
+
 class Executor final : private TaskSource {
  public:
   Executor(const pb::Problem& problem, const InProcessOptions& options)
@@ -80,7 +96,7 @@ class Executor final : private TaskSource {
       std::vector<std::span<const double>> values;
       values.reserve(queued.inputs.size());
       for (const Array& input : queued.inputs) values.emplace_back(*input);
-      TaskOutput output = execute_task(**instance, problem_, queued.task, values);
+      TaskOutput output = execute_with_repetitions(**instance, problem_, queued.task, values);
       if ((*instance)->has_failed_call() && keeps_solve_errors(problem_)) {
         instance->reset();  // Two instances may not fit in memory.
         instance = ModelInstance::create(model, problem_, inputs);
