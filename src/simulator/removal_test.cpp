@@ -194,6 +194,21 @@ TEST(RemovalTest, ConcurrentRemovalsOnDifferentNodesKeepACopyOfEachBlob) {
   for (const std::string& name : names) remove_after_transfers(scenario, name);
 }
 
+// The voters' first leases start at different times, so they never expire together.
+TEST(RemovalTest, RetriesOfOneRemovalDoNotExcludeEachOther) {
+  Scenario scenario({.node_count = 3});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter([](const NetworkMessage& message) {
+    const pb::Envelope envelope = parse_envelope(message);
+    return message.destination_index != 1 || !envelope.has_mode_exchange() ||
+           !envelope.mode_exchange().members().empty();
+  });
+  ASSERT_THAT(remove_nodes(scenario, {"n2"}), testing::StartsWith(kUnchangedModePrefix));
+  cluster.get_network().set_filter([](const NetworkMessage&) { return true; });
+  scenario.get_loop().run_for(100ms);
+  EXPECT_EQ(remove_nodes(scenario, {"n2"}), "");
+}
+
 TEST(RemovalTest, LostInputPreventsNoRemoval) {
   Scenario scenario({.has_input = true});
   store_run(scenario);

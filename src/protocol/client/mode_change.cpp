@@ -23,20 +23,26 @@ constexpr Intervals kRemovalLeaseDuration{5};
 
 // Orders the removals of live nodes, each of which was checked as if the others' nodes remained.
 // A removal needs the lease of a majority. Its write changes the roster, which ends the lease.
-// Nothing renews it, so that retries cannot prolong a split vote.
+// A failed round releases it, since retries could otherwise prolong a split vote without end.
 class RemovalLease {
  public:
-  bool try_acquire(const Runtime& runtime, uint64_t roster_change_count) {
+  bool try_acquire(const Runtime& runtime, uint64_t roster_change_count, uint64_t lease_id) {
     if (roster_change_count <= roster_change_count_ &&
         !runtime.has_elapsed(acquired_at_, kRemovalLeaseDuration)) {
       return false;
     }
     roster_change_count_ = roster_change_count;
     acquired_at_ = runtime.get_time();
+    lease_id_ = lease_id;
     return true;
   }
 
+  void release_grant(uint64_t lease_id) {
+    if (lease_id == lease_id_) acquired_at_ = kDistantPast;
+  }
+
  private:
+  uint64_t lease_id_ = 0;
   uint64_t roster_change_count_ = 0;
   Instant acquired_at_ = kDistantPast;
 };
@@ -63,7 +69,10 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   ModeRound(NodeContext& context, const std::set<std::string>& names, OutcomeHandler handler)
       : context_(context),
         message_(make_mode_exchange(context.membership, names)),
-        handler_(std::move(handler)) {}
+        handler_(std::move(handler)) {
+    if (names.empty())
+      message_.mutable_mode_exchange()->set_lease_id(context.runtime.generate_id());
+  }
 
   // The node must answer, unless the others include a quorum.
   void require_answer(const std::string& name) { required_names_.insert(name); }
@@ -108,10 +117,16 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
     for (; !unasked_names_.empty() && pending_count_ < kMaxPendingCallCount; ++pending_count_) {
       const std::string name = std::move(unasked_names_.back());
       unasked_names_.pop_back();
+      asked_names_.push_back(name);
       context_.messenger.call(name, message_,
                               std::bind_front(&ModeRound::handle_reply, shared_from_this(), name));
     }
-    if (pending_count_ == 0) std::exchange(handler_, nullptr)(describe_failure());
+    if (pending_count_ > 0) return;
+    if (message_.mode_exchange().lease_id() != 0) {
+      message_.mutable_mode_exchange()->set_releases_lease(true);
+      for (const std::string& name : asked_names_) context_.messenger.send(name, message_);
+    }
+    std::exchange(handler_, nullptr)(describe_failure());
   }
 
   void handle_reply(const std::string& name, const pb::Envelope* reply) {
@@ -159,9 +174,10 @@ class ModeRound : public std::enable_shared_from_this<ModeRound> {
   }
 
   NodeContext& context_;
-  const pb::Envelope message_;
+  pb::Envelope message_;
   OutcomeHandler handler_;
   std::vector<std::string> unasked_names_;
+  std::vector<std::string> asked_names_;
   std::vector<std::string> dead_names_;
   std::set<std::string> required_names_;
   Quorum quorum_ = context_.settled_roster.make_quorum(context_.settled_roster.get_voters());
@@ -328,6 +344,9 @@ void serve_mode_exchanges(NodeContext& context) {
   const auto lease = std::make_shared<RemovalLease>();
   context.messenger.set_handler(pb::Envelope::kModeExchange, [&context,
                                                               lease](const pb::Envelope& call) {
+    if (call.mode_exchange().releases_lease()) {
+      return lease->release_grant(call.mode_exchange().lease_id());
+    }
     // Until it has merged a peer's roster, a node may lack a change that it confirmed earlier.
     if (!context.is_ready && call.sender().name() != context.runtime.get_name()) {
       return context.messenger.reply(Caller(call), {});
@@ -339,7 +358,8 @@ void serve_mode_exchanges(NodeContext& context) {
     }
     pb::Envelope reply = make_mode_exchange(context.membership, names);
     if (names.empty() &&
-        !lease->try_acquire(context.runtime, call.mode_exchange().roster_change_count())) {
+        !lease->try_acquire(context.runtime, call.mode_exchange().roster_change_count(),
+                            call.mode_exchange().lease_id())) {
       *reply.mutable_client_response() = make_error_response(make_lease_error());
     }
     context.metadata.run_when_durable([&context, caller = Caller(call), reply = std::move(reply)] {
