@@ -51,4 +51,4 @@ Beside a hung node, single runs took up to 50% longer.
 gang resets the stall timer, so the seed's run was never reported as stalled.
 
 **Tests.** `HungMajorityTest` has one case for each cause, and `SeedRunTest` replays the seed. `SuspendedHedgeTest` shows
-the regression: with the first version, its run takes 794 to 854 s instead of 502 s.
+the regression: with the first version, its run takes 794 to 854 s instead of 478 s.

@@ -19,6 +19,12 @@ The refusal was right, since two of five holders would have remained, and it adv
 the removal. It now follows the advice, and removes live nodes one at a time, as `cluster remove` does. No check has changed. `SeedRunTest` has
 the seed, which fails without the reconnection.
 
+**Less strict than at c0cceca,** by an independent review, run by a model. The cluster now refuses more removals, so the operator falls back from a joint removal to
+single ones, and restores or removes absent nodes whenever a quorum may be lacking. A wrong refusal in these cases passes.
+
+**Failing seeds.** In 96001022 and 96003139, a removed node with broken links restarts and cannot join, so it never learns of its removal. The check for leaks
+counts its blobs, although a retired directory keeps them by design. They are not exempted.
+
 **Open.** The operator still removes a destroyed machine from a cluster with three failure domains, or if that
 machine and retired disks block the catch-up of a record's latest holders. The second case replaces the 30 s, which had avoided it.
 Without that, 40 of 1,679 seeds
