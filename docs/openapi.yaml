@@ -61,8 +61,9 @@ paths:
       description: >-
         Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
         the change may still take effect. The removal of a running node gets 409 if it is the only
-        holder of a run's record, and 503 if it would fail an active run, take away a quorum or
-        retire the last copy of a run's data, or if a run is unavailable. It also gets 409 if the
+        holder of a run's record and no drain or copy is pending. It gets 503 if it would fail an
+        active run, take away a quorum or retire the last copy of a run's data or record, if a run
+        is unavailable, or during another such removal. It also gets 409 if the
         node is resumed or drained during that check.
       requestBody:
         required: true

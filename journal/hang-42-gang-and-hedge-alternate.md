@@ -7,6 +7,8 @@
 **Cause,** from the log. On the healthy node, a hedge takes a slot of the gang after about 60 s, as in hang-34. After 240 s more, the gang recruits that slot again,
 and the hedge is cancelled. Both start from step 0 each time.
 
+Seed 97014498 also restarts a gang on one node without end.
+
 **Open.** No fix was attempted.
 
 **Test.** `test_long_solve_ends_beside_a_node_whose_workers_die` replays the seed.

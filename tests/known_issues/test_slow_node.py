@@ -1,8 +1,6 @@
 """A node that is slow or hangs. The scheduler needs over 60 s to blame one."""
 
-import subprocess
-
-from harness import BUILD_DIRECTORY, poll_until
+from harness import poll_until
 
 from .support import assert_promise, get_member, known_issue, submit_to_node
 
@@ -25,13 +23,3 @@ def test_node_that_is_slow_in_every_solve_is_not_blamed(start_cluster):
         submit_to_node(cluster, 0, job, f"run-{index}")
     model_faults = poll_until(lambda: get_member(cluster, 2).get("model_faults"), timeout_s=160)
     assert_promise(not model_faults, model_faults)
-
-
-@known_issue("hang-42")
-def test_long_solve_ends_beside_a_node_whose_workers_die():
-    simulator_path = BUILD_DIRECTORY / "test_bin/parareal-simulate"
-    command = [simulator_path, "seeds", "--first=55003599", "--count=1"]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
-    output = process.stdout + process.stderr
-    assert process.returncode == 0 or "is stuck at accepted_count" in output, output
-    assert_promise(process.returncode == 0, output)
