@@ -19,3 +19,5 @@ for this purpose. Holders leave one at a time, so the drains of the record's oth
 the drain of a node that has a copy but is no holder. `degraded_input_count` shows both.
 
 **Tests.** `NearlyFullDomainTest`, and `test_drain_of_stopped_node_keeps_inputs_in_two_failure_domains` as an expected failure.
+
+A test of the fix, run by a model, confirmed its cost on real nodes: a drain stalled although a spare node had space, and blocked another drain. Adding a node ended that.
