@@ -8,7 +8,7 @@ namespace parareal::netcdf {
 namespace {
 
 // The land of one real data set lies near the shallow water of another. An island
-// that only one has is small. journal/input-5-fill-values.md has the measurements.
+// that only one has is small. journal/bugs/input-5-fill-values.md has the measurements.
 constexpr double kMaxShallowDepthM = 1800;
 constexpr double kMaxDistanceDegrees = 2.25;
 constexpr double kMaxIslandCellCount = 8.5;  // In cells of at least 1 degree.

@@ -69,7 +69,7 @@ TEST(RedBlackSolverTest, EachCostlierVariantTransportsPerturbationsBetter) {
   EXPECT_LT(cheapest_cost, 0.002);
   EXPECT_LT(merged_cost, 0.05);
   EXPECT_LT(full_cost, 0.1);
-  EXPECT_LT(cheapest_error, 0.028);  // See journal/test-2-loosened-tests.md.
+  EXPECT_LT(cheapest_error, 0.028);  // See journal/bugs/test-2-loosened-tests.md.
   EXPECT_LT(merged_error, cheapest_error);
   EXPECT_LT(full_error, merged_error / 10);
 }

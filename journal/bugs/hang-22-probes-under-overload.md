@@ -1,6 +1,6 @@
 # hang-22: searches for relays add load to an overloaded cluster (open)
 
-**Found by** a benchmark of [512 processes on 10 cores](protocol-cost.md#512-processes-on-10-cores), run by a model.
+**Found by** a benchmark of [512 processes on 10 cores](../protocol-cost.md#512-processes-on-10-cores), run by a model.
 
 **Cause.** A probe has a fixed timeout. If every message is late, all routes fail, and each search opens connections: from the node to a
 relay, and from the relay to the peer. Failed bulk probes are also repeated every second, each on a new connection.

@@ -33,7 +33,7 @@ release stored is not corrected.
 
 **Fix.** No forward step of a wall clock counts: for an ended run, a holder advances its reported clock by the steady clock. That leaves clocks that
 are ahead from a node's start. Against those, the due clocks must be as many as a majority of the roster, or all holders, unless the proposer's
-steady clock proves that the period is over. Each rule only adds a condition to the earlier one. [run-record.md](../docs/internals/run-record.md#expiry) has them.
+steady clock proves that the period is over. Each rule only adds a condition to the earlier one. [run-record.md](../../docs/internals/run-record.md#expiry) has them.
 
 **Cost.** The steady clock stops while a host is suspended, which delays expiries until its node restarts. Where all holders are needed, a slow
 or absent one delays an expiry until the first holder has run for one period.

@@ -1,6 +1,6 @@
 # loss-22: metadata without a checksum is trusted, and an upgrade fails unfinished runs
 
-**Found by** a review of [metadata-checksums](metadata-checksums.md) and [stored-runs](stored-runs.md), by a model.
+**Found by** a review of [metadata-checksums](../metadata-checksums.md) and [stored-runs](../stored-runs.md), by a model.
 
 ## A bit that flipped in format 1
 

@@ -20,7 +20,7 @@ restored slices.
 **Open.** A survivor cannot learn during the outage what the majority has saved. It takes over such slices, and may recruit
 restarted nodes for them. The oldest that we saw in a real cluster was saved 5 s before the outage. Preventing that would
 stop all computation while a record is unavailable. `tests/known_issues/test_restart_cost.py` covers it. No fix was attempted for
-the cost of a solve that is lost within a segment. A middle solve covers its segment in one task, and [real input](segments.md) makes it costly.
+the cost of a solve that is lost within a segment. A middle solve covers its segment in one task, and [real input](../segments.md) makes it costly.
 With 16 slices per segment and half the fine solver's cost, its loss repeats the work of 8 fine solves (`tests/known_issues/test_lost_middle_solve.py`).
 
 **Partly fixed: one crash replays a whole run.** An independent test of scheduling, run by a model, submitted a wide run while only one

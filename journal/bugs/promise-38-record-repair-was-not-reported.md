@@ -9,7 +9,7 @@ their `record_holders` were live. Another domain was then stopped, and about 500
 record replaces its holders only afterwards, one per register version.
 
 **Fix.** `record_holders` omits retired holders, and `retired_holder_count` counts them. `status`, the status page and the metric
-`parareal_cluster_degraded_records` report such runs. [monitoring.md](../docs/monitoring.md#the-end-of-a-repair) has the condition to wait for.
+`parareal_cluster_degraded_records` report such runs. [monitoring.md](../../docs/monitoring.md#the-end-of-a-repair) has the condition to wait for.
 
 **Cost.** One optional field in a status reply, which a holder of an earlier release leaves at 0. The repair is no faster.
 

@@ -31,7 +31,7 @@ file predates its process. The file stays for 10 more minutes, for a retry. Ever
 
 **Cause.** A repair lists a new copy, but only a run's deletion removed the old one's pin.
 
-**Fix.** `CopyReleaser` follows [these rules](../docs/internals/run-record.md#replaced-copies). Of all completed releases of a blob, consider
+**Fix.** `CopyReleaser` follows [these rules](../../docs/internals/run-record.md#replaced-copies). Of all completed releases of a blob, consider
 the one that sent its verification requests last. Each replier confirmed its copy after that, which aborted any release that it had begun.
 Two domains therefore keep their pins, whatever the record says.
 
