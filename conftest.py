@@ -6,7 +6,7 @@ import shutil
 import sys
 
 import pytest
-from harness import Client, Cluster, write_job
+from support.harness import Client, Cluster, write_job
 
 
 @contextlib.contextmanager

@@ -25,7 +25,7 @@ Only the last one was built, so the others have no measurements.
 - The owner of slice 0 completes the problem, because a record holder may lack the model or the memory.
 - Clients compare `problem_sha256` with that of the submission's answer. They skip this for a queued run.
 - The start needs a worker process, so it is in the daemon, and the simulator does not cover it.
-  `tests/test_queued_continuations.py` tests it on real processes.
+  `tests/runs/test_queued_continuations.py` tests it on real processes.
 - That test first restarted all three nodes and at once killed one permanently. The predecessor, an ordinary run,
   stalled for lack of a record majority, and the whole chain completed when the node returned. The catch-up rule
   requires this, so the node now returns in that case, and a separate case has the permanent loss.

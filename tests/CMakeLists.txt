@@ -3,7 +3,8 @@ if(PARAREAL_BUILD_TESTS)
 
   # The scheme's test model as a plug-in, for the end-to-end tests. The static protobuf library is not
   # position-independent, so the linker discards the helpers of test_model.cpp that need it.
-  add_library(test_ring_plugin MODULE test_ring_plugin.cpp ../src/scheme/oracles/test_model.cpp)
+  add_library(test_ring_plugin MODULE support/test_ring_plugin.cpp
+                                      ../src/scheme/oracles/test_model.cpp)
   add_dependencies(test_ring_plugin parareal_scheme)
   target_include_directories(test_ring_plugin SYSTEM PRIVATE
                              $<TARGET_PROPERTY:parareal_scheme,INTERFACE_INCLUDE_DIRECTORIES>)

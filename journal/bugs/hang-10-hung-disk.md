@@ -21,4 +21,4 @@ that seems alive. Exiting: a thread in uninterruptible sleep keeps the directory
 **Cost.** A disk that needs over 30 s for one operation takes its node out of the cluster for the rest of that operation, and may
 cause copies.
 
-**Test.** `tests/test_hung_disk.py`.
+**Test.** `tests/cluster/test_hung_disk.py`.

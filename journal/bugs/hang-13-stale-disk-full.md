@@ -10,4 +10,4 @@
 
 **Cost.** None. While such a run is active, the nodes that are too small for it still take no other work.
 
-**Test.** `tests/test_full_disk_recovery.py`.
+**Test.** `tests/cluster/test_full_disk_recovery.py`.

@@ -14,4 +14,4 @@ waits for nodes that joined later.
 
 **Cost.** `cluster status` can show the stored roster of a node that has not rejoined. A sole survivor's start takes 3.5 s.
 
-**Tests.** The three tests of survivors in `tests/test_node_modes.py`.
+**Tests.** The three tests of survivors in `tests/cluster/test_node_modes.py`.

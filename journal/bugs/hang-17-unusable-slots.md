@@ -23,7 +23,7 @@ exactly the nodes that the urgent gang needs, so the grants carry a limit for ea
 | with `--no-splitting` | 3.147 | 3.147 |
 | `--nodes 64 --runs 5 --urgent throughput --faulty-node-share 0.1 --heartbeat-s 20`, seeds 0 to 3 | 3.849, 4.011, 4.035, 3.859 | 3.861, 3.963, 3.974, 3.853 |
 
-**Tests.** `SlotPoolsTest`, `DemandEstimateTest` and `tests/test_slot_pools.py`.
+**Tests.** `SlotPoolsTest`, `DemandEstimateTest` and `tests/runs/test_slot_pools.py`.
 
 **First regression: a low run took slots from an urgent gang.** An independent test of this fix, run by a model, found
 this and the next one. An urgent gang fell from 4 slots to 2 when a low run with an overlapping pool arrived, because

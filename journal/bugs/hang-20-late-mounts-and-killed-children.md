@@ -18,12 +18,12 @@ plug-ins. The period grows from 2 to 60 heartbeat intervals. For the first 600 i
 
 **Open.** A lasting fault of one host that the model returns as a status still fails the run.
 
-**Tests.** In `tests/test_model_effects.py`: `test_run_survives_late_mount_of_linked_file`, `test_model_is_available_after_late_mount` and
+**Tests.** In `tests/models/test_model_effects.py`: `test_run_survives_late_mount_of_linked_file`, `test_model_is_available_after_late_mount` and
 `test_solve_is_repeated_after_its_child_process_is_killed`.
 
 **Further forms.** An independent test of this fix, run by a model, found two. An empty mount point within `NAME.d/` was not awaited.
 A dangling link outside `NAME.d/` that only `__init__` reads leaves the model ID unchanged, so the
-node took tasks and failed them. Now a model's refusal that names a missing file is a local failure during those 600 intervals. `tests/test_late_mounts.py` has both.
+node took tasks and failed them. Now a model's refusal that names a missing file is a local failure during those 600 intervals. `tests/models/test_late_mounts.py` has both.
 
 An empty subdirectory of `NAME.d/` counts as missing files. The first such fix was reverted: a further independent test, run by a model, showed that nodes then
 took a solver's temporary file in it into the model ID, which failed the run and refused later jobs

@@ -13,4 +13,4 @@ model's keys from the stored problem, so runs that are already stored become rea
 
 **Cost.** None.
 
-**Test.** `tests/test_model_defaults.py`.
+**Test.** `tests/models/test_model_defaults.py`.

@@ -15,7 +15,7 @@ smaller states, so it caps the reported space for 60 s after a failure.
 
 **Cost.** One `open` per second, and one write of the failed size per second while the fault lasts.
 
-**Tests.** `tests/test_data_directories.py`: no free inodes, a file size limit, and a quota that is simulated in `write` and `fsync`.
+**Tests.** `tests/cluster/test_data_directories.py`: no free inodes, a file size limit, and a quota that is simulated in `write` and `fsync`.
 
 ## A file size limit below the diagnostics
 

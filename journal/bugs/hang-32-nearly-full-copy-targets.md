@@ -44,7 +44,7 @@ lacked this fallback, and raised that error after its retry timeout. It now asks
 
 **Cost.** A client contacts nodes that its `api_urls` omit.
 
-**Test.** `tests/test_nearly_full_fetch.py`, and `test_state_is_read_from_an_unlisted_node_with_space`.
+**Test.** `tests/cluster/test_nearly_full_fetch.py`, and `test_state_is_read_from_an_unlisted_node_with_space`.
 
 ## A full cluster did not serve inputs
 

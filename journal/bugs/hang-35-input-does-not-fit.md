@@ -46,7 +46,7 @@ It declines only once, so a slice that fits nowhere stops moving, and then stall
 **Cost.** Each such slice waits up to one interval and adds an update of the roster entry. A solve whose output did not fit is repeated.
 A node that has regained space does not get its declined slices back.
 
-**Tests.** `tests/test_declined_slices.py` and `NearlyFullHolderTest.SlicesLeaveTheNode` fail without the fix.
+**Tests.** `tests/cluster/test_declined_slices.py` and `NearlyFullHolderTest.SlicesLeaveTheNode` fail without the fix.
 `RunResumesAfterEveryActiveNodeHasDeclinedASlice` covers a lack of space on every node.
 
 **A changed test.** The last run of `MissingInputBlocksNoRepairOrSubmissionOfOtherRuns` is now urgent; its timeout is the same. At equal

@@ -31,4 +31,4 @@ That became [loss-35](loss-35-concurrent-removals.md).
 removal of live nodes. It now decides from the injected faults, and sends the joint request first. That also corrects seed 96001152, in which a
 destroyed node blocked the repair of a record with one holder, and the error lacked that advice. A wrong refusal of only the joint request still passes.
 
-**Tests.** `RemovalTest` and `tests/test_removal_sequences.py`.
+**Tests.** `RemovalTest` and `tests/cluster/test_removal_sequences.py`.

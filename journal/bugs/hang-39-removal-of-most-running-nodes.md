@@ -15,4 +15,4 @@ then failed with `record_lost`; in 8fb0f03, none of 12. Complete runs still veri
 
 Separate commands and HTTP requests do not wait. The later fix of hang-38 refuses them instead.
 
-**Tests.** `tests/test_removal_sequences.py`.
+**Tests.** `tests/cluster/test_removal_sequences.py`.

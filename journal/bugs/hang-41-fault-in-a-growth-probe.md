@@ -23,4 +23,4 @@ measured 48 s instead of 13 s with a start of 2 s (64 slices, 4 nodes, two measu
 
 **Limits.** See [wrong-29](wrong-29-transient-failure-taken-for-the-model.md).
 
-**Tests.** `tests/test_probe_faults.py`.
+**Tests.** `tests/models/test_probe_faults.py`.

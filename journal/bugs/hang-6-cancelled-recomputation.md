@@ -24,4 +24,4 @@ move. Letting every asked node finish a solve of its own: one fetch would start 
 solves of 3,000 s took 6,565 s.
 
 **Tests.** `LongRecomputationTest` at 211, 500 and 3,000 intervals per solve,
-`RepairTest.HungRecomputationIsHedgedAndThenEnded`, and `tests/test_long_recomputation.py`.
+`RepairTest.HungRecomputationIsHedgedAndThenEnded`, and `tests/cluster/test_long_recomputation.py`.

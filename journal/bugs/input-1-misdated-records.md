@@ -26,7 +26,7 @@ one record's position and the median spacing.
 ## Cost and tests
 
 Unmarked start-stamped monthly series from March to December were right and now need `time_stamp = "start"`, which gives
-the same arrays. `tests/test_netcdf_stamps.py` shows the bugs, and `tests/test_netcdf_digests.py` pins the files that were right.
+the same arrays. `tests/netcdf/test_netcdf_stamps.py` shows the bugs, and `tests/netcdf/test_netcdf_digests.py` pins the files that were right.
 
 ## A later form
 
@@ -67,7 +67,7 @@ operator, which the reader refuses. Its valid outputs from daily and monthly rec
 
 ## Quarters, month-end stamps and means without bounds
 
-An independent test of the last two fixes, run by a model, found these with cdo 2.1.1. `tests/test_netcdf_stamps.py` shows each.
+An independent test of the last two fixes, run by a model, found these with cdo 2.1.1. `tests/netcdf/test_netcdf_stamps.py` shows each.
 
 - With `CDO_SEASON_START=JAN`, `yseasmean -seasmean` had become 30 days early, and plain `yseasmean` stayed up to 45 days late. The rule for quarters
   expected a December stamp, but cdo writes November, and the middle months of quarters are the last months of seasons. Two stamps at the end of a
@@ -83,7 +83,7 @@ Cost: jobs with the corrected files get other arrays. A continuation that lists 
 
 ## Lost bounds of cdo's means
 
-An independent test of that fix, run by a model, found three more cases. `tests/test_netcdf_stamps.py` shows each.
+An independent test of that fix, run by a model, found three more cases. `tests/netcdf/test_netcdf_stamps.py` shows each.
 
 - cdo's means of month-end stamps were 14 days late after xarray dropped their bounds, because only ERA5's and NOAA's months were checked. Any off-centre
   `seasmean`, `timselmean` or `runmean` with lost bounds is now refused, which also covers unmarked first-of-month records.
@@ -96,7 +96,7 @@ from first-of-month or month-end stamps equal valid bounds of two months. `tests
 
 ## Annual means, selections and single means
 
-A review of the open symptoms, run by a model, found three that had no attempt. `tests/test_netcdf_stamps.py` shows the two fixes.
+A review of the open symptoms, run by a model, found three that had no attempt. `tests/netcdf/test_netcdf_stamps.py` shows the two fixes.
 
 - Marked annual means without bounds stayed at a stamp up to 3.7 days from 1 July. They now need `time_stamp` beyond 1.5 days from the centre of their year.
 - `yearmean -selmon,6/8` of unmarked first-of-month records has the bounds 1 June and 1 August, which omit a month that the history selects.
@@ -111,7 +111,7 @@ What remains has the metadata of a valid file:
 
 ## Dropped bounds of settbounds, and nested running means
 
-An independent test of the fix for lost bounds, run by a model, found two more cases. `tests/test_netcdf_stamps.py` shows each.
+An independent test of the fix for lost bounds, run by a model, found two more cases. `tests/netcdf/test_netcdf_stamps.py` shows each.
 
 - `settbounds` in the history disabled the refusal of `yearmean -selmon,6/8`, although xarray had dropped its bounds before the mean. The check of selected months now applies
   regardless. A selection that the history does not record then stays 15 days early, also with ERA5's attributes: it equals a correct mean after `settbounds` in an earlier command.

@@ -13,4 +13,4 @@ Preferring any auxiliary coordinate with `standard_name = "time"` was rejected: 
 dimension's variable.
 
 Cost: an initial temperature whose only time is a scalar reference time now starts on that date, not in the year 1.
-`tests/test_netcdf_stamps.py` shows each case.
+`tests/netcdf/test_netcdf_stamps.py` shows each case.

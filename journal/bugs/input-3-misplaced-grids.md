@@ -14,7 +14,7 @@ A limit relative to the median spacing was rejected, because it refuses a grid w
 still interpolated.
 
 Cost: the positions are read once for each batch of records. A regular MOM grid north of 65° N needs `geolat` in its file.
-`tests/test_netcdf_positions.py` shows each case.
+`tests/netcdf/test_netcdf_positions.py` shows each case.
 
 An independent test of this fix, run by a model, found a regression: `cdo remapnn` remaps undeclared `geolon` and `geolat` as data, and its
 regular grid was refused as curvilinear. After a remapping they may now differ by 1.5°. Ignoring them was rejected, because they reveal a

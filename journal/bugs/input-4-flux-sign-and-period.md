@@ -13,7 +13,7 @@ ones, and were read correctly. Only the values differ, so the test is statistica
 shrink over the selected records, or have ECMWF's attributes, no restart, no monotonic growth beyond a day and a mean below 1,400 W/m² times one hour.
 
 Cost: a true hourly series of another producer that grows by 20% needs `period_s = 3600`, which gives the same arrays.
-`tests/test_netcdf_fluxes.py` shows each case.
+`tests/netcdf/test_netcdf_fluxes.py` shows each case.
 
 An independent test of this fix, run by a model, found two more forms, which the same test file shows.
 
@@ -62,7 +62,7 @@ valid daily sums of a smaller flux, and a six-hourly mean of hourly sums equals 
 
 An independent test of the last fix, run by a model, found `cdo mulc,30` of daily energies read as 30 times the flux, because only `divc` counted. A factor of 7 or
 more now needs `period_s`. A smaller one counts as an intended scaling. The correct `divc,365.25 -yearsum -muldpm` had been refused, and is accepted again.
-`tests/test_netcdf_fluxes.py` shows both.
+`tests/netcdf/test_netcdf_fluxes.py` shows both.
 
 A second test found the flux refused after `mulc,1000` of another variable, because the history does not say which variable an operator changed. Only factors
 up to 366 now count. Cost: such a factor of another variable still needs `period_s = 86400`.

@@ -37,4 +37,4 @@ Cost: up to two more records are read. `test_missing_initial_value_that_an_adjac
 If no adjacent record has its values, a missing patch still becomes land, up to 15% of the water, if it lies on a shelf and touches the coast or an edge. Values
 that are missing from some level down still become the floor within that limit. Two real data sets differ in the same ways.
 
-Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/test_netcdf_fill_values.py` shows each case.
+Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/netcdf/test_netcdf_fill_values.py` shows each case.

@@ -10,13 +10,13 @@ Bounds are now read by their dimensions, and used if they are constant along fur
 `levels_m`. The same mistake ignored MOM's `edges` after a selection of levels, `formula_terms` on levels in metres, and a
 scalar depth. The input that defines the layers must cover the surface too.
 
-Cost: a file that starts below 30 m needs `levels_m` to define the layers. `tests/test_netcdf_positions.py` shows each case.
+Cost: a file that starts below 30 m needs `levels_m` to define the layers. `tests/netcdf/test_netcdf_positions.py` shows each case.
 
 ## Lost bounds
 
 An independent test of the NetCDF connector, run by a model, found a heat content 8.8% too large after xarray dropped the bounds variable of the levels 5, 20 and 65 m.
 The layers then ended midway between the levels. A first refusal was withdrawn because it refused the pinned "lost depth bounds" of
-`tests/test_netcdf_digests.py`. A second test showed that this pin recorded the misread.
+`tests/netcdf/test_netcdf_digests.py`. A second test showed that this pin recorded the misread.
 
 A `bounds` or `edges` attribute without its variable now needs `levels_m`, unless the levels are the centres of equal layers. That key
 reproduces the pinned digest. Reconstructing centred layers would be a guess, since the levels of many models are not centres.

@@ -12,4 +12,4 @@ Correcting `parse_date` itself was rejected: it would change the fine solution o
 unchecked.
 
 A 365-day climatology whose bounds start in a leap year, and "°C" in Latin-1, were refused and are now read.
-`tests/test_netcdf_stamps.py` and `tests/test_ocean_job_checks.py` show the bugs.
+`tests/netcdf/test_netcdf_stamps.py` and `tests/netcdf/test_ocean_job_checks.py` show the bugs.

@@ -11,7 +11,7 @@ Found by an independent test of the NetCDF connector, run by a model.
 The stricter coverage cannot be part of `create`, which also opens stored runs. `check_new_ocean_job` applies it in the client
 and on the node that admits a job.
 
-`tests/test_netcdf_fill_values.py`, `tests/test_ocean_job_checks.py` and `tests/test_netcdf_positions.py` show the three bugs.
+`tests/netcdf/test_netcdf_fill_values.py`, `tests/netcdf/test_ocean_job_checks.py` and `tests/netcdf/test_netcdf_positions.py` show the three bugs.
 
 ## Stored request IDs
 
@@ -20,7 +20,7 @@ another job. Ambiguous stamps and strongly adjusted currents were refused before
 
 If a job's request ID has a run with other inputs, or the job is refused, the client now reads the files again with the earlier rules. It uses
 that reading only if it gives the digests of the stored inputs, and then warns. The cluster compares the other fields as always. Removing the margin
-was rejected, because rounding would again choose the regridding of new jobs. `tests/test_stored_job_files.py` shows it.
+was rejected, because rounding would again choose the regridding of new jobs. `tests/runs/test_stored_job_files.py` shows it.
 
 Cost: with `--request-id`, one lookup for each job file that has input files or is refused. A new job or continuation at a ratio of 1.5 has other bits
 than in 8fb0f03. Misread files, MOM's nominal axes north of 65° N, deep first levels and jobs that fail `check_new_ocean_job` on the node still lose their IDs.

@@ -17,7 +17,7 @@ A lower limit would refuse such jobs, which are accepted today, and would not ap
 The first fix skipped every job with a `first_step`, which may continue an older run. Now only a job with its predecessor's
 currents, potential and boundary is exempt. The worker does not know the predecessor, so it reports the divergence and the endpoint decides.
 
-Cost: the admitting node reads every record of uploaded currents once. `tests/test_ocean_job_checks.py` shows each case.
+Cost: the admitting node reads every record of uploaded currents once. `tests/netcdf/test_ocean_job_checks.py` shows each case.
 
 ## A continuation that closes an edge
 

@@ -17,5 +17,5 @@ and `confirm_slice_failure` needs a live majority. Failures that are properties 
 
 **Cost.** A real `version_changed` takes about 10 s instead of 2 s. While half of the nodes are dead, the run stalls instead.
 
-**Tests.** `tests/test_isolated_holder.py`, `RecordMaintenanceTest.WorkerFailureThatWasReportedInAMinorityExpires` and
+**Tests.** `tests/cluster/test_isolated_holder.py`, `RecordMaintenanceTest.WorkerFailureThatWasReportedInAMinorityExpires` and
 `FaultyNodeTest.IsolatedMinorityDoesNotFailTheRun`.

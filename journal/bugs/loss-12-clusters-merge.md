@@ -23,7 +23,7 @@ others. "The rosters share a disk ID" needs no stored row, but an empty node tha
 **Cost.** 9 bytes per message, and in an upgraded cluster 8 bytes per disk in each table pull. Two clusters that were
 founded by mistake no longer merge: the nodes of one must join with empty directories.
 
-**Tests.** `tests/test_cluster_identity.py`, `tests/test_backup.py`, which runs the runbook's text, and
+**Tests.** `tests/cluster/test_cluster_identity.py`, `tests/cluster/test_backup.py`, which runs the runbook's text, and
 `tests/upgrade/test_format_upgrade.py`.
 
 **Further forms,** found by an independent test of this fix, run by a model, and tested in the same files:
@@ -35,7 +35,7 @@ founded by mistake no longer merge: the nodes of one must join with empty direct
 
 ## Nodes that have lost or changed something
 
-The same tests left four forms. `tests/test_cluster_identity.py` and `tests/test_data_directories.py` show their fixes.
+The same tests left four forms. `tests/cluster/test_cluster_identity.py` and `tests/cluster/test_data_directories.py` show their fixes.
 
 | Form | Fix | Cost |
 |---|---|---|
@@ -44,7 +44,7 @@ The same tests left four forms. `tests/test_cluster_identity.py` and `tests/test
 | A backup that was started by hand joined its original. | A node whose address has changed first asks its former address and members, before it stores or merges anything. It exits with 3 if its original answers, or if its cluster knows a later start of any member and has none of its seeds. | Up to 3 s at that start. A moved node that has missed a start needs a member among its seeds. |
 | A start without the mount retired the intact disk. | `CONFIG.mount` names the mount point, and a node does not start while that is not one, unless its directory has the random ID of its last start. | To go on without a lost file system, delete that file. Two small files are written at each start. |
 
-An independent test of these fixes, run by a model, found four defects. `tests/test_data_directories.py` has a test of each.
+An independent test of these fixes, run by a model, found four defects. `tests/cluster/test_data_directories.py` has a test of each.
 
 - The probe refused every moved node without a member among its seeds. That stopped a rolling change of all addresses, and a node whose
   port `cluster up` had replaced. It now needs the later start as evidence: a backup is made while its original is stopped.
@@ -61,7 +61,7 @@ The next independent test, run by a model, found four more.
 - On a full disk, the start ID was not written, so data that was then moved off the mount was refused. The write now draws on the space reserve.
   If that is exhausted too, the refusal remains, and names the file to delete. A start also removes the temporary files of an interrupted one.
 - The runbook's recovery discarded later runs, and failed for directories that were retired one at a time. It now archives all present directories
-  before it erases any, reads such directories one at a time, and returns to the archives. `tests/test_backup.py` runs its text.
+  before it erases any, reads such directories one at a time, and returns to the archives. `tests/cluster/test_backup.py` runs its text.
 
 A review, run by a model, showed that a wrong, empty `data_directory` differs from a replaced disk: `CONFIG.mount` names the former path, but the check
 ignored a record of another path. A node now refuses a changed directory without metadata while the former one has the ID of its last start.

@@ -28,11 +28,11 @@ ignored the client, whose own probe refutes it for a partition between nodes onl
 | Requiring a refused connection | A destroyed host refuses nothing. |
 | A witness or a power switch | It is a coordinator outside the product. |
 
-**Tests.** `tests/test_node_modes.py` and `RegressionTest.LaterModeChangeWinsOnANodeThatMissedTheEarlierOne`.
+**Tests.** `tests/cluster/test_node_modes.py` and `RegressionTest.LaterModeChangeWinsOnANodeThatMissedTheEarlierOne`.
 `tests/known_issues/test_node_modes.py` shows the remainder.
 
 **Independent check.** An independent test, run by a model, checked the argument above, and found three cases outside it.
-`tests/test_node_modes.py` has a test of each.
+`tests/cluster/test_node_modes.py` has a test of each.
 
 | Case | Fix |
 |---|---|

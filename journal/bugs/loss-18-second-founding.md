@@ -25,7 +25,7 @@ refute this:
 When the partition heals, the two clusters exchange nothing ([loss-12](loss-12-clusters-merge.md)), so the old one keeps its runs.
 
 **Tests.** `test_reinstalled_first_seed_waits_for_the_other_seeds` and `test_reinstalled_only_seed_rejoins_its_cluster` in
-`tests/test_cluster_identity.py`. `tests/known_issues/test_cluster_identity.py` shows the remainder.
+`tests/cluster/test_cluster_identity.py`. `tests/known_issues/test_cluster_identity.py` shows the remainder.
 
 **Independent check.** An independent test, run by a model, checked the argument above, and refuted its condition that no
 member is reachable. An only seed skipped the 3.5 s, admitted another empty node, and then kept its new identity although three

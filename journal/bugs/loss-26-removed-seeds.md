@@ -14,4 +14,4 @@ directory. A founder [waits for all seeds](loss-18-second-founding.md), so the r
 
 **Cost.** `cluster up` still starts removed nodes, which exit.
 
-**Test.** `test_removed_and_deleted_seeds_found_no_second_cluster` in `tests/test_cluster_identity.py`.
+**Test.** `test_removed_and_deleted_seeds_found_no_second_cluster` in `tests/cluster/test_cluster_identity.py`.

@@ -29,4 +29,4 @@ any error of a submission except an interrupt, and prints the error first as a w
 
 **Cost.** An outage of over 120 s in the middle of a batch leaves its other jobs unsubmitted. Each unavailable run delays the others' results by 5 s. An outage of over 5 s restarts a write that is in progress.
 
-**Tests.** `tests/test_independent_results.py`, `tests/test_refused_batch_job.py`, `test_allocation_ends_although_its_log_is_unwritable`.
+**Tests.** `tests/cli/test_independent_results.py`, `tests/cli/test_refused_batch_job.py`, `test_allocation_ends_although_its_log_is_unwritable`.

@@ -23,5 +23,5 @@ if an active member is in a failure domain without a holder.
 whose removal must succeed, with the documented command, to end an outage. Keeping two holders in a single
 domain would remove the cause, but changes the records' quorums, and was not attempted.
 
-**Tests.** `tests/test_removal_sequences.py`, `RemovalTest`, and the expected failure `test_removal_of_the_stopped_only_record_holder_loses_no_run`.
+**Tests.** `tests/cluster/test_removal_sequences.py`, `RemovalTest`, and the expected failure `test_removal_of_the_stopped_only_record_holder_loses_no_run`.
 `test_single_domain_removes_no_running_node_without_a_list` now expects exit code 2 instead of 3: the refusal no longer depends on a list.

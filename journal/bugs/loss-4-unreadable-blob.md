@@ -19,7 +19,7 @@ node can serve or recompute gets an error that says so, which ends a client's wa
 maintainer's interval, plus one read.
 
 **Tests.** `UnreadableBlobTest`, `UnreadablePinnedBlobTest`, and `test_read_errors_on_all_nodes_delete_nothing` in
-`tests/test_damaged_blobs.py`.
+`tests/cluster/test_damaged_blobs.py`.
 
 ## A lost later part of a split input
 
@@ -35,5 +35,5 @@ latest answer, of any age. A lost part that no task requests fails nothing.
 
 **Cost.** The report is per run. While it lasts, a download of another lost state fails too if its solve outlasts the retry timeout.
 
-**Tests.** `test_fetch_fails_if_later_part_of_input_is_lost` in `tests/test_input_copies.py`, and
+**Tests.** `test_fetch_fails_if_later_part_of_input_is_lost` in `tests/cluster/test_input_copies.py`, and
 `RepairTest.EveryInfrequentStatusCountsALostInput`.

@@ -19,5 +19,5 @@ holder drains, every holder now reports an input as unknown until it has read it
 **Cost.** A save repeats the fsync and the checksum of a state that was already synced in the background. A drain has its fellow holders read
 each input once. A corrupt input that nothing reads is still found only by the scrub.
 
-**Tests.** `tests/test_damaged_blobs.py`, `RepairTest.SubmissionCountsNoCorruptInputOfAnEarlierRun`,
+**Tests.** `tests/cluster/test_damaged_blobs.py`, `RepairTest.SubmissionCountsNoCorruptInputOfAnEarlierRun`,
 `RepairTest.DrainCountsNoCorruptInputOfTheRemainingHolders` and `BlobMaintainerTest.OneLossRevealsEveryMissingFileWithoutTheScrub`.

@@ -12,7 +12,7 @@ cover, and a node whose model files are a minority's.
 
 **Cost.** If every node is full, an upload ends with exit code 3 after the retry timeout, not with 2 at once.
 
-**Test.** `tests/test_submission_failover.py` and `test_node_with_an_old_model_version_accepts_no_job`.
+**Test.** `tests/cluster/test_submission_failover.py` and `test_node_with_an_old_model_version_accepts_no_job`.
 
 **A replaced file.** A node whose model file was replaced after its start still answered 409. It cannot know whether the other nodes' files
 were replaced too, so it now answers 503. The client ends with exit code 2 if all nodes that answer, and at least two, say so. A client with one URL

@@ -11,4 +11,4 @@
 
 **Cost.** A node that answers probes but never the request holds a submission for 300 s before the failover.
 
-**Tests.** `tests/test_slow_validation.py`, `tests/test_interrupted_commands.py` and `python/tests/test_python_transport.py`.
+**Tests.** `tests/models/test_slow_validation.py`, `tests/cli/test_interrupted_commands.py` and `python/tests/test_python_transport.py`.

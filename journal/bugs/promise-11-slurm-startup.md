@@ -12,4 +12,4 @@ configurations that `parareald` refused.
 
 **Cost.** A lost host delays the night by 60 s.
 
-**Tests.** `test_slurm_night_runs_without_one_host` and `test_listen_on_host_accepts_host_name` in `tests/test_host_startup.py`.
+**Tests.** `test_slurm_night_runs_without_one_host` and `test_listen_on_host_accepts_host_name` in `tests/cluster/test_host_startup.py`.

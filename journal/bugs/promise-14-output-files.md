@@ -22,5 +22,5 @@ before its path was in that list. The path is now registered before the file exi
 **Open.** SIGKILL of the client leaves the `.tmp` file. An unnamed file from `O_TMPFILE` was tried: `nc_create` of `/proc/self/fd/N` fails, because HDF5
 resolves that link with `realpath`. A `--raw` directory cannot be unnamed at all.
 
-**Tests.** `tests/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.
+**Tests.** `tests/cli/test_interrupted_commands.py` and `test_step_index_axis_is_not_marked_as_cf_time`.
 `tests/known_issues/test_output_files.py` shows the open part.

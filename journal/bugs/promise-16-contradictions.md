@@ -29,5 +29,5 @@
 | A queued run has no expected finish | It has one. |
 
 **Tests.** `test_failed_fsync_of_directory_leaves_no_file` is expected to fail. These pass:
-`test_failed_write_of_*` in `tests/test_file_system_errors.py`, `test_document_and_node_have_the_same_limit_of_inputs`,
-`tests/test_documented_codes.py` and `test_queued_run_has_an_expected_finish`.
+`test_failed_write_of_*` in `tests/cli/test_file_system_errors.py`, `test_document_and_node_have_the_same_limit_of_inputs`,
+`tests/docs/test_documented_codes.py` and `test_queued_run_has_an_expected_finish`.

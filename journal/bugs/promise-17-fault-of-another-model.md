@@ -10,4 +10,4 @@
 
 **Cost.** The allocation follows a fault only once the run's leader has published its demand again.
 
-**Test.** `test_fault_of_one_model_does_not_shrink_gangs_of_another` in `tests/test_slot_pools.py`.
+**Test.** `test_fault_of_one_model_does_not_shrink_gangs_of_another` in `tests/runs/test_slot_pools.py`.

@@ -13,4 +13,4 @@ Completion keeps the unread ones in that list, so other problems keep their dige
 
 **Cost.** The run stores its unread inputs. A client of 8fb0f03 refuses such a run for the unknown key.
 
-**Test.** `tests/test_model_defaults.py`.
+**Test.** `tests/models/test_model_defaults.py`.

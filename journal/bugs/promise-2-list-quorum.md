@@ -14,7 +14,7 @@ nodes that form such a quorum suffice to attempt the list.
 
 **Limits.** Above 17 nodes a list still asks only the node's neighbours, as the guarantees say.
 
-**Tests.** `tests/test_run_lists.py`.
+**Tests.** `tests/cluster/test_run_lists.py`.
 
 **Regressions.** An independent test of this fix, run by a model, found that `plan` and `/metrics/cluster` failed with the
 list, so the alert for unavailable runs never fired. They promise no complete list, and again need only a majority of the nodes

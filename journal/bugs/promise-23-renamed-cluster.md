@@ -10,4 +10,4 @@
 
 **Cost.** None. A move to another file system is a copy, and is not followed.
 
-**Test.** `test_down_stops_the_nodes_of_a_renamed_directory` in `tests/test_cluster_identity.py`.
+**Test.** `test_down_stops_the_nodes_of_a_renamed_directory` in `tests/cluster/test_cluster_identity.py`.

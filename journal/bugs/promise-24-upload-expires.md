@@ -12,5 +12,5 @@
 jobs with `POST /v1/blobs/renew`, after 2 s and then at intervals that double up to 60 s. A longer lifetime was rejected, because it would keep
 every refused upload longer and only move the limit.
 
-**Tests.** `test_expired_input_is_uploaded_again` and `test_input_is_renewed_during_a_slow_upload` in `tests/test_batch_submission.py`.
+**Tests.** `test_expired_input_is_uploaded_again` and `test_input_is_renewed_during_a_slow_upload` in `tests/cli/test_batch_submission.py`.
 In both, a proxy imitates the expiry.

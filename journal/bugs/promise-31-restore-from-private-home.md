@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Test.** `tests/test_backup.py`, whose mock now runs each `sudo` command in a directory that it may not enter.
+**Test.** `tests/cluster/test_backup.py`, whose mock now runs each `sudo` command in a directory that it may not enter.
 
 **A second form.** Another such test ran the runbook on Debian hosts with the package, systemd, sshd and sudo. The restore and `swap_data` always failed at
 `sync -f`, which lacked `sudo`, since the data directory has mode 0700. Both now run it as `parareal`, and the mock refuses any other user.

@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/test_cluster_commands.py`, and `test_node_without_free_inodes_gets_no_work_until_it_has_some`.
+**Tests.** `tests/cluster/test_cluster_commands.py`, and `test_node_without_free_inodes_gets_no_work_until_it_has_some`.

@@ -13,4 +13,4 @@ directories by it.
 systemd can remove it at a logout, and solves would then share their scratch files (wrong-1). `/proc/PID/fd/N` is short too, but is not valid for a program in
 another PID namespace, which works with a long `TMPDIR` today. Neither was tried.
 
-**Tests.** `tests/test_model_temporary_directory.py`, and `tests/known_issues/test_model_sockets.py` for 45 characters.
+**Tests.** `tests/models/test_model_temporary_directory.py`, and `tests/known_issues/test_model_sockets.py` for 45 characters.

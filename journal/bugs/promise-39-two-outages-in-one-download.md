@@ -23,5 +23,5 @@ The Python client does not have the mistake: each request has its own timeout, w
 **Cost.** A lasting fault within a download ends the command after about twice `--retry-timeout`, and no other run is written during the second half.
 With a timeout of 20 s and all nodes paused in a restarted download, it ended 80 s after the pause, since each request needs time to detect a hung node.
 
-**Tests.** `tests/test_interrupted_download.py`. As an expected failure, its first test once passed on the faulty code, probably because the answer of a run that was still
+**Tests.** `tests/cli/test_interrupted_download.py`. As an expected failure, its first test once passed on the faulty code, probably because the answer of a run that was still
 active reset the timeout. Its proxy now answers only for complete runs.

@@ -20,7 +20,7 @@ numbers, and the client checks them first.
 **What remains.** A batch is not a transaction, so a concurrent submission can take the capacity after that check. The printed request ID then
 completes the batch. Deleting its first runs instead was rejected, because a deleted run's request ID cannot be used again.
 
-**Test.** `tests/test_batch_submission.py`.
+**Test.** `tests/cli/test_batch_submission.py`.
 
 **A later form.** An independent test of the fixes, run by a model, inserted a job into a batch and reused its request ID. The batch was refused,
 but its last job got a second run. With `--request-id`, the client now looks up each job's ID, and first submits those that have or had a run.

@@ -21,7 +21,7 @@ An independent test of the clients, run by a model, showed that this argument do
 Its tombstone could keep the job, for the fixed set of earlier runs. That was not attempted: every node stores every tombstone for ever, and
 a job with split inputs lists up to 768 further parts.
 
-**Test.** `tests/test_request_ids.py`.
+**Test.** `tests/runs/test_request_ids.py`.
 
 **A later form.** A history checker of an independent test, run by a model, saw a queued continuation refused as another job. The client had read
 the predecessor's final state, but the run was deleted before the node could confirm that state. The node now accepts the state and bound if the
@@ -40,7 +40,7 @@ The same test file shows it.
 **Fix.** If the stored file is intact, the uploaded bytes are only checked against the digest. A full node that lacks the
 input still answers 503, so the client must know a node that has it.
 
-**Test.** `tests/test_blob_uploads.py`.
+**Test.** `tests/cluster/test_blob_uploads.py`.
 
 ## After an upgrade
 
@@ -57,4 +57,4 @@ An independent test of the operator's tools, run by a model, showed that the rem
 
 **Rejected.** b46b26b let a smaller bound match without the predecessor. A test of that fix, run by a model, showed that it also matched with the predecessor.
 
-**Test.** `tests/test_request_ids.py`.
+**Test.** `tests/runs/test_request_ids.py`.

@@ -16,4 +16,4 @@ A download of a pinned blob skipped the record. The degraded count covered only 
 **Cost.** One quorum read per download. A node without a majority answers 503 even for a blob that it has. A live holder
 that has not answered recently counts as having an input.
 
-**Tests.** `tests/test_outage_reporting.py`. The third symptom, a listed holder without a copy, ended with the storage fixes.
+**Tests.** `tests/cluster/test_outage_reporting.py`. The third symptom, a listed holder without a copy, ended with the storage fixes.

@@ -12,7 +12,7 @@ submitted with it on that node. A new upload or a renewal has no such run yet.
 **A regression.** The first fix kept every upload for 10 minutes. An independent test of it, run by a model, filled the disks
 with a loop of submit and delete, and no command freed them.
 
-**Tests.** `tests/test_input_copies.py` and `InputRetentionTest`.
+**Tests.** `tests/cluster/test_input_copies.py` and `InputRetentionTest`.
 
 ## The inputs of a refused submission stayed
 
@@ -40,7 +40,7 @@ A resume without a restart has the node's listed copies verified again. Surplus 
 
 **Not chosen.** Renewing the boot ID for any surplus copy: it would read a whole disk to free one file, and its repairs can create the next surplus copy.
 
-**Tests.** `tests/test_copy_release.py`, `CopyReleaseTest`, and the simulator's check of each released pin.
+**Tests.** `tests/cluster/test_copy_release.py`, `CopyReleaseTest`, and the simulator's check of each released pin.
 
 ## Open
 
@@ -62,7 +62,7 @@ A resume without a restart has the node's listed copies verified again. Surplus 
 ## Uploads on several nodes
 
 An independent test of these fixes, run by a model, filled the disks by repeating plan, submit and delete: only the submitting node consumed its upload.
-A run's pin now consumes it on any node (`tests/test_upload_retention.py`).
+A run's pin now consumes it on any node (`tests/cluster/test_upload_retention.py`).
 
 Open: a node cannot tell a second client's upload from the first one's repetition, so the deletion of the first client's run removes both. Keeping
 every upload for 10 minutes was tried, and filled the disks.

@@ -6,4 +6,4 @@
 
 **Fix.** A column of an open edge that was a wall in the earlier run may stay one. Any other missing value is still refused.
 
-**Test.** `tests/test_continuation_edges.py`.
+**Test.** `tests/runs/test_continuation_edges.py`.

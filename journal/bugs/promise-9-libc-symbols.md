@@ -13,4 +13,4 @@ an earlier release stored, and its continuations, keep the old binding: they may
 
 **Cost.** A new job of such a plug-in may have other bits than in 8fb0f03. [wrong-27](wrong-27-libc-symbols.md) covers variables, linked libraries and initializers.
 
-**Test.** `tests/test_plugin_symbols.py`.
+**Test.** `tests/models/test_plugin_symbols.py`.

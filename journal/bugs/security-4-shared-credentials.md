@@ -25,4 +25,4 @@ A job cannot install a model, and no shipped model takes a path or a command fro
 give the key. The rest needs a sandbox, certificates per node and user accounts. Until then, install only trusted models, and
 [rotate the credentials](../../docs/operations.md#rotating-credentials) after a removal, as the removal's instructions now say.
 
-**Tests.** `tests/test_worker_credentials.py` covers the first row. `test_model_cannot_read_cluster_key` is expected to fail.
+**Tests.** `tests/models/test_worker_credentials.py` covers the first row. `test_model_cannot_read_cluster_key` is expected to fail.

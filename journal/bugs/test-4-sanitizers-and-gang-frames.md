@@ -11,7 +11,7 @@ stream whole and in fragments, and sends each frame again with compression. It d
 
 - the use-after-free in `run_chain.cpp` that Valgrind had just found;
 - the curl handle that a forked child abandons on purpose. It now stays reachable, after a second fork too;
-- a race in `restart_first_nodes` of `tests/test_failover.py`. The client exits after 1 s if no node listens, which failed 4 of 25 runs.
+- a race in `restart_first_nodes` of `tests/cli/test_failover.py`. The client exits after 1 s if no node listens, which failed 4 of 25 runs.
   The helper now waits for one node's API, and 25 of 25 pass.
 
 **Queued continuations.** The simulator omitted them. A quarter of its runs now get one, and `SimulatedStarter` sends the requests of the daemon's

@@ -34,13 +34,13 @@ Model IDs and `problem_sha256` are unchanged, and runs without a fingerprint ski
 member is an unsplit solve of the full state. Each worker hashes the data files, up to 1 GiB of each. A job grows by 20 bytes per file.
 Nodes whose first steps differ in their bits, as through libm, no longer cooperate.
 
-**Tests.** `tests/test_model_fingerprints.py`. Its file tests change only later steps, so the probe cannot pass them.
+**Tests.** `tests/models/test_model_fingerprints.py`. Its file tests change only later steps, so the probe cannot pass them.
 `tests/known_issues/test_model_digests.py` shows the open part.
 
 ## Regressions and further forms
 
-An independent test of this fix, run by a model, found these. The tests of the first five are in `tests/test_model_fingerprint_limits.py`,
-and the others in `tests/test_model_fingerprints.py`.
+An independent test of this fix, run by a model, found these. The tests of the first five are in `tests/models/test_model_fingerprint_limits.py`,
+and the others in `tests/models/test_model_fingerprints.py`.
 
 | Symptom | Fix | Cost |
 |---|---|---|
@@ -101,7 +101,7 @@ saved slices. A probe of all the run's steps would be the serial solve.
 - Without extended attributes, and for caches that 8fb0f03 wrote, copies must have equal bytes, and a solver's cache counts as added.
 - The file of the initial state must stay unchanged if the solver rejects the piecewise constant state.
 
-**Tests.** `tests/test_model_caches.py` and `tests/test_model_dependencies.py`.
+**Tests.** `tests/models/test_model_caches.py` and `tests/models/test_model_dependencies.py`.
 
 ## Outdated caches
 
@@ -130,7 +130,7 @@ An independent test, run by a model, found five models that ran in 8fb0f03 and n
 **Cost, and open.** As in 8fb0f03, only the probe notices an added or removed optional input, or an edit of a file that a persistent child opens for update.
 One node's trace does not distinguish these from the valid forms.
 
-**Tests.** `tests/test_constructor_processes.py`, and `test_added_input_of_a_child_that_creates_files_fails_the_run` for the open part.
+**Tests.** `tests/models/test_constructor_processes.py`, and `test_added_input_of_a_child_that_creates_files_fails_the_run` for the open part.
 
 ## Renamed inputs
 

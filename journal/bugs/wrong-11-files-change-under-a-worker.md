@@ -17,5 +17,5 @@ when one changes. The [fingerprint](wrong-10-model-digest-misses-files.md) recor
 **Cost.** Two `stat` calls per data file and directory for each solver call. A file that `__init__` opens for update, and that solves
 then write, counts as edited.
 
-**Tests.** In `tests/test_model_fingerprints.py`: `test_worker_notices_*`, `test_restarted_worker_notices_optional_data_file` and
+**Tests.** In `tests/models/test_model_fingerprints.py`: `test_worker_notices_*`, `test_restarted_worker_notices_optional_data_file` and
 `test_data_file_that_is_restored_during_constructor_is_read_again`.

@@ -22,4 +22,4 @@ surplus bytes, both clients download the input, check its digest, and compare th
 - A job with surplus bytes cannot be submitted again, even with its request ID. Its input is invalid, so it must not create a run. Comparing it with the stored job needs
   the completed problem, which only a successful validation gives. Without validation, a concurrent deletion of the run would let the invalid job create another.
 
-**Test.** `tests/test_model_defaults.py` and `tests/test_surplus_input_bytes.py`.
+**Test.** `tests/models/test_model_defaults.py` and `tests/runs/test_surplus_input_bytes.py`.

@@ -20,7 +20,7 @@ than its file now gives, so its request ID is refused.
 **Limit.** A sample never precedes the first step of its period. If a step exceeds half the sampling interval and `dt_s` changes,
 a join can therefore still move one sample across it.
 
-**Tests.** `tests/test_output_periods.py` and `src/job/job_conditions_test.cpp`.
+**Tests.** `tests/runs/test_output_periods.py` and `src/job/job_conditions_test.cpp`.
 
 **A later form.** An independent test of this fix, run by a model, fetched means of 21.4 and 5.9 °C for 12.8 and 13.2 °C with a client
 of 8fb0f03. That client keeps unknown fields, so its digest check passed, and it divided by the old sample counts. It does refuse

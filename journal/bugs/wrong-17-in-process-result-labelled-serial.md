@@ -9,4 +9,4 @@ solve, but had `method = "serial"` and no certificates.
 
 **Cost.** None.
 
-**Test.** `test_in_process_result_has_its_method_and_certificates` in `tests/test_result_labels.py`.
+**Test.** `test_in_process_result_has_its_method_and_certificates` in `tests/models/test_result_labels.py`.

@@ -25,4 +25,4 @@ on it and breaks the bound at the serial state, unless the set has the serial st
 split invariance. The screening misses growth that the coarse solver lacks, or of less than twice the bound per slice. It is omitted for models that are
 split, or whose coarse solvers all cost over 1/64 of the fine one.
 
-**Tests.** `tests/test_growth_screening.py`. `test_growth_that_the_coarse_solver_lacks_is_not_certified` in `tests/known_issues/` shows the open part.
+**Tests.** `tests/runs/test_growth_screening.py`. `test_growth_that_the_coarse_solver_lacks_is_not_certified` in `tests/known_issues/` shows the open part.

@@ -18,7 +18,7 @@ mean either "no such cell" or "unknown", also in a new continuation of an old ru
 **Cost.** A new job with a bathymetry has one more two-dimensional input, and so another `problem_sha256`. Its states
 are the same. `is_same_job` ignores the input if the stored job lacks it, so stored request IDs still match.
 
-**Test.** `tests/test_continuation_inputs.py`.
+**Test.** `tests/runs/test_continuation_inputs.py`.
 
 **A regression.** An independent test of this fix, run by a model, had a continuation of 8fb0f03 refused for one true zero in open water.
 Zeros are no longer ambiguous if the file marks land as missing, or if they could cover at most half of the land. A stored continuation

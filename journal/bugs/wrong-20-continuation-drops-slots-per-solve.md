@@ -11,4 +11,4 @@ With a chaotic model it was 0.92 from one run, with `error_bound = 0`.
 the model choose another one is therefore refused until it sets `slots_per_solve`. A continuation that was stored with the
 dropped count is another job than its file now gives, so its request ID is refused.
 
-**Test.** `test_slots_per_solve_is_inherited` in `tests/test_continuation_checks.py`.
+**Test.** `test_slots_per_solve_is_inherited` in `tests/runs/test_continuation_checks.py`.

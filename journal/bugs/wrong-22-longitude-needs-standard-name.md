@@ -11,4 +11,4 @@ the run's stored boxes, and fails if neither does; otherwise the sums of earlier
 
 **Cost.** `fetch --chain` refuses to join an affected earlier run with a new continuation, since their regions differ.
 
-**Tests.** `test_units_identify_a_longitude` in `tests/test_output_periods.py`, and `src/scheme/output/region_test.cpp`.
+**Tests.** `test_units_identify_a_longitude` in `tests/runs/test_output_periods.py`, and `src/scheme/output/region_test.cpp`.

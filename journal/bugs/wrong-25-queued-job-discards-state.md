@@ -16,4 +16,4 @@ request ID. So did any state for a run of `ocean-heat`, or after the predecessor
 A used request ID accepts only that state, the run's initial state, or one that a new job could give. Only a run that 8fb0f03 both stored and
 started accepts any, because that release did and kept nothing to compare with.
 
-**Test.** `tests/test_request_ids.py`.
+**Test.** `tests/runs/test_request_ids.py`.

@@ -85,4 +85,4 @@ The handler is removed. Such a reference now has these rules:
   include every plug-in that has its own `error` or `erf` and links a library that needs libc's.
 - A library linked with `-nostartfiles` or `-init` that the model opens itself is rebound only when another library is initialized.
 
-**Tests.** `tests/test_plugin_symbols.py`, `test_run_continues_with_plugin_that_new_jobs_cannot_use`, and `tests/known_issues/test_plugin_initializers.py` for each open form.
+**Tests.** `tests/models/test_plugin_symbols.py`, `test_run_continues_with_plugin_that_new_jobs_cannot_use`, and `tests/known_issues/test_plugin_initializers.py` for each open form.

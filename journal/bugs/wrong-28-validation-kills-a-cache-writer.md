@@ -36,5 +36,5 @@ with an external cache, the original test now leaves complete files, but its run
 plug-in's start, and not help on a shared file system. The service cannot tell an incomplete file from a complete one, so only
 a rename by the model is safe.
 
-**Tests.** `tests/test_slow_cache_writers.py`, and `tests/known_issues/test_incomplete_caches.py` for the open part.
+**Tests.** `tests/models/test_slow_cache_writers.py`, and `tests/known_issues/test_incomplete_caches.py` for the open part.
 `tests/known_issues/test_delayed_submissions.py` shows both delays of a submission.

@@ -25,7 +25,7 @@ Models that fail deterministically wait for more worker starts. These are single
 | Fails every third slice's coarse solve | 2 s | 64, 4 x 1 | 53 s | 69 s |
 | Fails every third slice's coarse solve | 10 s | 32, 8 x 1 | 136 s | 198 s |
 
-**Tests.** `tests/test_transient_faults.py`.
+**Tests.** `tests/models/test_transient_faults.py`.
 
 ## The remaining forms
 

@@ -20,7 +20,7 @@ variables, which are now compared. The same bytes and the same job are valid if 
 and accept the other. A header would break the raw format, a second file is lost when only the state is copied, and a table of digests on
 the client would make a job's validity depend on its host. A required key would refuse every job that follows the manual of 8fb0f03.
 
-**Test.** The state file tests in `tests/test_continuation_checks.py`.
+**Test.** The state file tests in `tests/runs/test_continuation_checks.py`.
 
 ## File systems without attributes, and copied directories
 

@@ -33,7 +33,7 @@ solver gives other bits on the same grid, and an edited `step_duration_s` may gi
 **Split inputs.** The node skipped such runs. It now fetches all parts of a plug-in's run, which costs their transfer and disk space.
 `EndpointsTest.StoredPluginRunWithSplitInputsIsDescribed` shows it.
 
-**Test.** `tests/test_continuation_checks.py`.
+**Test.** `tests/runs/test_continuation_checks.py`.
 
 **A later form.** An independent test of this fix, run by a model, continued a run of 8fb0f03 in °C with a model in K. A problem with one
 variable stores its units but not its name, and only named variables were compared. `variables_digest` now starts with a digest of the

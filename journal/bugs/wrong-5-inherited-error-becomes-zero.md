@@ -26,5 +26,5 @@ A record that survives `cp -r` was tried, and broke readers of the directory ([w
 **Cost.** Jobs that relied on the two exemptions need `inherited_error_bound`. The status of a continuation of 156272f
 takes one more quorum read.
 
-**Tests.** `src/daemon/continuation_starter_test.cpp`, `tests/test_inheritance.py`, `tests/test_partial_fetch.py` and
+**Tests.** `src/daemon/continuation_starter_test.cpp`, `tests/runs/test_inheritance.py`, `tests/cli/test_partial_fetch.py` and
 `expect_inherited_error` in `tests/upgrade/test_upgrade.py`.

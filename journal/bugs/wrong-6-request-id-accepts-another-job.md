@@ -16,4 +16,4 @@ larger one.
 
 **Cost.** One flag per stored job.
 
-**Test.** `tests/test_request_ids.py`.
+**Test.** `tests/runs/test_request_ids.py`.

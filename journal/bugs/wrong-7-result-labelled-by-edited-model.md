@@ -23,4 +23,4 @@ have other files than the run and disagree, it refuses, although the client may 
 **What remains.** An edit that the nodes have too cannot be told from a rebuild; see `wrong-4-unchecked-continuations.md`. That file also has the fix
 for runs with split inputs.
 
-**Test.** `tests/test_result_labels.py`.
+**Test.** `tests/models/test_result_labels.py`.

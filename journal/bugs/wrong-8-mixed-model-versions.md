@@ -41,7 +41,7 @@ the fingerprint's files with theirs. A node in the minority answers 503, and a t
 
 **Test.** `test_node_with_an_outdated_file_of_the_fingerprint_accepts_no_job`.
 
-An independent test of this fix, run by a model, found the first three of these forms. `tests/test_outdated_model_files.py` has the tests.
+An independent test of this fix, run by a model, found the first three of these forms. `tests/models/test_outdated_model_files.py` has the tests.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -95,7 +95,7 @@ two workers per model, and equal queued requests share one. A running worker is 
 It still needs more imports than in 8fb0f03. With 6 nodes on 4 cores of a loaded host and an import of 1 CPU second, one submission of 40 jobs took
 114 s and 326 imports before the limit, and 96 s and 252 imports with it. Neither timed out. A cache of results would miss the updates that the comparison must find.
 
-**Tests.** `tests/test_model_comparison.py` and `ModelComparisonTest.NodesThatTimeOutConfirmNothing`.
+**Tests.** `tests/models/test_model_comparison.py` and `ModelComparisonTest.NodesThatTimeOutConfirmNothing`.
 
 ## Files of the initial state, and rounding noise
 
@@ -121,7 +121,7 @@ Test: `test_outdated_small_value_of_an_untraced_file_is_refused`.
 **Regression: logs.** The same test found that a job was refused if `get_initial_state` wrote a log that it had opened for update, as Fortran and SQLite do.
 A file that the call has changed is no longer an input. Test: `test_initial_state_may_write_a_log_that_it_opens_for_update`.
 
-**Tests.** `tests/test_perturbed_initial_states.py`. The tests of the samples in `tests/test_initial_files.py` now read external files, which only the samples cover.
+**Tests.** `tests/models/test_perturbed_initial_states.py`. The tests of the samples in `tests/models/test_initial_files.py` now read external files, which only the samples cover.
 
 ## Caches, substitutes and jobs with inputs
 
@@ -138,7 +138,7 @@ its workers would decide (`check_fingerprint`), unless it has read the same byte
 **Cost.** Where paths or caches differ, the inputs are copied to the compared nodes, and the model is imported once more. A job whose files half of the nodes would
 refuse is now refused, although the validating node could solve it alone. That includes files that are named after their host and have other bytes.
 
-**Tests.** `tests/test_model_comparison.py`.
+**Tests.** `tests/models/test_model_comparison.py`.
 
 ## A continuation that 8fb0f03 queued
 

@@ -20,5 +20,5 @@ Another found that `night.sbatch` also waited for a cluster that had lost its ma
 **Cost.** A kept cluster must be deleted by hand. An allocation whose output stays unwritable lasts until its time
 limit.
 
-**Test.** `tests/test_result_delivery.py`, `test_relative_output_ignores_the_models_working_directory`,
+**Test.** `tests/cli/test_result_delivery.py`, `test_relative_output_ignores_the_models_working_directory`,
 `test_python_model_may_cache_its_data` and `test_allocation_lasts_until_every_complete_result_is_written`.

@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import parareal
 import pytest
-from harness import Client, format_toml, write_job
+from support.harness import Client, format_toml, write_job
 
 OTHER_DIGEST = "ab" * 32
 # Each is the key of the response, a function of its value, and the expected message.

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy
 import parareal
 import pytest
-from harness import (
+from support.harness import (
     BINARY_DIRECTORY,
     REPOSITORY,
     SLOW_JOB,

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import parareal
 import pytest
-from harness import BINARY_DIRECTORY, SMALL_JOB, format_toml
-from model_builders import SLAB_JOB, compile_slab_plugin, write_script
+from support.harness import BINARY_DIRECTORY, SMALL_JOB, format_toml
+from support.model_builders import SLAB_JOB, compile_slab_plugin, write_script
 
 EXECUTABLE = BINARY_DIRECTORY / "parareal"
 

@@ -1,4 +1,4 @@
-// tests/test_netcdf_time.py compares every calendar with cftime.
+// tests/netcdf/test_netcdf_time.py compares every calendar with cftime.
 #include "netcdf/time_units.h"
 
 #include <gtest/gtest.h>

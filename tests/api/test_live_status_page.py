@@ -4,9 +4,9 @@ import shlex
 import signal
 import time
 
-from harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
-from known_issues.support import SLEEPING_JOB, TINY_JOB, submit_to_node
 from selenium.webdriver.common.keys import Keys
+from support.harness import SLOW_JOB, poll_until, read_state, start_daemon, wait_until
+from support.scenarios import SLEEPING_JOB, TINY_JOB, submit_to_node
 
 
 def open_run(browser, cluster, run_id):

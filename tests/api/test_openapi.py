@@ -10,9 +10,9 @@ from urllib.parse import urlencode, urlsplit
 
 import jsonschema
 import pytest
-from harness import SLOW_JOB, SMALL_JOB, TIMEOUT_S, wait_until
 from openapi_document import DOCUMENT, OPERATIONS, get_response_content, validate_json
 from prometheus_client.parser import text_string_to_metric_families
+from support.harness import SLOW_JOB, SMALL_JOB, TIMEOUT_S, wait_until
 
 PUBLIC_OPERATIONS = {"getStatusPage", "getPageFile", "getHealth"}
 

@@ -4,9 +4,9 @@ import math
 import time
 
 import pytest
-from harness import wait_until
 from openapi_document import get_response_content, validate_json
 from selenium.webdriver.common.keys import Keys
+from support.harness import wait_until
 from synthetic_cluster import (
     GRID_SIZE,
     LAND_WIDTH,

@@ -4,10 +4,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import faults
-from harness import poll_until, wait_until
-
-from .support import (
+from support import faults
+from support.harness import poll_until, wait_until
+from support.scenarios import (
     HEARTBEAT_INTERVAL_S,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,

@@ -1,10 +1,9 @@
 """Disks and seeds that belong to another cluster, or to another copy of one."""
 
-import faults
-from cluster_copies import copy_cluster
-from harness import poll_until
-
-from .support import (
+from support import faults
+from support.cluster_copies import copy_cluster
+from support.harness import poll_until
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     assert_promise,

@@ -1,6 +1,6 @@
 """The quorums that create a run or deny that it exists."""
 
-from .support import known_issue, run_disabled_simulator_test
+from support.scenarios import known_issue, run_disabled_simulator_test
 
 FAILURE_MESSAGE = "the request awaits absent nodes"
 

@@ -1,9 +1,8 @@
 """A removal whose write is delayed for longer than its lease."""
 
-import faults
-from harness import parse_node_indexes, poll_until
-
-from .support import (
+from support import faults
+from support.harness import parse_node_indexes, poll_until
+from support.scenarios import (
     RECOVERY_TIMEOUT_S,
     assert_promise,
     complete_on_node,

@@ -1,9 +1,8 @@
 """The protection of a model's caches delays submissions."""
 
-from harness import wait_until
-from model_builders import SLAB_JOB, write_slab_python_model
-
-from .support import assert_promise, known_issue
+from support.harness import wait_until
+from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.scenarios import assert_promise, known_issue
 
 # Three times the 5 s after which a validation interrupts the job's first steps.
 SUBMISSION_TIMEOUT_S = 15

@@ -3,10 +3,9 @@
 import time
 
 import pytest
-from faults import restart_with_clock, set_clock_offset
-from test_record_maintenance import DAY_S, submit_runs, wait_until_idle
-
-from .support import (
+from support.faults import restart_with_clock, set_clock_offset
+from support.run_records import DAY_S, submit_runs, wait_until_idle
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     assert_promise,
     known_issue,

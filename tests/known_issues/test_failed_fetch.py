@@ -1,8 +1,7 @@
 """An error after a result's files have got their names."""
 
-from test_file_system_errors import run_traced
-
-from .support import assert_promise, known_issue
+from support.scenarios import assert_promise, known_issue
+from support.system_call_faults import run_traced
 
 
 @known_issue("promise-16")

@@ -2,10 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import is_process_running, poll_until, read_state, wait_until
-from model_builders import SLAB_JOB, make_slow_cache_header, write_slab_python_model
-
-from .support import assert_promise, known_issue
+from support.harness import is_process_running, poll_until, read_state, wait_until
+from support.model_builders import SLAB_JOB, make_slow_cache_header, write_slab_python_model
+from support.scenarios import assert_promise, known_issue
 
 
 @known_issue("wrong-28")

@@ -2,10 +2,9 @@
 
 import os
 
-from harness import wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin
-
-from .support import HEARTBEAT_OPTIONS, assert_promise, known_issue
+from support.harness import wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.scenarios import HEARTBEAT_OPTIONS, assert_promise, known_issue
 
 SLICE_STEP_COUNT = 10
 SLICE_COUNT = 64

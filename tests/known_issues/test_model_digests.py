@@ -1,11 +1,10 @@
 """Changes that a model's digest and a job's fingerprint miss."""
 
-import faults
 import pytest
-from model_builders import SLAB_JOB, write_slab_python_model
-from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
-
-from .support import assert_promise, known_issue
+from support import faults
+from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+from support.scenarios import assert_promise, known_issue
 
 
 @known_issue("wrong-10")

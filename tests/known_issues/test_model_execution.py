@@ -1,10 +1,9 @@
 """Models that are refused, crash, hang, or affect the service that runs them."""
 
 import pytest
-from harness import Client, compute_distance, read_state
-from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
-
-from .support import (
+from support.harness import Client, compute_distance, read_state
+from support.model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from support.scenarios import (
     FINAL_STATES,
     assert_promise,
     known_issue,

@@ -2,9 +2,8 @@
 
 import tempfile
 
-from model_builders import SLAB_JOB, write_slab_python_model
-
-from .support import assert_promise, known_issue
+from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.scenarios import assert_promise, known_issue
 
 
 @known_issue("promise-33")

@@ -5,10 +5,15 @@ import subprocess
 import numpy as np
 import pytest
 import xarray
-from harness import format_toml
-from netcdf_files import STILL_LAYER, make_dataset, make_input, make_records, read_initial_state
-
-from .support import assert_promise, known_issue
+from support.harness import format_toml
+from support.netcdf_files import (
+    STILL_LAYER,
+    make_dataset,
+    make_input,
+    make_records,
+    read_initial_state,
+)
+from support.scenarios import assert_promise, known_issue
 
 AXES = {"lat": np.arange(30.0, 40), "lon": np.arange(-40.0, -28)}
 MONTHS = (np.datetime64("2019-01") + np.arange(37)).astype("datetime64[h]")

@@ -2,13 +2,12 @@
 
 import signal
 
-import faults
-from harness import poll_until
-from model_builders import SLAB_JOB
-from outdated_roster import grow_without_first_node
-from test_removal_sequences import remove_second_domain
-
-from .support import (
+from support import faults
+from support.harness import poll_until
+from support.model_builders import SLAB_JOB
+from support.node_losses import remove_second_domain
+from support.outdated_roster import grow_without_first_node
+from support.scenarios import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,

@@ -1,9 +1,8 @@
 """Temporary files that are left behind, and results that a reader refuses."""
 
 import xarray
-from harness import SMALL_JOB, format_toml, wait_until
-
-from .support import TINY_JOB, assert_promise, known_issue, start_command
+from support.harness import SMALL_JOB, format_toml, wait_until
+from support.scenarios import TINY_JOB, assert_promise, known_issue, start_command
 
 
 @known_issue("promise-14")

@@ -1,6 +1,6 @@
 """A simulated cluster in which every message is late."""
 
-from .support import known_issue, run_disabled_simulator_test
+from support.scenarios import known_issue, run_disabled_simulator_test
 
 
 @known_issue("hang-22")

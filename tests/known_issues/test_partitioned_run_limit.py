@@ -3,10 +3,9 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import faults
-from test_active_run_limit import MAX_ACTIVE_RUN_COUNT
-
-from .support import SLEEPING_JOB, assert_promise, known_issue, submit_to_node
+from support import faults
+from support.run_records import MAX_ACTIVE_RUN_COUNT
+from support.scenarios import SLEEPING_JOB, assert_promise, known_issue, submit_to_node
 
 LATE_RUN_COUNT = 8
 

@@ -3,11 +3,10 @@
 import signal
 import time
 
-from harness import wait_until
-from model_builders import SLAB_JOB
-from test_record_maintenance import DAY_S
-
-from .support import HEARTBEAT_OPTIONS, assert_promise, compile_waiting_plugin, known_issue
+from support.harness import wait_until
+from support.model_builders import SLAB_JOB
+from support.run_records import DAY_S
+from support.scenarios import HEARTBEAT_OPTIONS, assert_promise, compile_waiting_plugin, known_issue
 
 PAUSE_DURATION_S = 12
 RETENTION_PERIOD_S = 15

@@ -3,10 +3,9 @@
 import shutil
 
 import numpy as np
-from harness import Client
-from model_builders import SLAB_JOB, write_slab_python_model
-
-from .support import assert_promise, known_issue
+from support.harness import Client
+from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.scenarios import assert_promise, known_issue
 
 
 @known_issue("wrong-8")

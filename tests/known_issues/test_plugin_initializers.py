@@ -1,10 +1,9 @@
 """Symbols of a plug-in that are not bound to its own definitions."""
 
 import pytest
-from model_builders import SLAB_JOB, compile_library, compile_slab_plugin
-from symbol_conflicts import compile_plugin_with_library, compute_first_value
-
-from .support import assert_promise, known_issue
+from support.model_builders import SLAB_JOB, compile_library, compile_slab_plugin
+from support.scenarios import assert_promise, known_issue
+from support.symbol_conflicts import compile_plugin_with_library, compute_first_value
 
 
 @known_issue("wrong-27")

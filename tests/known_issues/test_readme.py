@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import REPOSITORY
+from support.harness import REPOSITORY
 
 
 def test_readme_lists_exactly_the_marked_issues():

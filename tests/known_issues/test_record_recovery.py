@@ -3,10 +3,9 @@
 import signal
 from pathlib import Path
 
-import faults
-from harness import poll_until, wait_until
-
-from .support import (
+from support import faults
+from support.harness import poll_until, wait_until
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     assert_promise,

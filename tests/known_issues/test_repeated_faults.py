@@ -1,9 +1,10 @@
 """A fault of the host that also affects the repetition counts as the model's own behaviour."""
 
 import pytest
-from harness import Client, write_job
-from model_builders import SLAB_JOB
-from transient_faults import (
+from support.harness import Client, write_job
+from support.model_builders import SLAB_JOB
+from support.scenarios import assert_promise, known_issue
+from support.transient_faults import (
     FAILING_COARSE_BODY,
     GROWING_STEP_BODY,
     JOB,
@@ -14,8 +15,6 @@ from transient_faults import (
     write_faulty_model,
     write_model_with_changing_file,
 )
-
-from .support import assert_promise, known_issue
 
 FAILING_SCREENING_BODY = (
     "if first_step_index == 1300: assert not has_fault(self, is_screening); heat *= 1.3**50"

@@ -2,9 +2,8 @@
 
 import time
 
-from test_slice_placement import list_steps_solved_after_crash
-
-from .support import (
+from support.node_losses import list_steps_solved_after_crash
+from support.scenarios import (
     TINY_JOB,
     assert_promise,
     kill_nodes,

@@ -1,9 +1,8 @@
 """Queries of the list of runs."""
 
-import faults
-from harness import poll_until
-
-from .support import (
+from support import faults
+from support.harness import poll_until
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     assert_promise,

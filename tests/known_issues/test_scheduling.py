@@ -4,10 +4,9 @@ import resource
 import time
 
 import pytest
-from harness import poll_until, wait_until
-from model_builders import SLAB_JOB, compile_slab_plugin
-
-from .support import (
+from support.harness import poll_until, wait_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
     TINY_JOB,

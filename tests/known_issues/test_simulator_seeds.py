@@ -2,9 +2,8 @@
 
 import subprocess
 
-from harness import BUILD_DIRECTORY
-
-from .support import assert_promise, known_issue
+from support.harness import BUILD_DIRECTORY
+from support.scenarios import assert_promise, known_issue
 
 
 def check_seed(seed, known_violation):

@@ -1,10 +1,9 @@
 """Faults of one node that refuse or fail a job which the other nodes could solve."""
 
 import pytest
-from harness import poll_until
-from model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
-
-from .support import (
+from support.harness import poll_until
+from support.model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from support.scenarios import (
     FINAL_STATES,
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,

@@ -1,9 +1,8 @@
 """A model whose creation takes longer than the timeout of a solve."""
 
-from model_builders import write_slab_python_model
-from transient_faults import JOB, MEMBERS, run_job
-
-from .support import assert_promise, known_issue
+from support.model_builders import write_slab_python_model
+from support.scenarios import assert_promise, known_issue
+from support.transient_faults import JOB, MEMBERS, run_job
 
 
 @known_issue("hang-44", is_race=True)

@@ -1,8 +1,7 @@
 """A node that is slow or hangs. The scheduler needs over 60 s to blame one."""
 
-from harness import poll_until
-
-from .support import assert_promise, get_member, known_issue, submit_to_node
+from support.harness import poll_until
+from support.scenarios import assert_promise, get_member, known_issue, submit_to_node
 
 
 @known_issue("promise-13", is_race=True)

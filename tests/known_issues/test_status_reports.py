@@ -1,6 +1,6 @@
 """Expected finish times that are false."""
 
-from .support import (
+from support.scenarios import (
     HEARTBEAT_OPTIONS,
     TINY_JOB,
     assert_promise,

@@ -8,10 +8,9 @@ import sqlite3
 from pathlib import Path
 
 import pytest
-from harness import parse_node_indexes
+from support.harness import parse_node_indexes
+from support.scenarios import FINAL_STATES, TINY_JOB, assert_promise, complete_on_node, known_issue
 from upgrade.stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
-
-from .support import FINAL_STATES, TINY_JOB, assert_promise, complete_on_node, known_issue
 
 
 @known_issue("loss-22")

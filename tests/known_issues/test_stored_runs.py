@@ -6,9 +6,10 @@ import tomllib
 
 import pytest
 import xarray
-from harness import REPOSITORY, wait_until
-from model_builders import SLAB_JOB
-from test_model_defaults import compile_plugin_with_keys
+from support.harness import REPOSITORY, wait_until
+from support.model_builders import SLAB_JOB
+from support.model_keys import compile_plugin_with_keys
+from support.scenarios import TINY_JOB, assert_promise, known_issue
 from upgrade.stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
@@ -16,7 +17,6 @@ from upgrade.stored_cluster import (
     start_stored_cluster,
 )
 
-from .support import TINY_JOB, assert_promise, known_issue
 from .write_stored_runs import (
     ARCHIVE_PATH,
     ROUNDING_JOB,

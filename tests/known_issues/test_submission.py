@@ -3,10 +3,9 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from test_active_run_limit import MAX_ACTIVE_RUN_COUNT
-from test_request_ids import JOB, make_queued_job
-
-from .support import (
+from support.queued_jobs import JOB, make_queued_job
+from support.run_records import MAX_ACTIVE_RUN_COUNT
+from support.scenarios import (
     SLEEPING_JOB,
     assert_promise,
     known_issue,

@@ -6,12 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import Client
-from model_builders import SLAB_JOB, compile_library, write_slab_python_model
-from paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+from support.harness import Client
+from support.model_builders import SLAB_JOB, compile_library, write_slab_python_model
+from support.paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+from support.scenarios import assert_promise, known_issue
 from upgrade.stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
-
-from .support import assert_promise, known_issue
 
 HEADER = """
 import ctypes

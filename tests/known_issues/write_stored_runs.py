@@ -9,7 +9,7 @@ import shutil
 import tempfile
 from pathlib import Path
 
-from model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import SLAB_JOB, compile_slab_plugin
 from upgrade.stored_cluster import start_stored_cluster, write_archive, write_manifest
 
 ARCHIVE_PATH = Path(__file__).with_name("stored_runs.tar.xz")

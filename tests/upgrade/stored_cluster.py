@@ -12,8 +12,8 @@ import tempfile
 from pathlib import Path
 
 import netCDF4
-from harness import BUILD_DIRECTORY, REPOSITORY, Cluster
-from model_builders import compile_library
+from support.harness import BUILD_DIRECTORY, REPOSITORY, Cluster
+from support.model_builders import compile_library
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent / "releases"
 # The data directories hold the nodes' addresses, so the ports are fixed. They are below the range

@@ -5,10 +5,10 @@ import json
 import shutil
 import sqlite3
 
-import faults
 import pytest
-from harness import wait_until
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from support import faults
+from support.harness import wait_until
 
 
 def read_version_and_checksum(directory):

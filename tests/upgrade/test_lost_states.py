@@ -3,8 +3,8 @@
 import json
 
 import netCDF4
-from harness import compute_digests
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from support.harness import compute_digests
 
 
 def test_lost_output_is_recomputed_but_lost_slice_is_not_replayed(tmp_path):

@@ -2,8 +2,8 @@
 
 import json
 
-from harness import wait_until
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from support.harness import wait_until
 
 
 def test_queued_continuation_starts_if_the_constructor_reads_a_data_file(tmp_path):

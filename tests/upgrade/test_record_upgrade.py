@@ -3,8 +3,8 @@
 import json
 
 import pytest
-from harness import wait_until
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from support.harness import wait_until
 
 
 @pytest.mark.parametrize("path", sorted(RELEASE_DIRECTORY.glob("*.json")), ids=lambda p: p.stem)

@@ -5,8 +5,8 @@ import os
 import sys
 
 import pytest
-from harness import write_job
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
+from support.harness import write_job
 
 STATUSES = {
     run["status"]["name"]: run["status"]

@@ -5,14 +5,14 @@ import shutil
 
 import pytest
 import xarray
-from harness import REPOSITORY, Client, compute_digests
-from model_builders import compile_library
 from stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
     extract_archive,
     start_stored_cluster,
 )
+from support.harness import REPOSITORY, Client, compute_digests
+from support.model_builders import compile_library
 
 RUN_IDS = {
     run["status"]["name"]: run["status"]["run_id"]

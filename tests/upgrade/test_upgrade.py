@@ -6,13 +6,13 @@ from pathlib import Path
 
 import netCDF4
 import pytest
-from harness import Cluster, compute_digests, wait_until, write_job
 from stored_cluster import (
     RELEASE_DIRECTORY,
     compute_means_digest,
     extract_archive,
     start_stored_cluster,
 )
+from support.harness import Cluster, compute_digests, wait_until, write_job
 
 FINAL_STATES = ("complete", "failed", "cancelled")
 RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03",)

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import netCDF4
 import numpy as np
-from harness import write_job
 from stored_cluster import (
     RELEASE_DIRECTORY,
     compute_means_digest,
@@ -16,6 +15,7 @@ from stored_cluster import (
     write_archive,
     write_manifest,
 )
+from support.harness import write_job
 
 BASE_JOB = {"steps": 2400, "slices": 16, "owner": "analyst", "model": {"grid": [6, 5, 3]}}
 METHODS = ("single-sweep", "multilevel", "windowed", "reduced-chain", "textbook")

@@ -1,0 +1,337 @@
+"""Drains and removals during partitions, and after the loss of most nodes."""
+
+import re
+import resource
+import socket
+
+import pytest
+from support import faults
+from support.harness import format_toml, is_process_running, poll_until, wait_until
+from support.model_builders import compile_library
+from support.outdated_roster import grow_without_first_node
+from support.run_records import wait_until_idle
+from support.scenarios import (
+    HEARTBEAT_INTERVAL_S,
+    HEARTBEAT_OPTIONS,
+    complete_on_node,
+    get_member,
+    kill_nodes,
+)
+
+
+def set_mode(cluster, node_index, member_index, mode, **keys):
+    path = f"/v1/nodes/node-{member_index}/mode"
+    return cluster.send_request(node_index, "PUT", path, {"mode": mode} | keys)
+
+
+def test_removal_is_acknowledged_only_once_a_majority_has_stored_it(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    kill_nodes(cluster, 0, 1, 2, 3)
+    assert set_mode(cluster, 4, 3, "removed").status == 503
+    assert get_member(cluster, 3, observer_index=4)["mode"] == "active"
+    for index in range(3):
+        cluster.start_node(index)
+    cluster.make_client(4).run("cluster", "remove", "node-3")
+    kill_nodes(cluster, 4, 0, 1, 2)
+    faults.wipe_disk(cluster, 4)
+    cluster.start_nodes()
+    wait_until(lambda: get_member(cluster, 3)["mode"] == "removed")
+
+
+def test_invalid_additional_name_changes_no_mode(start_cluster):
+    cluster = start_cluster(2)
+    for names, status in [("node-0", 400), ([0], 400), (["node-9"], 404)]:
+        assert set_mode(cluster, 0, 1, "removed", additional_node_names=names).status == status
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_earlier_resume_with_fast_clock_does_not_undo_drain(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    cluster.kill_node(4)
+    cluster.start_node(4, faults.make_clock_environment(cluster, offset_s=3600))
+    cluster.wait_until_connected()
+    faults.isolate_nodes(cluster, 4)
+    assert set_mode(cluster, 4, 2, "active").status == 503
+    cluster.make_client(0).run("cluster", "drain", "node-2")
+    faults.restore_links(cluster)
+    cluster.wait_until_connected()
+    wait_until(lambda: get_member(cluster, 2, observer_index=4)["mode"] == "draining")
+    assert get_member(cluster, 2)["mode"] == "draining"
+
+
+def test_minority_cannot_remove_nodes_that_the_client_reaches(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0)
+    cluster.wait_until_connected([0])
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "expected a majority" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
+    faults.restore_links(cluster)
+    cluster.wait_until_connected()
+
+
+def test_removal_counts_answers_at_the_clients_own_urls(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        for index in (1, 2):
+            cluster.kill_node(index)
+            cluster.configure_node(
+                index, api_url=f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
+            )
+            cluster.start_node(index)
+        cluster.wait_until_connected()
+        faults.isolate_nodes(cluster, 0)
+        cluster.wait_until_connected([0])
+        cluster.run("cluster", "remove", "node-1", "node-2", "--retry-timeout", 2, exit_code=3)
+
+
+def test_survivor_of_removal_serves_runs_after_restart(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 2)
+    kill_nodes(cluster, 0, 1)
+    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+    cluster.stop_nodes()
+    cluster.start_node(2)
+    cluster.wait_for_state(run_id, "complete", node_index=2)
+
+
+def test_restarted_survivor_accepts_removal(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.stop_nodes()
+    cluster.start_node(2)
+    assert get_member(cluster, 0, observer_index=2)["mode"] == "active"
+    assert cluster.send_request(2, "GET", "/v1/health").status == 503
+    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
+    cluster.wait_until_connected([2])
+
+
+def test_old_disk_of_sole_survivor_waits_for_later_members(start_cluster):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    cluster.make_client(1).run("cluster", "remove", "node-0")
+    cluster.stop_nodes()
+    snapshot_directory = faults.snapshot_disk(cluster, 1)
+    cluster.start_nodes("--nodes", 4, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 1)
+    cluster.stop_nodes()
+    faults.restore_disk(cluster, 1, snapshot_directory)
+    cluster.start_node(1)
+    wait_until(lambda: "waiting for 2 former members" in cluster.read_log(1))
+    assert not poll_until(
+        lambda: cluster.send_request(1, "GET", f"/v1/runs/{run_id}").status != 503,
+        4 * HEARTBEAT_INTERVAL_S,
+    )
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_sole_survivor_lists_later_members_although_transfer_thread_starves(
+    start_cluster, tmp_path, is_killed
+):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    cluster.make_client(1).run("cluster", "remove", "node-0")
+    cluster.stop_nodes()
+    snapshot_directory = faults.snapshot_disk(cluster, 1)
+    # The transfer thread calls nice() before it runs its first handler.
+    source = """#include <sys/syscall.h>
+        #include <unistd.h>
+        int nice(int increment) {
+          if (syscall(SYS_gettid) != getpid()) sleep(3);
+          return increment;
+        }"""
+    compile_library(tmp_path / "slow_nice.so", source)
+    cluster.start_node(1, {"LD_PRELOAD": tmp_path / "slow_nice.so"})
+    cluster.start_nodes("--nodes", 4, *HEARTBEAT_OPTIONS)
+    if is_killed:
+        cluster.kill_node(1)
+    cluster.stop_nodes()
+    faults.restore_disk(cluster, 1, snapshot_directory)
+    log_size = len(cluster.read_log(1))
+    cluster.start_node(1)
+    pattern = "former members|joined the cluster"
+    match = wait_until(lambda: re.search(pattern, cluster.read_log(1)[log_size:]))
+    assert match[0] == "former members"
+    assert cluster.send_request(1, "GET", "/v1/runs").status == 503
+
+
+def test_crash_loses_no_stored_member_from_member_file(start_cluster, tmp_path):
+    cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
+    # Threads of low priority call nice() first, and so never run.
+    source = """#include <sys/syscall.h>
+        #include <unistd.h>
+        int nice(int increment) {
+          while (syscall(SYS_gettid) != getpid()) pause();
+          return increment;
+        }"""
+    compile_library(tmp_path / "blocking_nice.so", source)
+    cluster.kill_node(0)
+    cluster.start_node(0, {"LD_PRELOAD": tmp_path / "blocking_nice.so"})
+    try:
+        cluster.start_nodes("--nodes", 3, *HEARTBEAT_OPTIONS)
+        address = get_member(cluster, 2, observer_index=2)["address"]
+        cluster.kill_node(2)
+        # The majority for this change includes node 0, which has then fsynced node 2's entry.
+        wait_until(lambda: set_mode(cluster, 0, 2, "draining").status == 200)
+    finally:
+        cluster.kill_node(0)
+    assert address in (cluster.directory / "node-0/node.toml.members").read_text().split()
+
+
+def test_node_with_failed_disk_answers_mode_change(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))
+    response = set_mode(cluster, 1, 1, "draining")
+    cluster.kill_node(1)
+    assert response.status in (200, 503), response
+
+
+@pytest.mark.parametrize("is_partition_detected", [False, True])
+def test_largest_domain_cannot_remove_the_other_domains(start_cluster, is_partition_detected):
+    cluster = start_cluster(5)
+    faults.install_link_proxies(cluster)
+    faults.assign_failure_domains(cluster, [*3 * ["rack-a"], "rack-b", "rack-c"])
+    complete_on_node(cluster, 0)
+    faults.isolate_nodes(cluster, 3, 4)
+    if is_partition_detected:
+        cluster.wait_until_connected([0, 1, 2])
+    arguments = ["cluster", "remove", "node-3", "node-4", "--retry-timeout", 2]
+    cluster.make_client(0).run(*arguments, exit_code=3)
+    assert get_member(cluster, 3)["mode"] == "active"
+
+
+def test_node_that_refuses_the_token_does_not_count_as_lost(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0)
+    (cluster.directory / "new_token").write_text(cluster.get_token()[::-1])
+    for index in (1, 2):
+        cluster.kill_node(index)
+        cluster.configure_node(index, token_file="../new_token")
+        cluster.start_node(index)
+    wait_until(
+        lambda: all(cluster.send_request(i, "GET", "/v1/cluster").status == 401 for i in (1, 2))
+    )
+    cluster.wait_until_connected([0])
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "answers this client" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
+
+
+def test_node_with_outdated_roster_acknowledges_no_removal(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    # Node 3 then has no majority, so only node 0 could acknowledge the removal.
+    kill_nodes(cluster, 1, 2, 4, 5)
+    cluster.make_client(0, 3).run(
+        "cluster", "remove", "node-1", "node-2", "--retry-timeout", 5, exit_code=3
+    )
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_silent_url_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2, 3, 4, 5)
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    assert "roster may be outdated" in cluster.run(*arguments, exit_code=3).stderr
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_error_response_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    # Like a later member with another token, it answers with 401 and supplies no roster.
+    unknown_url = start_cluster(1, *HEARTBEAT_OPTIONS).nodes[0]["api_url"]
+    kill_nodes(cluster, 1, 2)
+    wait_until(lambda: not any(get_member(cluster, index)["alive"] for index in (1, 2)))
+    api_urls = [cluster.nodes[0]["api_url"], unknown_url]
+    config_path = cluster.directory / "extended_client.toml"
+    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": "token"}))
+
+    def run_removal():
+        options = ["--config", config_path, "--retry-timeout", 2]
+        return cluster.run("cluster", "remove", "node-1", "node-2", *options, exit_code=None)
+
+    # The client shuffles api_urls, and stops before the probe if its first response is the 401.
+    assert all(run_removal().returncode in (2, 3) for _ in range(6))
+    assert get_member(cluster, 1)["mode"] == "active"
+
+
+def test_lost_nodes_outside_api_urls_account_for_no_silent_url(start_cluster):
+    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2, 3, 4)
+    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
+    process = cluster.make_client(0, 3, 4).run(*arguments, exit_code=3)
+    assert "roster may be outdated" in process.stderr
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"], ids=["reused_url", "new_url"])
+def test_removed_node_accounts_for_a_silent_url_only_in_a_local_cluster(
+    start_cluster, tmp_path, host
+):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    cluster.run("cluster", "remove", "node-2")
+    wait_until(lambda: not is_process_running(cluster.nodes[2]["pid"]))
+    cluster.kill_node(1)
+    wait_until(lambda: not get_member(cluster, 1)["alive"])
+    api_urls = [node["api_url"] for node in cluster.nodes]
+    api_urls[2] = api_urls[2].replace("127.0.0.1", host)
+    config_path = tmp_path / "remote_client.toml"
+    token_path = str(cluster.directory / "token")
+    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": token_path}))
+    arguments = ["cluster", "remove", "node-1"]
+    process = cluster.run(*arguments, "--config", config_path, "--retry-timeout", 2, exit_code=3)
+    assert f"it lacks {api_urls[2]}" in process.stderr
+    cluster.run(*arguments)
+
+
+def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):
+    cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.isolate_nodes(cluster, 0, 1)
+    cluster.wait_until_connected([0, 1])
+    for names in ([], ["node-3"]):
+        assert set_mode(cluster, 0, 2, "removed", additional_node_names=names).status == 503
+    wait_until(lambda: "permanently_lost" in str(set_mode(cluster, 0, 2, "removed")))
+    assert get_member(cluster, 2)["mode"] == "active"
+    kill_nodes(cluster, 2, 3)
+    keys = {"additional_node_names": ["node-3"], "permanently_lost": True}
+    wait_until(lambda: set_mode(cluster, 0, 2, "removed", **keys).status == 200)
+
+
+@pytest.mark.parametrize("node_count", [3, 4, 5, 6])
+def test_refused_removal_of_a_running_node_has_no_effect(start_cluster, node_count):
+    """The nodes that run are a majority of the holders, but would be none without node 1."""
+    cluster = start_cluster(node_count, *HEARTBEAT_OPTIONS)
+    run_id = complete_on_node(cluster, 0)
+    absent_indexes = range(node_count // 2 + 1, node_count)
+    kill_nodes(cluster, *absent_indexes)
+    arguments = ["cluster", "remove", "node-1"]
+    error = cluster.make_client(0, 1).run(*arguments, "--retry-timeout", 1, exit_code=3).stderr
+    assert get_member(cluster, 1)["mode"] == "active"
+    assert "no mode was changed" in error
+    assert "may still take effect" not in error
+    cluster.wait_for_state(run_id, "complete")
+    cluster.start_node(absent_indexes[0])
+    cluster.make_client(0).run(*arguments)
+
+
+def test_failed_removal_says_whether_it_may_take_effect(start_cluster):
+    cluster = start_cluster(3)
+    complete_on_node(cluster, 0)
+    wait_until_idle(cluster)
+    # Node 1 answers until it has something to store, which is normally the removal. Every later
+    # attempt then fails before its write.
+    resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))
+    arguments = ["cluster", "remove", "node-2", "--retry-timeout", 1]
+    error = cluster.make_client(0).run(*arguments, exit_code=3).stderr
+    cluster.kill_node(1)
+    assert ("may still take effect" in error) == (get_member(cluster, 2)["mode"] == "removed")
+
+
+def test_quorum_removes_a_dead_node_over_http(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    complete_on_node(cluster, 0)
+    cluster.kill_node(2)
+    wait_until(lambda: set_mode(cluster, 0, 2, "removed").status == 200)

@@ -1,0 +1,101 @@
+"""Small models for tests. Each is named "slab", and has a state of two values that start at 0."""
+
+import subprocess
+
+from support.harness import REPOSITORY
+
+SLAB_JOB = {"steps": 8, "slices": 4, "tolerance": 0, "model": {"name": "slab"}}
+
+
+def compile_library(path, source, *options):
+    command = ["cc", "-shared", "-fPIC", f"-I{REPOSITORY}/include", "-xc", "-", "-o", path]
+    subprocess.run([*command, *options], input=source, text=True, check=True)
+
+
+def write_script(path, command):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(f"#!/bin/sh\n{command}\n")
+    path.chmod(0o755)
+
+
+def compile_slab_plugin(
+    directory,
+    fine_body="state[0] += step_count;",
+    create_body="",
+    header="",
+    members="",
+    options=(),
+):
+    """`members` holds designated initializers of PararealModel, which override the defaults."""
+    source = f"""
+#include <parareal/model.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+{header}
+static int32_t create(const PararealConfig* config, PararealModelInfo* info, void** instance) {{
+  info->value_count = 2;
+  {create_body}
+  return 0;
+}}
+static int32_t write_initial_state(void* instance, double* state) {{
+  state[0] = state[1] = 0;
+  return 0;
+}}
+static int32_t advance_fine(void* instance, double* state, int64_t first_step_index,
+                            int64_t step_count) {{
+  {fine_body}
+  return 0;
+}}
+const PararealModel* parareal_get_model(void) {{
+  static const PararealModel model = {{
+      .abi_version = PARAREAL_MODEL_ABI_VERSION, .name = "slab", .version = "1", .create = create,
+      .write_initial_state = write_initial_state, .advance_fine = advance_fine, {members}}};
+  return &model;
+}}
+"""
+    directory.mkdir(exist_ok=True)
+    compile_library(directory / "slab.so", source, *options)
+
+
+def write_slab_python_model(directory, step_body="heat += 1", init_body="", header="", members=""):
+    """Each body is one line. `members` holds further members of the class, indented."""
+    source = f"""
+import os, pathlib, subprocess, time
+import numpy as np
+
+DIRECTORY = pathlib.Path(__file__).parent
+{header}
+
+class Model:
+    version = "1"
+
+    def __init__(self, config):
+        config.add_variable("heat", {{"x": 2}})
+        {init_body}
+
+    def get_initial_state(self):
+        return {{"heat": np.zeros(2)}}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        heat = state["heat"]
+        for step_index in range(first_step_index, first_step_index + step_count):
+            {step_body}
+        return state
+{members}
+"""
+    directory.mkdir(exist_ok=True)
+    (directory / "slab.model.py").write_text(source)
+
+
+def make_slow_cache_header(path_expression, is_kept_open=True):
+    """Defines load_flux(), which returns 12 from a cache. That holds 1 for its first 6 s."""
+    return f"""
+def load_flux():
+    if not (path := {path_expression}).exists():
+        path.write_text("1")
+        file = open(path, "a") if {is_kept_open} else None
+        time.sleep(6)
+        path.write_text("12")
+    return float(path.read_text())
+"""

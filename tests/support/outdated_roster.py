@@ -1,0 +1,23 @@
+"""A cluster that grows while one of its nodes is partitioned."""
+
+from support import faults
+
+
+def grow_without_first_node(cluster):
+    """Founds `cluster` anew with three nodes, isolates node 0, and then adds the other nodes."""
+    faults.install_link_proxies(cluster)
+    cluster.stop_nodes()
+    seed_addresses = cluster.read_node_config(0)["seed_addresses"][:3]
+    indexes = range(len(cluster.nodes))
+    for index in indexes:
+        faults.wipe_disk(cluster, index)
+        (cluster.get_node_directory(index) / "node.toml.members").unlink(missing_ok=True)
+        cluster.configure_node(index, seed_addresses=seed_addresses)
+    for index in indexes[:3]:
+        cluster.start_node(index)
+    cluster.wait_until_connected(indexes[:3])
+    faults.isolate_nodes(cluster, 0)
+    cluster.wait_until_connected([0])
+    for index in indexes[3:]:
+        cluster.start_node(index)
+    cluster.wait_until_connected(indexes[1:])
