@@ -19,4 +19,4 @@ move the limit, and the record needs the holders.
 
 **Cost.** One round trip per 256 KiB, and a set of key views per bucket. The catalog itself still grows with history.
 
-**Tests.** `LargeCatalogTest` in `src/simulator/large_catalog_test.cpp`.
+**Tests.** `LargeCatalogTest` in `src/simulator/scenarios/large_catalog_test.cpp`.

@@ -25,8 +25,8 @@
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
-#include "worker/model_environment.h"
-#include "worker/nice_values.h"
+#include "worker/loader/model_environment.h"
+#include "worker/process/nice_values.h"
 
 namespace parareal {
 namespace {

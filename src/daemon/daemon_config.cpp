@@ -9,7 +9,7 @@
 #include "job/json_reader.h"
 #include "job/toml_document.h"
 #include "transport/credentials.h"
-#include "worker/model_loader.h"
+#include "worker/loader/model_loader.h"
 
 namespace parareal {
 namespace {

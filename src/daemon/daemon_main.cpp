@@ -6,7 +6,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/process_settings.h"
-#include "worker/worker_channel.h"
+#include "worker/process/worker_channel.h"
 #include "worker/worker_server.h"
 
 namespace parareal {

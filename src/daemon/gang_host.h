@@ -5,7 +5,7 @@
 #include <map>
 
 #include "daemon/task_trace.h"
-#include "worker/gang_attempt_host.h"
+#include "worker/gang/gang_attempt_host.h"
 
 namespace parareal {
 

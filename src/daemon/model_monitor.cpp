@@ -6,7 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <ranges>
 
-#include "worker/worker_pool.h"
+#include "worker/process/worker_pool.h"
 
 namespace parareal {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "scheme/oracles/thread_gang.h"
-#include "worker/model_process.h"
+#include "worker/loader/model_process.h"
 
 namespace parareal::model_check {
 

@@ -3,7 +3,8 @@ if(NOT PARAREAL_BUILD_TESTS)
 endif()
 
 parareal_add_component(simulator DEPENDS parareal_gang_core parareal_standard_cases parareal_forecast parareal_ocean_heat
-                                         protobuf::libprotobuf TEST_SHARD_COUNT 16)
+                                         protobuf::libprotobuf
+                       LAYERS scenarios TEST_SHARD_COUNT 16)
 
 # The protocol's messages have no reflection, so the event log reads their descriptors from a file.
 file(GLOB protocol_schemas CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.proto)

@@ -1,12 +1,10 @@
-set(loader_sources model_environment.cpp model_files.cpp model_loader.cpp model_process.cpp
-                   python_model.cpp python_process.cpp program_search.cpp ocean_job_checks.cpp
-                   data_file_comparison.cpp file_identity.cpp open_log.cpp file_locations.cpp
-                   symbol_binding.cpp solver_probe.cpp)
+file(GLOB loader_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+     fingerprint/*.cpp python/*.cpp loader/*.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
-                       EXCLUDE ${loader_sources})
+                       LAYERS fingerprint python loader process gang EXCLUDE ${loader_sources})
 
 # The programs embed this library, which an uninstrumented interpreter loads.
-add_library(open_tracer MODULE open_tracer.c)
+add_library(open_tracer MODULE fingerprint/open_tracer.c)
 target_compile_options(open_tracer PRIVATE -fno-sanitize=all)
 target_link_options(open_tracer PRIVATE -fno-sanitize=all)
 target_link_libraries(open_tracer PRIVATE ${CMAKE_DL_LIBS})
@@ -15,9 +13,9 @@ set(open_tracer_path ${CMAKE_CURRENT_BINARY_DIR}/libopen_tracer.so)
 set_source_files_properties(${PROJECT_BINARY_DIR}/generated/python_adapter.cpp
                             PROPERTIES OBJECT_DEPENDS ${open_tracer_path})
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python_adapter.py)
-file(READ python_adapter.py python_adapter_source)
-configure_file(python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp @ONLY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python/python_adapter.py)
+file(READ python/python_adapter.py python_adapter_source)
+configure_file(python/python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp @ONLY)
 
 # The client loads models too, and needs nothing else of this directory.
 add_library(parareal_model_loader STATIC ${loader_sources}

@@ -7,7 +7,7 @@
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/selection/model_id.h"
-#include "worker/worker_channel.h"
+#include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {

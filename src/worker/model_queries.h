@@ -12,8 +12,8 @@
 #include "protocol/job.pb.h"
 #include "scheme/problem/completed_problem.h"
 #include "storage/blob_store.h"
-#include "worker/model_loader.h"
-#include "worker/worker_process.h"
+#include "worker/loader/model_loader.h"
+#include "worker/process/worker_process.h"
 
 namespace parareal {
 

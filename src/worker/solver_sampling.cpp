@@ -9,7 +9,7 @@
 #include "scheme/model/model_instance.h"
 #include "scheme/output/output_plan.h"
 #include "scheme/problem/problem.h"
-#include "worker/process_tree.h"
+#include "worker/process/process_tree.h"
 
 namespace parareal {
 namespace {

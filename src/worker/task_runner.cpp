@@ -7,7 +7,7 @@
 #include <cmath>
 
 #include "scheme/selection/task_repetition.h"
-#include "worker/worker_channel.h"
+#include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "protocol/node.h"
-#include "worker/suspendable_timer.h"
-#include "worker/worker_pool.h"
+#include "worker/process/suspendable_timer.h"
+#include "worker/process/worker_pool.h"
 
 namespace parareal {
 

@@ -15,8 +15,8 @@
 #include "scheme/problem/task.h"
 #include "scheme/selection/scheme_parameters.h"
 #include "transport/test_peer.h"
-#include "worker/model_loader.h"
-#include "worker/suspendable_timer.h"
+#include "worker/loader/model_loader.h"
+#include "worker/process/suspendable_timer.h"
 
 namespace parareal {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/support/progress_bars.h"
 #include "common/limits.h"
 #include "model_check/model_check.h"
-#include "worker/model_loader.h"
+#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "cli/jobs/ocean_job.h"
-#include "netcdf/path_pattern.h"
+#include "netcdf/file/path_pattern.h"
 
 namespace parareal::cli {
 namespace {

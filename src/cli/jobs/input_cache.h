@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/jobs/loaded_job.h"
-#include "netcdf/ocean_inputs.h"
+#include "netcdf/input/ocean_inputs.h"
 
 namespace parareal::cli {
 

@@ -23,10 +23,10 @@
 #include "common/memory_limit.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
-#include "netcdf/ocean_field.h"
+#include "netcdf/input/ocean_field.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
-#include "worker/ocean_job_checks.h"
+#include "worker/loader/ocean_job_checks.h"
 
 namespace parareal::cli {
 namespace {

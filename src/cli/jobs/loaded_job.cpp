@@ -14,7 +14,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
-#include "worker/model_loader.h"
+#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 

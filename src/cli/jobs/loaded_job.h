@@ -14,7 +14,7 @@
 #include "common/digest.h"
 #include "protocol/job.pb.h"
 #include "scheme/model/model_instance.h"
-#include "worker/model_environment.h"
+#include "worker/loader/model_environment.h"
 
 namespace parareal::cli {
 

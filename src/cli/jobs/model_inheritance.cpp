@@ -10,7 +10,7 @@
 #include "common/input_parts.h"
 #include "job/job_conditions.h"
 #include "job/job_json.h"
-#include "netcdf/input_options.h"
+#include "netcdf/file/input_options.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/ocean_defaults.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/jobs/loaded_job.h"
-#include "netcdf/ocean_inputs.h"
+#include "netcdf/input/ocean_inputs.h"
 
 namespace parareal::cli {
 

@@ -10,9 +10,9 @@
 #include "cli/support/command_line.h"
 #include "cli/support/interrupt.h"
 #include "scheme/selection/model_id.h"
-#include "worker/model_loader.h"
-#include "worker/model_process.h"
-#include "worker/solver_probe.h"
+#include "worker/loader/model_loader.h"
+#include "worker/loader/model_process.h"
+#include "worker/loader/solver_probe.h"
 
 namespace parareal::cli {
 namespace {

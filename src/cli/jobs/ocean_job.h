@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
-#include "netcdf/ocean_inputs.h"
+#include "netcdf/input/ocean_inputs.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal::cli {

@@ -15,7 +15,7 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_algebra.h"
 #include "scheme/selection/scheme_description.h"
-#include "worker/model_loader.h"
+#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/support/command_line.h"
-#include "netcdf/result_writer.h"
+#include "netcdf/output/result_writer.h"
 #include "scheme/output/region.h"
 
 namespace parareal::cli {

@@ -14,7 +14,7 @@
 #include "cli/results/step_selection.h"
 #include "cli/support/command_line.h"
 #include "cli/support/progress_bars.h"
-#include "netcdf/result_writer.h"
+#include "netcdf/output/result_writer.h"
 #include "scheme/output/chain_assembler.h"
 
 namespace parareal::cli {

@@ -8,7 +8,7 @@
 #include "cli/support/parallel.h"
 #include "job/job_conditions.h"
 #include "scheme/problem/problem.h"
-#include "worker/model_loader.h"
+#include "worker/loader/model_loader.h"
 
 namespace parareal::cli {
 namespace {

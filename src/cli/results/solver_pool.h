@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
-#include "worker/model_process.h"
+#include "worker/loader/model_process.h"
 
 namespace parareal::cli {
 

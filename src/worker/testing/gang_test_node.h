@@ -2,7 +2,7 @@
 #pragma once
 
 #include "transport/test_peer.h"
-#include "worker/gang_attempt_host.h"
+#include "worker/gang/gang_attempt_host.h"
 
 namespace parareal {
 

@@ -1,0 +1,21 @@
+// Assembles one input of ocean-heat from the records of its files.
+#pragma once
+
+#include <vector>
+
+#include "common/result.h"
+#include "netcdf/input/ocean_field.h"
+#include "netcdf/input/water_mask.h"
+
+namespace parareal::netcdf {
+
+struct OceanRecords {
+  RegriddedField field;       // Only bathymetry has valid fractions.
+  std::vector<double> times;  // Of each record, as in make_record_axis.
+};
+
+// Bathymetry is positive down and missing on land.
+Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
+                                      const BasinInputs& basin);
+
+}  // namespace parareal::netcdf

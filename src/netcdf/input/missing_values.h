@@ -1,0 +1,17 @@
+// Distinguishes an input whose coast differs from the job's from one that lacks data.
+#pragma once
+
+#include <span>
+
+#include "common/result.h"
+#include "netcdf/input/record_selection.h"
+#include "netcdf/input/water_mask.h"
+
+namespace parareal::netcdf {
+
+// `values` holds one record in the layout of `mask` for each of `records`.
+Result<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
+                                  const WaterMask& mask, std::span<const SelectedRecord> records,
+                                  std::span<const double> values);
+
+}  // namespace parareal::netcdf

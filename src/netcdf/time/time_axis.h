@@ -1,0 +1,21 @@
+// The times of records in the model's calendar of 365 days.
+#pragma once
+
+#include <string>
+
+#include "common/result.h"
+#include "netcdf/file/axis.h"
+#include "netcdf/file/input_options.h"
+#include "netcdf/time/record_centres.h"
+
+namespace parareal::netcdf {
+
+// Returns the axis of records with at least two distinct stamps, in years of the model: an annual
+// cycle in [0, 1) if they repeat, and otherwise with their years. It has no gap. Duplicates have
+// equal coordinates, and daily or shorter records of 29 February are omitted.
+Result<Axis> make_record_axis(const RecordCentres& centres, const InputOptions& options);
+
+// Returns a valid model.start_date.
+std::string format_start_date(const Calendar& calendar, double day_number);
+
+}  // namespace parareal::netcdf

@@ -1,0 +1,128 @@
+#include "worker/process/process_tree.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <sstream>
+#include <vector>
+
+#include "common/cpu_time.h"
+
+namespace parareal {
+namespace {
+
+std::vector<pid_t> list_thread_ids(pid_t process_id) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process_id), error),
+       end;
+       !error && thread != end; thread.increment(error)) {
+    thread_ids.push_back(std::stoi(thread->path().filename()));
+  }
+  return thread_ids;
+}
+
+// Visits each process before it lists that process's children.
+void visit_descendants(pid_t process_id, const std::function<void(pid_t)>& visit) {
+  for (const pid_t thread_id : list_thread_ids(process_id)) {
+    std::ifstream children(fmt::format("/proc/{}/task/{}/children", process_id, thread_id));
+    for (pid_t child_id = 0; children >> child_id;) {
+      visit(child_id);
+      visit_descendants(child_id, visit);
+    }
+  }
+}
+
+// Sums fields of /proc/PID/FILE_NAME, whose indexes start after any command name. Returns 0 if the
+// process has ended.
+double sum_process_fields(pid_t process_id, const char* file_name, int first_index, int count) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", process_id, file_name)), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  double sum = 0;
+  std::string field;
+  for (int index = 0; index < first_index + count && fields >> field; ++index) {
+    if (index >= first_index) sum += std::stod(field);
+  }
+  return sum;
+}
+
+}  // namespace
+
+void signal_process_tree(pid_t leader_id, int signal_number) {
+  // A stopped process starts no child, and unlike a killed one it keeps those that it has.
+  const int first_signal_number = signal_number == SIGKILL ? SIGSTOP : signal_number;
+  std::vector<pid_t> targets;
+  const auto add_target = [&](pid_t target) {
+    kill(target, first_signal_number);
+    targets.push_back(target);
+  };
+  add_target(-leader_id);
+  visit_descendants(leader_id, add_target);
+  if (signal_number != SIGKILL) return;
+  for (const pid_t target : targets) kill(target, SIGKILL);
+}
+
+void unbind_descendants(pid_t process_id) {
+  cpu_set_t allowed_cores{};
+  if (sched_getaffinity(process_id, sizeof(allowed_cores), &allowed_cores) != 0) return;
+  std::vector<pid_t> bound_thread_ids;
+  cpu_set_t bound_cores{};
+  visit_descendants(process_id, [&](pid_t descendant_id) {
+    for (const pid_t thread_id : list_thread_ids(descendant_id)) {
+      cpu_set_t cores{};
+      if (sched_getaffinity(thread_id, sizeof(cores), &cores) != 0) continue;
+      if (CPU_EQUAL(&cores, &allowed_cores)) continue;
+      bound_thread_ids.push_back(thread_id);
+      CPU_OR(&bound_cores, &bound_cores, &cores);
+    }
+  });
+  if (CPU_EQUAL(&bound_cores, &allowed_cores)) return;
+  for (const pid_t thread_id : bound_thread_ids)
+    sched_setaffinity(thread_id, sizeof(allowed_cores), &allowed_cores);
+}
+
+std::set<std::filesystem::path> list_writable_open_files() {
+  namespace fs = std::filesystem;
+  std::set<fs::path> paths;
+  const auto add_files = [&](pid_t process_id) {
+    std::error_code error;
+    for (fs::directory_iterator link(fmt::format("/proc/{}/fd", process_id), error), end;
+         !error && link != end; link.increment(error)) {
+      std::error_code ignored_error;
+      // The permissions of the link show the descriptor's access mode.
+      const fs::perms permissions = fs::symlink_status(*link, ignored_error).permissions();
+      if ((permissions & fs::perms::owner_write) == fs::perms::none) continue;
+      const fs::path path = fs::read_symlink(*link, ignored_error);
+      if (path.is_absolute() && fs::is_regular_file(path, ignored_error)) paths.insert(path);
+    }
+  };
+  add_files(getpid());
+  visit_descendants(getpid(), add_files);
+  return paths;
+}
+
+ProcessTreeUsage measure_process_tree() {
+  ProcessTreeUsage usage{.cpu_time_s =
+                             get_cpu_time_s(RUSAGE_SELF) + get_cpu_time_s(RUSAGE_CHILDREN)};
+  const auto add_process = [&usage](pid_t process_id) {
+    usage.run_queue_time_s += 1e-9 * sum_process_fields(process_id, "schedstat", 1, 1);
+    usage.resident_size_bytes +=
+        sysconf(_SC_PAGESIZE) * static_cast<int64_t>(sum_process_fields(process_id, "statm", 1, 1));
+  };
+  add_process(getpid());
+  visit_descendants(getpid(), [&](pid_t process_id) {
+    add_process(process_id);
+    // utime, stime, cutime and cstime.
+    usage.cpu_time_s +=
+        sum_process_fields(process_id, "stat", 11, 4) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  });
+  return usage;
+}
+
+}  // namespace parareal

@@ -1,0 +1,175 @@
+#include "worker/process/worker_pool.h"
+
+#include <algorithm>
+
+#include "common/input_parts.h"
+#include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
+#include "worker/process/worker_channel.h"
+
+namespace parareal {
+namespace {
+
+// Such a worker has no solve slot. Its timeout is that of a validation.
+constexpr int kMaxEndingWorkerCount = 2;
+constexpr std::chrono::seconds kEndingWorkerTimeout{120};
+
+}  // namespace
+
+Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
+                                                    const pb::Problem& problem) {
+  std::vector<BlobHandle> blobs;
+  for (const pb::ModelInput& input : problem.model().inputs()) {
+    if (is_later_part(input.name())) continue;
+    const auto blob = store.find_expected(input.blob().digest());
+    RETURN_IF_ERROR(blob);
+    blobs.push_back(*blob);
+  }
+  return blobs;
+}
+
+WorkerPool::WorkerPool(const boost::asio::any_io_executor& executor, const BlobStore& store,
+                       WorkerPoolOptions options)
+    : store_(store), options_(std::move(options)), idle_timer_(executor) {}
+
+void WorkerPool::prepare_worker(const pb::Problem& problem,
+                                const pb::StateDescription& description) {
+  // The first task repeats a failure and reports it.
+  if (const auto worker = acquire_worker(problem, description)) release_worker(*worker);
+}
+
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
+    const pb::Problem& problem, const pb::StateDescription& description,
+    const pb::WorkerRequest* first_request, bool needs_new_worker) {
+  const auto send_first_request = [first_request](WorkerProcess& worker) {
+    if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
+  };
+  const bool is_member = first_request != nullptr && first_request->has_start_member();
+  const Digest digest = compute_digest(compute_problem_digest(problem) +
+                                       description.fingerprint().SerializeAsString() +
+                                       (description.has_fingerprint() ? "1" : "0"));
+  for (Entry& entry : entries_) {
+    if (!needs_new_worker && entry.idle_since_time && entry.problem_digest == digest &&
+        entry.is_member == is_member && entry.worker->is_running()) {
+      entry.idle_since_time.reset();
+      send_first_request(*entry.worker);
+      return entry.worker;
+    }
+  }
+  const auto inputs = find_problem_inputs(store_, problem);
+  RETURN_IF_ERROR(inputs);
+  auto worker = WorkerProcess::start(idle_timer_.get_executor(), options_.command);
+  RETURN_IF_ERROR(worker);
+  ++statistics_.started_process_total;
+  entries_.push_back({digest, *worker, is_member});
+  entries_.back().is_creating_plugin = problem.has_model() && !has_proved_model(problem);
+  (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
+  send_first_request(**worker);
+  pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
+  if (!description.has_fingerprint())
+    request.mutable_create_model()->set_inherits_thread_variables(true);
+  if (description.has_fingerprint())
+    *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
+  (*worker)->send_request(request, [this, worker = worker->get(), pinned_inputs = *inputs](auto&&) {
+    handle_creation(worker);
+  });
+  evict_workers();
+  return worker;
+}
+
+void WorkerPool::release_worker(const std::shared_ptr<WorkerProcess>& worker) {
+  const auto entry = std::ranges::find(entries_, worker, &Entry::worker);
+  if (entry == entries_.end()) return;
+  worker->resume();
+  entry->idle_since_time = Clock::now();
+  entries_.splice(entries_.end(), entries_, entry);
+  evict_workers();
+}
+
+void WorkerPool::end_worker(const std::shared_ptr<WorkerProcess>& worker) {
+  const auto entry = std::ranges::find(entries_, worker, &Entry::worker);
+  const auto is_ending = [](const Entry& other) {
+    return other.termination_timer && other.worker->is_running();
+  };
+  if (entry == entries_.end() || !entry->is_creating_plugin || !worker->is_running() ||
+      std::ranges::count_if(entries_, is_ending) >= kMaxEndingWorkerCount) {
+    return worker->terminate();
+  }
+  worker->resume();
+  entry->idle_since_time.reset();
+  entry->termination_timer.emplace(idle_timer_.get_executor(), kEndingWorkerTimeout);
+  entry->termination_timer->async_wait([worker](boost::system::error_code error) {
+    if (!error) worker->terminate();
+  });
+}
+
+void WorkerPool::handle_creation(const WorkerProcess* worker) {
+  for (Entry& entry : entries_) {
+    if (entry.worker.get() != worker) continue;
+    entry.is_creating_plugin = false;
+    if (entry.termination_timer) entry.worker->terminate();
+  }
+  evict_workers();
+}
+
+void WorkerPool::request_input(const Digest& digest) {
+  if (const BlobHandle blob = store_.find(digest)) return provide_input(blob);
+  fetch_input_(digest);
+}
+
+void WorkerPool::provide_input(const BlobHandle& blob) {
+  for (const Entry& entry : entries_) entry.worker->provide_input(store_, blob);
+}
+
+void WorkerPool::evict_workers() {
+  entries_.remove_if([](const Entry& entry) { return !entry.worker->is_running(); });
+  size_t idle_count = 0;
+  int64_t largest_size_bytes = 0;
+  for (const Entry& entry : entries_) {
+    idle_count += entry.idle_since_time ? 1 : 0;
+    largest_size_bytes = std::max(largest_size_bytes, entry.worker->get_resident_size_bytes());
+  }
+  // A worker that is still creating its model is assumed to become as large as the largest.
+  const auto estimate_size_bytes = [&](const Entry& entry) {
+    const int64_t size_bytes = entry.worker->get_resident_size_bytes();
+    return size_bytes > 0 ? size_bytes : largest_size_bytes;
+  };
+  int64_t total_size_bytes = 0;
+  int64_t measured_size_bytes = 0;
+  for (const Entry& entry : entries_) {
+    total_size_bytes += estimate_size_bytes(entry);
+    measured_size_bytes += entry.worker->get_resident_size_bytes();
+  }
+  statistics_.peak_resident_size_bytes =
+      std::max(statistics_.peak_resident_size_bytes, measured_size_bytes);
+
+  for (const Entry& entry : entries_) {
+    if (!entry.idle_since_time) continue;
+    const auto expiry_time = *entry.idle_since_time + options_.idle_timeout;
+    if (expiry_time > Clock::now() && idle_count <= options_.max_idle_count &&
+        (total_size_bytes <= options_.max_resident_size_bytes || idle_count == 1)) {
+      idle_timer_.expires_at(expiry_time);
+      idle_timer_.async_wait([this](boost::system::error_code error) {
+        if (!error) evict_workers();
+      });
+      return;
+    }
+    end_worker(entry.worker);
+    --idle_count;
+    total_size_bytes -= estimate_size_bytes(entry);
+  }
+}
+
+bool WorkerPool::may_await_mount() const {
+  return Clock::now() - start_time_ <
+         kMountTimeoutIntervalCount * options_.command.heartbeat_interval;
+}
+
+WorkerPoolStatistics WorkerPool::get_statistics() const {
+  WorkerPoolStatistics statistics = statistics_;
+  statistics.process_count = std::ranges::count_if(
+      entries_, [](const Entry& entry) { return entry.worker->is_running(); });
+  return statistics;
+}
+
+}  // namespace parareal

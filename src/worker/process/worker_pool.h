@@ -1,0 +1,98 @@
+// Keeps workers between tasks, so that a model is created once for many of them.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <chrono>
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "storage/blob_store.h"
+#include "worker/process/worker_process.h"
+
+namespace parareal {
+
+// In heartbeat intervals since the node's start.
+inline constexpr int kMountTimeoutIntervalCount = 600;
+
+struct WorkerPoolOptions {
+  WorkerCommand command{};
+  // Past either limit, the least recently used idle workers exit. The memory limit counts busy
+  // workers too, and never ends the last idle one.
+  size_t max_idle_count = 12;
+  int64_t max_resident_size_bytes = int64_t{512} << 20;
+  std::chrono::milliseconds idle_timeout{std::chrono::minutes(2)};
+};
+
+struct WorkerPoolStatistics {
+  int64_t process_count = 0;
+  int64_t started_process_total = 0;
+  int64_t peak_resident_size_bytes = 0;  // Of all workers together.
+};
+
+// Pins the problem's input blobs, except the later parts of split inputs, for which a worker asks
+// when it needs them. A missing one is reported to the store as lost.
+Result<std::vector<BlobHandle>> find_problem_inputs(const BlobStore& store,
+                                                    const pb::Problem& problem);
+
+// Use it on `executor` only.
+class WorkerPool {
+ public:
+  WorkerPool(const boost::asio::any_io_executor& executor, const BlobStore& store,
+             WorkerPoolOptions options);
+
+  // Starts a worker for `problem` unless an idle one exists, which then counts as just used. A busy
+  // one does not suffice: the next task may preempt it.
+  void prepare_worker(const pb::Problem& problem, const pb::StateDescription& description = {});
+  // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
+  // It gets `first_request`, if there is one, before a new model is created; the response is
+  // ignored. The worker solves only if its model has the fingerprint of `description`, if any.
+  // `needs_new_worker` excludes the idle workers.
+  Result<std::shared_ptr<WorkerProcess>> acquire_worker(
+      const pb::Problem& problem, const pb::StateDescription& description = {},
+      const pb::WorkerRequest* first_request = nullptr, bool needs_new_worker = false);
+  // Needed only for a worker that is still running.
+  void release_worker(const std::shared_ptr<WorkerProcess>& worker);
+  // Terminates a worker that is no longer needed. A few that are creating a plug-in's model may
+  // finish that first, since a killed constructor can leave an incomplete cache or a lock.
+  void end_worker(const std::shared_ptr<WorkerProcess>& worker);
+
+  // `fetch_input` gets each input that a worker waits for and that the store lacks, at least once
+  // per heartbeat interval.
+  void set_input_fetcher(std::function<void(const Digest&)> fetch_input) {
+    fetch_input_ = std::move(fetch_input);
+  }
+  // Resumes the workers that wait for `blob`.
+  void provide_input(const BlobHandle& blob);
+
+  WorkerPoolStatistics get_statistics() const;
+  const WorkerCommand& get_command() const { return options_.command; }
+  // The node has started so recently that a file system may yet be mounted.
+  bool may_await_mount() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Entry {
+    Digest problem_digest;
+    std::shared_ptr<WorkerProcess> worker;
+    bool is_member;  // Members have another nice value than other workers.
+    std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
+    bool is_creating_plugin = false;
+    std::optional<boost::asio::steady_timer> termination_timer{};  // Set by end_worker.
+  };
+
+  void handle_creation(const WorkerProcess* worker);
+  void request_input(const Digest& digest);
+  void evict_workers();
+
+  const BlobStore& store_;
+  const WorkerPoolOptions options_;
+  const Clock::time_point start_time_ = Clock::now();
+  boost::asio::steady_timer idle_timer_;
+  std::list<Entry> entries_;  // The idle ones are ordered from least to most recently used.
+  std::function<void(const Digest&)> fetch_input_ = [](const Digest&) {};
+  WorkerPoolStatistics statistics_;
+};
+
+}  // namespace parareal
