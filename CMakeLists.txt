@@ -9,6 +9,7 @@ set(PARAREAL_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/components.cmake)
 include(cmake/model_package.cmake)
 

@@ -1,13 +1,15 @@
 # parareal_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...]
-#                        [LAYERS subdirectory...] [EXCLUDE source...] [TEST_SHARD_COUNT count])
+#                        [LAYERS subdirectory...] [EXCLUDE source...] [TEST_SHARD_COUNT count]
+#                        [PRECOMPILE header...])
 #
 # Builds the current directory as the static library parareal_NAME. Its *.proto files are compiled
 # too, *_main.cpp files are left to the caller, and *_test.cpp files become the test NAME_test.
 # LAYERS adds subdirectories, lowest first. The build fails if one includes a header of a later one.
 # TEST_SHARD_COUNT divides NAME_test among that many processes, which ctest runs in parallel.
+# PRECOMPILE adds large headers that most sources include to the library's precompiled headers.
 function(parareal_add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" TEST_SHARD_COUNT
-                        "DEPENDS;TEST_DEPENDS;LAYERS;EXCLUDE")
+                        "DEPENDS;TEST_DEPENDS;LAYERS;EXCLUDE;PRECOMPILE")
   list(TRANSFORM argument_LAYERS APPEND /*.cpp OUTPUT_VARIABLE source_patterns)
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp ${source_patterns})
   list(REMOVE_ITEM sources "" ${argument_EXCLUDE})
@@ -46,6 +48,12 @@ function(parareal_add_component name)
                              ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/models)
   target_include_directories(parareal_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(parareal_${name} PUBLIC ${argument_DEPENDS})
+  if(argument_PRECOMPILE)
+    target_precompile_headers(parareal_${name} PRIVATE ${PARAREAL_COMMON_HEADERS}
+                              ${argument_PRECOMPILE})
+  else()
+    target_precompile_headers(parareal_${name} REUSE_FROM library_headers)
+  endif()
 
   if(PARAREAL_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
@@ -53,6 +61,7 @@ function(parareal_add_component name)
                           ${PROJECT_BINARY_DIR}/test_bin)
     target_link_libraries(${name}_test PRIVATE parareal_${name} ${argument_TEST_DEPENDS}
                           GTest::gmock GTest::gtest_main ${RAPIDCHECK_LIBRARY})
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     if(argument_TEST_SHARD_COUNT)
       math(EXPR last_shard_index "${argument_TEST_SHARD_COUNT} - 1")
       foreach(shard_index RANGE ${last_shard_index})

@@ -7,17 +7,9 @@ find_package(Protobuf REQUIRED)
 # scripts/build unpacks Boost there unless it is installed.
 find_package(Boost 1.81 REQUIRED CONFIG PATHS ${PROJECT_SOURCE_DIR}/build/tools/libboost1.81-dev/usr)
 link_libraries(Boost::headers)
-find_package(fmt REQUIRED)
+find_package(fmt REQUIRED)  # Only its headers; src/common compiles the library.
 find_package(nlohmann_json REQUIRED)
 find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
-
-# Debian has no static fmt. Its header-only form compiles the formatting code again in each source,
-# which is slowest with instrumentation; a sanitized build is not shipped, so it links the library.
-if(PARAREAL_SANITIZERS)
-  set(FMT_TARGET fmt::fmt)
-else()
-  set(FMT_TARGET fmt::fmt-header-only)
-endif()
 
 if(PARAREAL_BUILD_TESTS)
   find_package(GTest REQUIRED)
