@@ -41,6 +41,7 @@ open ones.
 | [run-record](run-record.md) | How does a run's record survive a rolled-back disk, or the loss of many machines? |
 | [metadata-checksums](metadata-checksums.md) | How does a node detect and survive corrupt metadata? |
 | [blob-transfer](blob-transfer.md) | How are 16 MB states moved and verified on one core? |
+| [manifest](manifest.md) | How are trees of files, and data larger than a blob, named and stored? |
 | [workers](workers.md) | How do models run in child processes? |
 | [cost-model](cost-model.md) | How are finish times predicted from measured costs? |
 | [gang-scheduling](gang-scheduling.md) | Who runs a gang, and how large is it? |

@@ -1,0 +1,1 @@
+parareal_add_component(manifest DEPENDS parareal_common)
