@@ -15,7 +15,7 @@ from stored_cluster import (
 from support.harness import Cluster, compute_digests, wait_until, write_job
 
 FINAL_STATES = ("complete", "failed", "cancelled")
-RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03",)
+RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
 
 
 @dataclass

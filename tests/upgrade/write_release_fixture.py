@@ -2,7 +2,10 @@
 
 import argparse
 import json
+import os
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import netCDF4
@@ -16,6 +19,7 @@ from stored_cluster import (
     write_manifest,
 )
 from support.harness import write_job
+from support.model_builders import compile_library
 
 BASE_JOB = {"steps": 2400, "slices": 16, "owner": "analyst", "model": {"grid": [6, 5, 3]}}
 METHODS = ("single-sweep", "multilevel", "windowed", "reduced-chain", "textbook")
@@ -25,23 +29,24 @@ ITERATIONS = {
     **{method: {"tolerance": 1e-4, "scheme": {"method": method}} for method in METHODS},
     "serial": {"tolerance": 0},
 }
-SLOW_COST = {"cost": {"step_cost_us": 3000, "mode": "sleep"}}
+SLOW_COST = {"cost": {"step_cost_us": 4000, "mode": "sleep"}}
 CONTINUATION = {"continue_from": {"path": "step_000000100.f64", "step": 100}}
 # A step inside slice 0, which every run has saved.
 REGENERATED_STEP = 37
 DATA_DIRECTORY = "/usr/share/ferret-vis/data"
+REAL_INPUTS = {
+    name: {"path": path, "variable": variable}
+    for name, path, variable in [
+        ("initial_temperature", f"{DATA_DIRECTORY}/levitus_climatology.cdf", "TEMP"),
+        ("bathymetry", f"{DATA_DIRECTORY}/etopo20.cdf", "ROSE"),
+        ("surface_temperature", f"{DATA_DIRECTORY}/coads_climatology.cdf", "SST"),
+        ("eastward_velocity", "currents.nc", "uo"),
+        ("northward_velocity", "currents.nc", "vo"),
+    ]
+}
 REAL_INPUT_MODEL = {
     "region": {"longitude": [-20, -6], "latitude": [36, 44], "max_depth_m": 40},
-    "inputs": {
-        name: {"path": path, "variable": variable}
-        for name, path, variable in [
-            ("initial_temperature", f"{DATA_DIRECTORY}/levitus_climatology.cdf", "TEMP"),
-            ("bathymetry", f"{DATA_DIRECTORY}/etopo20.cdf", "ROSE"),
-            ("surface_temperature", f"{DATA_DIRECTORY}/coads_climatology.cdf", "SST"),
-            ("eastward_velocity", "currents.nc", "uo"),
-            ("northward_velocity", "currents.nc", "vo"),
-        ]
-    },
+    "inputs": REAL_INPUTS,
 }
 PLUGIN_MODEL = {"name": "cooling", "rate": 1e-4, "start_temperature": 90}
 PYTHON_JOB = {"tolerance": 1e-4, "tolerances": {"mass": 1e-2}, "model": {"name": "decay"}}
@@ -74,7 +79,112 @@ class Model:
     def get_error_bounds(self, first_step_index, step_count):
         return 1, 1e-12
 """
+# Reads a file beside it, a file of NAME.d/ and an input. Its solver raises from `failing_step` on.
+DATA_PYTHON_MODEL = """
+from pathlib import Path
+
+import numpy as np
+
+DIRECTORY = Path(__file__).parent
+
+class Model:
+    version = "1"
+    coarse_relative_cost = 0.01
+    step_duration_s = 600
+
+    def __init__(self, config):
+        self.rate = float((DIRECTORY / "reservoir_rate.txt").read_text())
+        self.target = np.loadtxt(DIRECTORY / "reservoir.d/levels.txt") + config.get_input("depth")
+        self.failing_step = config.get_integer("failing_step", 10**9, 0, 10**9)
+        config.add_variable("level", {"x": 3}, units="m")
+        config.add_coordinate("x", [0.0, 10.0, 30.0], units="km")
+
+    def get_initial_state(self):
+        return {"level": self.target + 1}
+
+    def advance_fine(self, state, first_step_index, step_count):
+        if first_step_index + step_count > self.failing_step:
+            raise ValueError("the solve exceeds failing_step")
+        for _ in range(step_count):
+            state["level"] += self.rate * (self.target - state["level"])
+        return state
+
+    def advance_coarse(self, state, first_step_index, step_count):
+        decay = step_count * self.rate
+        state["level"] += decay / (1 + decay / 2) * (self.target - state["level"])
+        return state, 1
+
+    def get_error_bounds(self, first_step_index, step_count):
+        return 1, step_count * 1e-13
+"""
+# Reads a file of NAME.d/. Unlike `cooling`, it is archived as the release compiled it.
+DATA_PLUGIN = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <parareal/model.h>
+#include <stdio.h>
+#include <string.h>
+
+static double flux;
+
+static int32_t create(const PararealConfig* config, PararealModelInfo* info, void** self) {
+  Dl_info library;
+  char path[4096];
+  if (!dladdr(&flux, &library)) return 1;
+  const int stem_size = (int)(strlen(library.dli_fname) - strlen(".so"));
+  snprintf(path, sizeof(path), "%.*s.d/flux.txt", stem_size, library.dli_fname);
+  FILE* file = fopen(path, "r");
+  if (!file) return 1;
+  const int value_count = fscanf(file, "%lf", &flux);
+  fclose(file);
+  info->value_count = 2;
+  info->step_duration_s = 600;
+  return value_count != 1;
+}
+
+static int32_t write_initial_state(void* self, double* state) {
+  state[0] = state[1] = 1;
+  return 0;
+}
+
+static int32_t advance_fine(void* self, double* state, int64_t first, int64_t count) {
+  for (int64_t step = first; step < first + count; ++step) {
+    state[step % 2] += flux - 1e-3 * state[0];
+  }
+  return 0;
+}
+
+const PararealModel* parareal_get_model(void) {
+  static const PararealModel model = {
+      .abi_version = PARAREAL_MODEL_ABI_VERSION, .name = "heater", .version = "1", .create = create,
+      .write_initial_state = write_initial_state, .advance_fine = advance_fine};
+  return &model;
+}
+"""
+MODEL_FILES = {
+    "decay.model.py": PYTHON_MODEL,
+    "decay_rates.py": "RATE = 1e-4\n",
+    "reservoir.model.py": DATA_PYTHON_MODEL,
+    "reservoir_rate.txt": "2e-4\n",
+    "reservoir.d/levels.txt": "1 2 4\n",
+    "heater.c": DATA_PLUGIN,
+    "heater.d/flux.txt": "0.003\n",
+}
+DATA_PYTHON_TABLE = {
+    "name": "reservoir",
+    "inputs": {"depth": {"path": "currents.nc", "variable": "depth"}},
+}
+DATED_INPUT_MODEL = REAL_INPUT_MODEL | {
+    "start_date": "2021-03-02",
+    "inputs": REAL_INPUTS | {"surface_temperature": {"path": "dated.nc", "variable": "sst"}},
+}
 MEANS = {"output": {"means": "day", "sampling": "hour"}}
+# Each has a complete and an unfinished run.
+JOBS_WITH_FILES = {
+    "dated-input-means": {"tolerance": 1e-3, "model": DATED_INPUT_MODEL} | MEANS,
+    "plugin-data-means": {"tolerance": 0, "model": {"name": "heater"}} | MEANS,
+    "python-data": {"tolerance": 1e-4, "model": DATA_PYTHON_TABLE},
+}
 
 
 def write_currents(path):
@@ -95,12 +205,48 @@ def write_currents(path):
             dataset[name][:] = 0.1 * np.sin(phase) * np.exp(-z / 200)
 
 
+def write_dated_forcing(path):
+    """Daily means from 2021-03-01 on that cover the region of REAL_INPUT_MODEL."""
+    axes = {
+        "time": ("days since 2021-03-01", np.arange(60) + 0.5),
+        "latitude": ("degrees_north", np.arange(30, 51, 4)),
+        "longitude": ("degrees_east", np.arange(-26, 3, 4)),
+    }
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as dataset:
+        for name, (units, values) in axes.items():
+            dataset.createDimension(name, len(values))
+            dataset.createVariable(name, "f8", [name]).units = units
+            dataset[name][:] = values
+        dataset["time"].setncatts({"calendar": "standard", "bounds": "time_bounds"})
+        dataset.createDimension("bound", 2)
+        bounds = dataset.createVariable("time_bounds", "f8", ["time", "bound"])
+        bounds[:] = dataset["time"][:][:, None] + [-0.5, 0.5]
+        day, y, x = np.meshgrid(*[values for _, values in axes.values()], indexing="ij")
+        temperature = dataset.createVariable("sst", "f4", list(axes))
+        temperature.setncatts({"units": "degC", "cell_methods": "time: mean"})
+        temperature[:] = 30 - y / 3 + np.sin(x / 7 + day / 3)
+
+
+def write_models(directory):
+    for name, content in MODEL_FILES.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(content)
+    compile_library(directory / "heater.so", DATA_PLUGIN, "-O2", "-ffp-contract=off")
+
+
 def submit_job(cluster, job_directory, name, keys):
     """The run's name is also its request ID and the stem of its job file."""
     job_path = write_job(job_directory / f"{name}.toml", **BASE_JOB | keys)
     status = cluster.read_json("submit", job_path, "--request-id", name)
     assert keys["tolerance"] == 0 or not status["warnings"], (name, status["warnings"])
     return status["run_id"]
+
+
+def submit_jobs(cluster, job_directory, jobs):
+    """Submits them concurrently. `jobs` and the returned run IDs are indexed by name."""
+    with ThreadPoolExecutor(len(jobs)) as executor:
+        run_ids = executor.map(partial(submit_job, cluster, job_directory), jobs, jobs.values())
+        return dict(zip(jobs, run_ids, strict=True))
 
 
 def create_ended_runs(cluster, job_directory):
@@ -128,39 +274,71 @@ def create_ended_runs(cluster, job_directory):
     # Without [output], and so without means.
     del keys["output"]
     cluster.run("wait", submit_job(cluster, job_directory, "continued-complete", keys))
+    for name, keys in JOBS_WITH_FILES.items():
+        cluster.run("wait", submit_job(cluster, job_directory, f"{name}-complete", keys))
+    keys = {"tolerance": 0, "retention_days": 36500}
+    cluster.run("wait", submit_job(cluster, job_directory, "retained-complete", keys))
+    keys = {"tolerance": 0, "model": DATA_PYTHON_TABLE | {"failing_step": 1000}}
+    cluster.run("wait", submit_job(cluster, job_directory, "python-data-failed", keys), exit_code=1)
+    keys = {"tolerance": 1e-4, "splitting": False} | MEANS | SLOW_COST
+    run_id = submit_job(cluster, job_directory, "means-cancelled", keys)
+    cluster.wait_for_slices(run_id, 2)
+    assert cluster.read_json("cancel", run_id)["state"] == "cancelled"
     return deleted_run_ids
 
 
+def create_run_from_state_file(cluster, job_directory):
+    """The run inherits a positive error bound, and has no predecessor."""
+    (run,) = (run for run in cluster.read_json("list")["runs"] if run["name"] == "means-complete")
+    cluster.run("fetch", run["run_id"], "--step", BASE_JOB["steps"], "--raw", job_directory)
+    source = {"path": f"step_{BASE_JOB['steps']:09}.f64", "step": BASE_JOB["steps"]}
+    keys = {"tolerance": 1e-4, "splitting": False, "continue_from": source}
+    run_id = submit_job(cluster, job_directory, "continued-file-complete", keys)
+    cluster.run("wait", run_id)
+    status = cluster.read_json("status", run_id)
+    assert status["error_bound"] > status["own_error_bound"]
+
+
+def write_state_records(job_directory):
+    """The archive has no extended attributes, so the release reads these hidden files instead."""
+    for path in job_directory.glob("*.f64"):
+        record = os.getxattr(path, "user.parareal.error_bound")
+        path.with_name(f".{path.name}.record").write_bytes(record)
+
+
 def create_unfinished_runs(cluster, job_directory):
-    """Each starts from an uploaded state, so the fixture also holds a job's input."""
+    """The runs of ITERATIONS start from an uploaded state."""
     first_job_path = job_directory / "serial-complete.toml"
     cluster.run("serial", first_job_path, "--step", 100, "--raw", job_directory)
-    run_ids = [
-        submit_job(cluster, job_directory, f"{name}-unfinished", keys | SLOW_COST | CONTINUATION)
-        for name, keys in ITERATIONS.items()
-    ]
-    keys = {"tolerance": 0, "model": PLUGIN_MODEL} | SLOW_COST
-    run_ids.append(submit_job(cluster, job_directory, "plugin-unfinished", keys))
-    keys = PYTHON_JOB | SLOW_COST | {"tolerance": 0, "tolerances": {}}
-    run_ids.append(submit_job(cluster, job_directory, "python-unfinished", keys))
-    keys = {"tolerance": 1e-3, "model": REAL_INPUT_MODEL} | SLOW_COST | MEANS
-    run_ids.append(submit_job(cluster, job_directory, "real-input-means-unfinished", keys))
-    queued_run_ids = []
-    for name, run_id in {"python": run_ids[-2], "means": run_ids[-1]}.items():
-        keys = {"tolerance": 0, "continue_from": run_id, "model": {}}
-        queued_run_ids.append(submit_job(cluster, job_directory, f"continued-{name}-queued", keys))
-    for run_id in run_ids:
+    jobs = JOBS_WITH_FILES | {
+        "plugin": {"tolerance": 0, "model": PLUGIN_MODEL},
+        "python": PYTHON_JOB | {"tolerance": 0, "tolerances": {}},
+        "real-input-means": {"tolerance": 1e-3, "model": REAL_INPUT_MODEL} | MEANS,
+        "retained": {"tolerance": 0, "retention_days": 14},
+        **{name: keys | CONTINUATION for name, keys in ITERATIONS.items()},
+    }
+    jobs = {f"{name}-unfinished": keys | SLOW_COST for name, keys in jobs.items()}
+    run_ids = submit_jobs(cluster, job_directory, jobs)
+    queued_jobs = {
+        f"continued-{name}-queued": {"tolerance": 0, "continue_from": run_id, "model": {}}
+        for name, run_id in [
+            ("python", run_ids["python-unfinished"]),
+            ("means", run_ids["real-input-means-unfinished"]),
+        ]
+    }
+    submit_jobs(cluster, job_directory, queued_jobs)
+    for run_id in run_ids.values():
         cluster.wait_for_slices(run_id, 1)
-    runs = {run["run_id"]: run for run in cluster.read_json("list")["runs"]}
-    assert all(runs[run_id]["state"] == "queued" for run_id in queued_run_ids)
-    for run_id in run_ids:
-        assert runs[run_id]["accepted_count"] < BASE_JOB["slices"] // 2, runs[run_id]
+    runs = {run["name"]: run for run in cluster.read_json("list")["runs"]}
+    assert all(runs[name]["state"] == "queued" for name in queued_jobs)
+    for name in jobs:
+        assert runs[name]["accepted_count"] < BASE_JOB["slices"] // 2, runs[name]
 
 
 def describe_run(cluster, run):
     """Waits for the run's outcome, and returns what a later release must report for it."""
     run_id = run["run_id"]
-    exit_code = 1 if run["state"] == "cancelled" else 0
+    exit_code = 1 if run["state"] in ("cancelled", "failed") else 0
     *events, _ = cluster.read_json_lines("watch", run_id, exit_code=exit_code)
     status = cluster.read_json("status", run_id)
     step = REGENERATED_STEP
@@ -191,14 +369,15 @@ def main():
         directory = Path(stored)
         (directory / "jobs").mkdir()
         write_currents(directory / "jobs" / "currents.nc")
-        (directory / "models").mkdir()
-        (directory / "models" / "decay.model.py").write_text(PYTHON_MODEL)
-        (directory / "models" / "decay_rates.py").write_text("RATE = 1e-4\n")
+        write_dated_forcing(directory / "jobs" / "dated.nc")
+        write_models(directory / "models")
         write_manifest(directory)
-        with start_stored_cluster(directory, "--solve-slots", 8) as cluster:
+        with start_stored_cluster(directory, "--solve-slots", 24) as cluster:
             deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
+            create_run_from_state_file(cluster, directory / "jobs")
             create_unfinished_runs(cluster, directory / "jobs")
             cluster.kill_node(0)  # Leaves a write-ahead log to recover.
+        write_state_records(directory / "jobs")
         write_archive(directory, archive_path)
 
         extract_archive(archive_path, Path(resumed))
