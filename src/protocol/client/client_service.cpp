@@ -25,11 +25,11 @@ std::optional<pb::CopyRequest> find_copy_request(const pb::RunStatus& run, const
       return make_copy_request(slice, role);
     }
   }
-  for (const pb::ModelInput& input : run.job().problem().model().inputs()) {
-    if (input.blob().digest() != digest) continue;
+  for (const JobBlob& input : list_job_blobs(run.job())) {
+    if (input.blob.digest() != digest) continue;
     pb::CopyRequest request;
     request.set_digest(digest);
-    request.set_size_bytes(input.blob().size_bytes());
+    request.set_size_bytes(input.blob.size_bytes());
     *request.mutable_source_names() = run.record_holder_names();
     return request;
   }

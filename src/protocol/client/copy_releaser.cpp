@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/blobs/job_blobs.h"
 #include "protocol/client/request_router.h"
 #include "protocol/slices/slice_replicator.h"
 
@@ -101,8 +102,8 @@ void CopyReleaser::find_surplus_copies(const pb::RunStatus& run) {
   const std::string& run_id = check_->run_id;
   // One pin serves every role that its digest has in the run.
   std::set<Digest> required_digests;
-  for (const pb::ModelInput& input : run.job().problem().model().inputs()) {
-    required_digests.insert(input.blob().digest());
+  for (const JobBlob& input : list_job_blobs(run.job())) {
+    required_digests.insert(input.blob.digest());
   }
   for (const pb::SavedSlice& slice : run.slices()) {
     for (const BlobRole role : list_blob_roles(slice.certificate())) {

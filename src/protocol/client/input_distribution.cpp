@@ -24,8 +24,8 @@ class InputDistribution : public std::enable_shared_from_this<InputDistribution>
         summary_(value.summary()),
         submission_id_(submission_id),
         handler_(std::move(handler)) {
-    for (const pb::ModelInput& input : value.definition().job().problem().model().inputs()) {
-      blobs_.push_back(input.blob());
+    for (const JobBlob& input : list_job_blobs(value.definition().job())) {
+      blobs_.push_back(input.blob);
     }
     for (const pb::NodeReference& holder : summary_.holders()) {
       if (context.membership.is_alive(holder)) waiting_holders_.push_back(holder);
@@ -112,7 +112,7 @@ void distribute_inputs(NodeContext& context, const pb::Register& value,
 }
 
 void release_inputs(NodeContext& context, const pb::Register& value, uint64_t submission_id) {
-  if (value.definition().job().problem().model().inputs().empty()) return;
+  if (list_job_blobs(value.definition().job()).empty()) return;
   pb::Envelope message = make_envelope(value.summary().run_id());
   message.mutable_submission_abort()->set_submission_id(submission_id);
   for (const pb::NodeReference& holder : value.summary().holders()) {

@@ -39,8 +39,8 @@ Result<void> check_failure_domains(const Membership& membership) {
 
 bool lacks_input_space(const LoadTable& loads, const pb::Job& job, const pb::Member* member) {
   int64_t size_bytes = 0;
-  for (const pb::ModelInput& input : job.problem().model().inputs()) {
-    size_bytes += input.blob().size_bytes();
+  for (const JobBlob& input : list_job_blobs(job)) {
+    size_bytes += input.blob.size_bytes();
   }
   return size_bytes > 0 && (member->process().is_disk_full() ||
                             loads.get_sample(*member).free_disk_bytes() < size_bytes);
@@ -93,11 +93,10 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   RETURN_IF_ERROR(check_failure_domains(context.membership));
   RETURN_IF_ERROR(check_memory(context.membership, job.problem()));
   RETURN_IF_ERROR(check_model_files(context.membership, job.problem()));
-  for (const pb::ModelInput& input : job.problem().model().inputs()) {
-    if (!blobs.contains(input.blob().digest())) {
-      return make_error(ErrorCode::kUnavailable,
-                        "model.inputs.{} is not on node {}; upload it again", input.name(),
-                        context.runtime.get_name());
+  for (const JobBlob& input : list_job_blobs(job)) {
+    if (!blobs.contains(input.blob.digest())) {
+      return make_error(ErrorCode::kUnavailable, "{} is not on node {}; upload it again",
+                        input.description, context.runtime.get_name());
     }
   }
   pb::Register value;

@@ -47,8 +47,8 @@ void InputReplicator::request_missing_inputs() {
     refusals_.clear();
   }
   for (const int input_index : sync_.list_missing_inputs()) {
-    const Digest& digest = get_input(input_index).blob().digest();
-    publish_free_space(context_, get_input(input_index).blob().size_bytes());
+    const Digest& digest = get_input(input_index).blob.digest();
+    publish_free_space(context_, get_input(input_index).blob.size_bytes());
     // A transfer that cannot be stored never ends, and would keep the record's admission.
     if (!sync_.can_store_input(input_index)) {
       refusals_.erase(digest);
@@ -62,7 +62,7 @@ void InputReplicator::request_missing_inputs() {
 
 void InputReplicator::request_spare_copies() {
   if (!is_blocked_by_full_holder()) return;
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     if (needs_spare_copy(index)) request_spare_copy(index);
   }
 }
@@ -83,7 +83,7 @@ bool InputReplicator::needs_spare_copy(int input_index) const {
 
 void InputReplicator::request_spare_copy(int input_index) {
   const Membership& membership = context_.membership;
-  const auto& blob = get_input(input_index).blob();
+  const auto& blob = get_input(input_index).blob;
   SpareCopy& copy = spare_copies_[blob.digest()];
   if (copy.is_calling || (!copy.node.name().empty() && !membership.needs_replacement(copy.node) &&
                           membership.get_boot_id(copy.node.name()) == copy.node.boot_id())) {
@@ -128,7 +128,7 @@ bool InputReplicator::needs_inputs() const {
 
 int InputReplicator::count_degraded_inputs() const {
   int degraded_count = 0;
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     std::set<std::string> failure_domains;
     for (const pb::NodeReference& holder : state_.get_summary().holders()) {
       if (sync_.has_answered(holder) && may_have_live_copy(holder, index))
@@ -153,14 +153,14 @@ bool InputReplicator::is_blocked_by_full_holder() const {
 }
 
 bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     if (is_degraded(index, next)) return true;
   }
   return false;
 }
 
 bool InputReplicator::needs_new_domain(const pb::RunSummary& next) const {
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     const auto may_have_copy = [&](const pb::NodeReference& holder) {
       return may_have_live_copy(holder, index);
     };
@@ -210,9 +210,8 @@ std::optional<pb::Failure> InputReplicator::find_loss() const {
     };
     if (is_overdue(input_index) &&
         std::ranges::all_of(state_.get_summary().holders(), lacks_input)) {
-      return make_failure("input_lost",
-                          fmt::format("every copy of model.inputs.{} is lost; submit again",
-                                      get_input(input_index).name()));
+      return make_failure("input_lost", fmt::format("every copy of {} is lost; submit again",
+                                                    get_input(input_index).description));
     }
   }
   return std::nullopt;
@@ -222,15 +221,15 @@ bool InputReplicator::allows_holder_change(const pb::RunSummary& next) const {
   const auto& holders = state_.get_summary().holders();
   for (const pb::NodeReference& holder : holders) {
     if (is_holder(next, holder) || context_.membership.is_retired(holder)) continue;
-    for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+    for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
       if (!can_release_input(index, holder, next.holders_size() == holders.size())) return false;
     }
   }
   return true;
 }
 
-const pb::ModelInput& InputReplicator::get_input(int input_index) const {
-  return state_.get_job().problem().model().inputs(input_index);
+const JobBlob& InputReplicator::get_input(int input_index) const {
+  return state_.get_job_blobs()[input_index];
 }
 
 pb::CopyRequest InputReplicator::make_request(const Digest& digest) const {
@@ -269,7 +268,7 @@ void InputReplicator::handle_result(const Digest& digest, bool is_present) {
 }
 
 bool InputReplicator::is_overdue(int input_index) const {
-  const auto refusals = refusals_.find(get_input(input_index).blob().digest());
+  const auto refusals = refusals_.find(get_input(input_index).blob.digest());
   return refusals != refusals_.end() && refusals->second.last_time - refusals->second.first_time >=
                                             context_.runtime.get_duration(kInputLossTimeout);
 }
@@ -309,7 +308,7 @@ bool InputReplicator::can_release_input(int input_index, const pb::NodeReference
     } else {
       is_copy_pending |= membership.is_alive(holder) && membership.is_eligible(holder.name()) &&
                          membership.find(holder.name())->process().initial_free_disk_bytes() >=
-                             get_input(input_index).blob().size_bytes();
+                             get_input(input_index).blob.size_bytes();
     }
   }
   // A full or dead holder makes no copy, so waiting for it would only block the new holder's.

@@ -62,7 +62,7 @@ class InputReplicator {
 
   bool needs_spare_copy(int input_index) const;
   void request_spare_copy(int input_index);
-  const pb::ModelInput& get_input(int input_index) const;
+  const JobBlob& get_input(int input_index) const;
   pb::CopyRequest make_request(const Digest& digest) const;
   void handle_result(const Digest& digest, bool is_present);
   bool may_have_live_copy(const pb::NodeReference& holder, int input_index) const;

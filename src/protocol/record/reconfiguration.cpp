@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/blobs/job_blobs.h"
 #include "protocol/placement/record_group.h"
 
 namespace parareal {
@@ -115,9 +116,9 @@ bool may_remove_holder(const pb::RunSummary& summary, const Membership& membersh
 }  // namespace
 
 bool is_full_for_inputs(const pb::Member& member, const pb::Job& job) {
-  return std::ranges::any_of(job.problem().model().inputs(), [&](const pb::ModelInput& input) {
+  return std::ranges::any_of(list_job_blobs(job), [&](const JobBlob& input) {
     return member.process().is_disk_full() ||
-           member.process().initial_free_disk_bytes() < input.blob().size_bytes();
+           member.process().initial_free_disk_bytes() < input.blob.size_bytes();
   });
 }
 

@@ -100,6 +100,7 @@ void RecordState::erase() {
 
 void RecordState::update_definition() {
   if (!is_created(get_summary())) return;
+  job_blobs_ = list_job_blobs(get_job());
   const uint64_t hash = compute_definition_hash(get_register().definition());
   if (std::exchange(definition_hash_, hash) == hash &&
       std::ssize(slices_) == get_job().problem().slice_count())

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/blobs/job_blobs.h"
 #include "protocol/context/node_context.h"
 
 namespace parareal {
@@ -41,6 +42,7 @@ class RecordState {
   const pb::Register& get_register() const { return stored_.decided(); }
   const pb::RunSummary& get_summary() const { return get_register().summary(); }
   const pb::Job& get_job() const { return get_register().definition().job(); }
+  const std::vector<JobBlob>& get_job_blobs() const { return job_blobs_; }
   // 0 at version 0.
   uint64_t get_definition_hash() const { return definition_hash_; }
   const pb::AcceptorState& get_acceptor() const { return stored_.acceptor(); }
@@ -72,6 +74,7 @@ class RecordState {
 
   MetadataWriter& metadata_;
   pb::StoredRecord stored_;
+  std::vector<JobBlob> job_blobs_;
   std::vector<pb::SavedSlice> slices_;
   uint64_t definition_hash_ = 0;
   int saved_count_ = 0;

@@ -88,18 +88,18 @@ int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
 
 std::vector<int> RecordSync::list_missing_inputs() const {
   std::vector<int> indexes;
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     if (!blobs_.is_pinned(state_.get_run_id(), get_input_digest(index))) indexes.push_back(index);
   }
   return indexes;
 }
 
 const Digest& RecordSync::get_input_digest(int input_index) const {
-  return state_.get_job().problem().model().inputs(input_index).blob().digest();
+  return state_.get_job_blobs()[input_index].blob.digest();
 }
 
 bool RecordSync::can_store_input(int input_index) const {
-  const pb::Blob& blob = state_.get_job().problem().model().inputs(input_index).blob();
+  const pb::Blob& blob = state_.get_job_blobs()[input_index].blob;
   return blobs_.contains(blob.digest()) ||
          blob.size_bytes() <= context_.runtime.get_environment().get_free_disk_bytes();
 }
@@ -117,7 +117,7 @@ bool RecordSync::is_input_unverified(int input_index) const {
 
 std::vector<int> RecordSync::verify_inputs() {
   std::vector<int> indexes;
-  for (int index = 0; index < state_.get_job().problem().model().inputs_size(); ++index) {
+  for (int index = 0; index < std::ssize(state_.get_job_blobs()); ++index) {
     if (!is_input_unverified(index)) continue;
     blobs_.expire_verification(get_input_digest(index));
     blobs_.make_durable(get_input_digest(index));

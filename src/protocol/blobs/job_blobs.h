@@ -1,0 +1,19 @@
+// The blobs of a job. They cannot be recomputed, so every holder of the run's record keeps them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/job.pb.h"
+
+namespace parareal {
+
+struct JobBlob {
+  std::string description;  // For messages, such as "model.inputs.bathymetry".
+  pb::Blob blob;
+};
+
+// RecordSync messages identify a blob by its index in this list.
+std::vector<JobBlob> list_job_blobs(const pb::Job& job);
+
+}  // namespace parareal
