@@ -8,6 +8,7 @@
 
 #include "common/file.h"
 #include "protocol/core/metadata_writer.h"
+#include "storage/row_migrations.h"
 #include "storage/version_1_rows.h"
 
 namespace parareal {
@@ -44,14 +45,16 @@ Result<SqliteConnection> open_connection(const std::filesystem::path& path, cons
 Result<MetadataValues> salvage_file(const std::filesystem::path& path) {
   Result<SqliteConnection> connection = open_connection(path, kSalvagePragmas);
   RETURN_IF_ERROR(connection);
-  Result<MetadataValues> values = salvage_rows(*connection);
-  if (!values || !values->empty()) return values;
+  Result<SalvagedRows> rows = salvage_rows(*connection);
+  RETURN_IF_ERROR(rows);
+  migrate_rows(rows->values, rows->format_version);
+  if (!rows->values.empty()) return std::move(rows->values);
   const Result<int> version = read_format_version(*connection);
   if (version && *version > kDiskFormatVersion && check_structure(*connection)) {
     return make_error(ErrorCode::kConflict, "{} has format_version={}; expected at most {}",
                       path.string(), *version, kDiskFormatVersion);
   }
-  return values;
+  return MetadataValues();
 }
 
 Result<void> write_file(const std::filesystem::path& path, const MetadataValues& values) {
@@ -133,6 +136,7 @@ Result<MetadataValues> MetadataDatabase::load_values() {
   RETURN_IF_ERROR(table_name);
   const bool is_new = table_name->empty();
   Result<MetadataValues> values = MetadataValues();
+  Result<int> version = is_new ? kDiskFormatVersion : 1;
   if (is_new || has_version_1_schema(**connection)) {
     RETURN_IF_ERROR(check_structure(**connection));
     if (!is_new) values = read_version_1_rows(**connection);
@@ -145,12 +149,13 @@ Result<MetadataValues> MetadataDatabase::load_values() {
                      run_count, path_.string());
     }
   } else {
-    const Result<int> version = read_format_version(**connection);
+    version = read_format_version(**connection);
     RETURN_IF_ERROR(version);
     values = read_verified_rows(**connection, *version);
     if (*version == kDiskFormatVersion) return values;
   }
   RETURN_IF_ERROR(values);
+  migrate_rows(*values, *version);
   RETURN_IF_ERROR(create_metadata_table(**connection, *values));
   return values;
 }

@@ -190,7 +190,8 @@ TEST_F(MetadataDatabaseTest, Version2IsMigratedWholeAfterAKillAtAnyWrite) {
     for (int open_index = 0; open_index < 2; ++open_index) {
       ASSERT_TRUE(open_database()->take_initial_values() == values_) << call_index;
     }
-    ASSERT_EQ(*SqliteConnection::open(path_)->query_text("PRAGMA user_version"), "3");
+    ASSERT_EQ(*SqliteConnection::open(path_)->query_text("PRAGMA user_version"),
+              std::to_string(kDiskFormatVersion));
   }
   EXPECT_GT(call_index, 20);
 }

@@ -163,12 +163,13 @@ Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int form
                     altered_row_count, checksum_sum, *total_checksum);
 }
 
-Result<MetadataValues> salvage_rows(SqliteConnection& connection) {
-  MetadataValues values;
+Result<SalvagedRows> salvage_rows(SqliteConnection& connection) {
+  SalvagedRows rows;
   const auto keep_intact_row = [&](Row row) {
     for (int version = kDiskFormatVersion; version >= kMinChecksummedFormatVersion; --version) {
       if (row.checksum != compute_row_checksum(row.key, row.value, version)) continue;
-      values.emplace(std::move(row.key), std::move(row.value));
+      rows.values.emplace(std::move(row.key), std::move(row.value));
+      rows.format_version = version;
       return;
     }
   };
@@ -178,7 +179,7 @@ Result<MetadataValues> salvage_rows(SqliteConnection& connection) {
         scan_rows(connection, fmt::format("{} {}", kRowQuery, direction), keep_intact_row);
     if (!outcome && outcome.error().code != ErrorCode::kDataLoss) return outcome.error();
   }
-  return values;
+  return rows;
 }
 
 bool has_version_1_schema(SqliteConnection& connection) {

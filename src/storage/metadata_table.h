@@ -11,7 +11,7 @@
 namespace parareal {
 
 // The version of the whole data directory.
-inline constexpr int kDiskFormatVersion = 3;
+inline constexpr int kDiskFormatVersion = 5;
 // The first version with checksums. They are seeded with the version, so that no release salvages
 // the rows of a later one.
 inline constexpr int kMinChecksummedFormatVersion = 2;
@@ -31,8 +31,13 @@ Result<void> write_format_version(SqliteConnection& connection);
 Result<void> check_structure(SqliteConnection& connection);
 // Also fails with kDataLoss if the schema is damaged, or a row is altered, missing or stale.
 Result<MetadataValues> read_verified_rows(SqliteConnection& connection, int format_version);
+
+struct SalvagedRows {
+  MetadataValues values;
+  int format_version = kDiskFormatVersion;  // By their checksums, since the header may be damaged.
+};
 // Returns the rows of a damaged file that are reachable and match their checksums.
-Result<MetadataValues> salvage_rows(SqliteConnection& connection);
+Result<SalvagedRows> salvage_rows(SqliteConnection& connection);
 
 bool has_version_1_schema(SqliteConnection& connection);
 // Version 1 has no checksums, so its rows cannot be verified.
