@@ -8,6 +8,7 @@
 #include "daemon/logger.h"
 #include "job/json_reader.h"
 #include "job/toml_document.h"
+#include "scheme/selection/model_id.h"
 #include "transport/credentials.h"
 #include "worker/loader/model_loader.h"
 
@@ -114,6 +115,8 @@ void read_paths(JsonReader& reader, const std::filesystem::path& directory, Daem
   config.model_directory = reader.get_value("model_directory") == nullptr
                                ? get_default_model_directory()
                                : read_path("model_directory", std::nullopt);
+  config.bundle_cache_directory =
+      read_path("bundle_cache_directory", config.data_directory / "bundles");
 }
 
 }  // namespace
@@ -135,6 +138,9 @@ Result<DaemonConfig> parse_daemon_config(std::string_view text, const std::files
       std::chrono::milliseconds(reader.get_integer("heartbeat_interval_ms", 10, 60'000, 1000));
   config.cost_scale = reader.get_number("cost_scale", 0, 1000, 1);
   config.disk_share = reader.get_number("disk_share", 1e-6, 1, 1);
+  config.allows_job_code = reader.get_boolean("allow_job_code", false);
+  config.isolation = static_cast<pb::Isolation>(
+      reader.get_choice("isolation", kIsolationNames, pb::ISOLATION_NAMESPACE));
   config.log_level = static_cast<LogLevel>(
       reader.get_choice("log_level", kLogLevelNames, static_cast<int>(LogLevel::kInfo)));
   reader.refuse_unread_keys();

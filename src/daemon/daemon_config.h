@@ -17,6 +17,7 @@ struct DaemonConfig {
   Address api_listen_address;
   std::filesystem::path data_directory;
   std::filesystem::path model_directory;
+  std::filesystem::path bundle_cache_directory;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
   std::filesystem::path token_file;
@@ -24,6 +25,8 @@ struct DaemonConfig {
   std::filesystem::path mount_file;
   double cost_scale = 1;
   double disk_share = 1;
+  bool allows_job_code = false;
+  pb::Isolation isolation = pb::ISOLATION_NAMESPACE;
   LogLevel log_level = LogLevel::kInfo;
 };
 

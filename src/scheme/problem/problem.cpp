@@ -101,6 +101,9 @@ std::string serialize_canonical_problem(const pb::Problem& problem) {
   pb::Problem canonical = problem;
   canonical.clear_scheme_options();  // `scheme` holds their effect.
   if (canonical.has_scheme()) canonical.mutable_scheme()->clear_reason();
+  canonical.mutable_model()->clear_bundle();
+  if (problem.model().has_bundle() && !problem.model().bundle().is_attached())
+    canonical.mutable_model()->mutable_bundle()->set_digest(problem.model().bundle().digest());
   auto& inputs = *canonical.mutable_model()->mutable_inputs();
   std::sort(inputs.begin(), inputs.end(),
             [](const auto& left, const auto& right) { return left.name() < right.name(); });

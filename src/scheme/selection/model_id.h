@@ -5,12 +5,16 @@
 #include <parareal/model.h>
 
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "common/input_parts.h"
 #include "scheme/scheme.pb.h"
 
 namespace parareal {
+
+// Indexed by pb::Isolation.
+inline constexpr std::array<std::string_view, 2> kIsolationNames{"namespace", "none"};
 
 // In the coarse version of a model that was loaded from files, precedes their digest.
 inline constexpr const char* kFileDigestPrefix = "+files-";
