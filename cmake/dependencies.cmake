@@ -10,6 +10,9 @@ link_libraries(Boost::headers)
 find_package(fmt REQUIRED)  # Only its headers; src/common compiles the library.
 find_package(nlohmann_json REQUIRED)
 find_library(SQLITE_LIBRARY libsqlite3.a REQUIRED)
+find_library(ZSTD_LIBRARY libzstd.a REQUIRED)
+find_library(ELF_LIBRARY libelf.a REQUIRED)
+find_library(ELF_ZLIB_LIBRARY libz.a REQUIRED)
 
 if(PARAREAL_BUILD_TESTS)
   find_package(GTest REQUIRED)

@@ -8,15 +8,11 @@
 #include <map>
 #include <mutex>
 
-#include "common/result.h"
+#include "common/parallel_loop.h"
 
 namespace parareal::cli {
 
-// The cores that this process may use.
-int get_core_count();
-
-// Calls `function` for each index in [0, count), which the threads take in ascending order. A
-// single thread is the calling one.
+// As run_parallel_loop.
 Result<void> run_in_parallel(int count, int thread_count,
                              const std::function<Result<void>(int index)>& function);
 

@@ -1,0 +1,65 @@
+// Unpacked bundles. Any number of threads and processes of one user may share a cache directory.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "bundle/bundle.h"
+
+namespace parareal {
+
+class CachedLayer;
+
+inline constexpr int64_t kDefaultBundleCacheSizeBytes = int64_t{16} << 30;
+
+// Its layers are not evicted while any copy of it exists.
+class UnpackedBundle {
+ public:
+  const Bundle& get_bundle() const;
+  const std::filesystem::path& get_environment_directory() const;
+  const std::filesystem::path& get_model_directory() const;
+  // Checks what a model without isolation uses: the unpacked model layer, and this machine's own
+  // files at the paths of the environment layer. After one success it only calls lstat(2), and
+  // fails from the moment that any of them is written. Thread-safe.
+  Result<void> verify_unisolated_files() const;
+
+ private:
+  friend class BundleCache;
+  struct State;
+  UnpackedBundle(Bundle bundle, CachedLayer model_layer, CachedLayer environment_layer);
+
+  std::shared_ptr<State> state_;
+};
+
+class BundleCache {
+ public:
+  explicit BundleCache(const std::filesystem::path& directory,
+                       int64_t max_size_bytes = kDefaultBundleCacheSizeBytes);
+
+  // Blocks until both layers match their manifests. Reads the packs of a layer only if it is absent
+  // or damaged. Hashes a layer on this object's first use of it, and after any write to it.
+  Result<UnpackedBundle> unpack(const Digest& manifest_digest, const BundleBlobReader& read_blob);
+  // Opens a bundle without verifying its files, so another process must have just unpacked it.
+  // Fails with kNotFound if it is absent.
+  Result<UnpackedBundle> open(const Digest& manifest_digest) const;
+
+ private:
+  Result<CachedLayer> acquire_layer(const Digest& manifest_digest, const Manifest& manifest,
+                                    const BundleBlobReader& read_blob);
+  Result<void> create_layer(const CachedLayer& layer, const Manifest& manifest,
+                            const BundleBlobReader& read_blob);
+  Result<void> verify_layer(const CachedLayer& layer, const Manifest& manifest);
+  void record_signature(const CachedLayer& layer, const Digest& signature);
+
+  const std::filesystem::path layers_directory_;
+  const int64_t max_size_bytes_;
+  std::mutex mutex_;
+  std::map<std::filesystem::path, Digest> verified_signatures_;
+};
+
+// Creates and returns $PARAREAL_CACHE_DIRECTORY, $XDG_CACHE_HOME/parareal or ~/.cache/parareal. A
+// user without a writable home directory gets /tmp/parareal-cache-UID.
+Result<std::filesystem::path> get_user_cache_directory();
+
+}  // namespace parareal

@@ -1,0 +1,76 @@
+#include "bundle/packing/bundle_builder.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "bundle/packing/environment_builder.h"
+#include "bundle/packing/layer_packer.h"
+#include "common/utf8.h"
+
+namespace parareal {
+namespace {
+
+constexpr int64_t kEnvironmentPackSizeBytes = 8 << 20;
+constexpr int64_t kMinModelPackSizeBytes = 256 << 10;
+constexpr uint64_t kTargetModelPackCount = 32;
+
+using BlobReaders = decltype(PackedLayer::pack_readers);
+
+// Small packs keep the upload after an edit small, but a run's record lists each of them.
+int64_t choose_model_pack_size(const LayerTree& tree) {
+  return std::clamp<int64_t>(std::bit_ceil(tree.get_size_bytes() / kTargetModelPackCount),
+                             kMinModelPackSizeBytes, kEnvironmentPackSizeBytes);
+}
+
+SizedDigest add_manifest_blob(const Manifest& manifest, BlobReaders& readers) {
+  std::string bytes = encode_manifest(manifest);
+  SizedDigest blob{compute_digest(bytes), std::ssize(bytes)};
+  readers[blob.digest] = [bytes = std::move(bytes)] { return bytes; };
+  return blob;
+}
+
+Result<PackedBundle> pack_source(const BundleRequest& request) {
+  Result<ModelSource> source = read_model_source(request.source, request.model_name);
+  RETURN_IF_ERROR(source);
+  const auto cache = std::make_shared<FileCache>(request.cache_directory / "packing");
+  LayerTree environment_tree;
+  const Result<BundleSettings> settings = build_environment(*source, *cache, environment_tree);
+  RETURN_IF_ERROR(settings);
+
+  const PackingOptions model_options{choose_model_pack_size(source->tree), source->file_name};
+  Result<PackedLayer> model = pack_layer(std::move(source->tree), model_options, cache);
+  RETURN_IF_ERROR(model);
+  Result<PackedLayer> environment =
+      pack_layer(std::move(environment_tree), {kEnvironmentPackSizeBytes}, cache);
+  RETURN_IF_ERROR(environment);
+  cache->evict_files();
+
+  const auto readers = std::make_shared<BlobReaders>(std::move(model->pack_readers));
+  readers->merge(environment->pack_readers);
+  model->manifest.attributes = encode_bundle_settings(*settings);
+  model->manifest.base = {compute_content_digest(environment->manifest),
+                          add_manifest_blob(environment->manifest, *readers)};
+  const Digest manifest_digest = add_manifest_blob(model->manifest, *readers).digest;
+  const BundleBlobReader read_blob = [readers](const Digest& digest) -> Result<std::string> {
+    if (readers->contains(digest)) return readers->at(digest)();
+    return make_error(ErrorCode::kNotFound, "the bundle has no blob {}", format_hex(digest));
+  };
+  Result<Bundle> bundle = read_bundle(manifest_digest, read_blob);
+  RETURN_IF_ERROR(bundle);
+  return PackedBundle(*std::move(bundle), read_blob);
+}
+
+}  // namespace
+
+Result<PackedBundle> create_bundle(const BundleRequest& request) {
+  CHECK(!request.cache_directory.empty(), "source={} has no cache_directory",
+        request.source.string());
+  Result<PackedBundle> bundle = pack_source(request);
+  if (bundle) return bundle;
+  const auto& [code, message] = bundle.error();
+  return Error{
+      code == ErrorCode::kNotFound ? ErrorCode::kInvalidArgument : code,
+      escape_invalid_utf8(fmt::format("cannot bundle {}: {}", request.source.string(), message))};
+}
+
+}  // namespace parareal

@@ -1,0 +1,40 @@
+// Creates a bundle from the files of this machine.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "bundle/bundle.h"
+
+namespace parareal {
+
+struct BundleRequest {
+  // NAME.so or NAME.model.py, which is bundled with NAME.d, or a directory, which is bundled whole.
+  std::filesystem::path source;
+  std::string model_name{};                 // If not empty, the NAME that the model must have.
+  std::filesystem::path cache_directory{};  // Keeps packs and bytecode for later calls. Required.
+};
+
+// Copies share their state. Thread-safe.
+class PackedBundle {
+ public:
+  PackedBundle(Bundle bundle, BundleBlobReader read_blob)
+      : bundle_(std::make_shared<Bundle>(std::move(bundle))), read_blob_(std::move(read_blob)) {}
+
+  const Bundle& get_bundle() const { return *bundle_; }
+  // Returns one of get_bundle().blobs. Later edits of the source do not affect it, unless the pack
+  // has also been evicted from the cache, which gives an error.
+  Result<std::string> read_blob(const Digest& digest) const { return read_blob_(digest); }
+  // The reader stays valid after this object is destroyed.
+  BundleBlobReader get_blob_reader() const { return read_blob_; }
+
+ private:
+  std::shared_ptr<const Bundle> bundle_;
+  BundleBlobReader read_blob_;
+};
+
+// Blocks, and starts child processes, but runs no code of the model. A Python model gets the
+// interpreter $PARAREAL_PYTHON, or else python3. Thread-safe.
+Result<PackedBundle> create_bundle(const BundleRequest& request);
+
+}  // namespace parareal

@@ -1,0 +1,179 @@
+#include "bundle/packing/environment_builder.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "bundle/packing/library_collector.h"
+#include "bundle/packing/open_mpi.h"
+#include "bundle/packing/python_environment.h"
+
+namespace parareal {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The kernel reads this much of a script's first line.
+constexpr int64_t kMaxShebangSizeBytes = 256;
+
+std::string get_variable(const char* name, const char* default_value) {
+  const char* value = std::getenv(name);
+  return value == nullptr || *value == '\0' ? default_value : value;
+}
+
+void append_if_absent(std::vector<std::string>& values, const std::string& value) {
+  if (std::ranges::find(values, value) == values.end()) values.push_back(value);
+}
+
+// Returns the path after "#!", the name after "#!/usr/bin/env", or else the empty string.
+Result<std::string> read_shebang(const LayerFile& file) {
+  const auto prefix = file.read_range(0, std::min(file.size_bytes, kMaxShebangSizeBytes));
+  RETURN_IF_ERROR(prefix);
+  std::string program;
+  if (!prefix->starts_with("#!")) return program;
+  std::istringstream words(prefix->substr(0, prefix->find('\n')).substr(2));
+  words >> program;
+  if (fs::path(program).filename() != "env") return program;
+  while (words >> program) {
+    if (!program.starts_with('-') && program.find('=') == std::string::npos) return program;
+  }
+  return std::string();
+}
+
+class EnvironmentBuilder {
+ public:
+  EnvironmentBuilder(ModelSource& source, LayerTree& layer)
+      : source_(source), config_(source.config), layer_(layer) {}
+
+  Result<BundleSettings> build_layer(FileCache& cache) {
+    RETURN_IF_ERROR(libraries_.add_host_libraries());
+    RETURN_IF_ERROR(libraries_.add_model_libraries());
+    if (source_.is_python()) {
+      RETURN_IF_ERROR(
+          add_python(get_variable("PARAREAL_PYTHON", "python3"), /*needs_numpy=*/true, {}));
+    }
+    RETURN_IF_ERROR(add_declared_files());
+    RETURN_IF_ERROR(add_script_interpreters());
+    RETURN_IF_ERROR(libraries_.add_environment_libraries(layer_));
+    RETURN_IF_ERROR(add_open_mpi());
+    if (python_) RETURN_IF_ERROR(add_bytecode(*python_, config_, cache, layer_));
+
+    for (const char* directory : {"/usr/bin", "/bin"})
+      append_if_absent(program_directories_, directory);
+    variables_.try_emplace("PATH", fmt::to_string(fmt::join(program_directories_, ":")));
+    if (!python_directories_.empty())
+      variables_["PYTHONPATH"] = fmt::to_string(fmt::join(python_directories_, ":"));
+    return BundleSettings{source_.name, source_.is_python() ? python_->interpreter : "", variables_,
+                          config_.is_cpu_independent};
+  }
+
+ private:
+  // Returns the empty path if there is no such program.
+  fs::path find_program(const std::string& name) const {
+    // The directories that are already on the model's PATH take precedence there.
+    std::vector<std::string> directories = program_directories_;
+    for (const std::string& directory : split_search_path(get_variable("PATH", "/usr/bin:/bin")))
+      directories.push_back(directory);
+    if (config_.variables.contains("PATH")) directories = config_.get_search_path("PATH");
+    for (const fs::path directory : directories) {
+      fs::path path = directory / name;
+      std::error_code ignored_error;
+      if (path.is_absolute() && fs::is_regular_file(path, ignored_error) &&
+          access(path.c_str(), X_OK) == 0)
+        return path;
+    }
+    return {};
+  }
+
+  Result<void> add_python(const std::string& program, bool needs_numpy,
+                          const std::vector<std::string>& script_paths) {
+    auto python = add_python_environment(program, needs_numpy, script_paths, source_, environment_);
+    RETURN_IF_ERROR(python);
+    append_if_absent(program_directories_, python->interpreter.parent_path());
+    for (const std::string& directory : python->search_paths)
+      append_if_absent(python_directories_, directory);
+    if (!python_) python_ = *std::move(python);
+    return {};
+  }
+
+  Result<void> add_declared_files() {
+    for (const char* path : {"/bin/sh", "/usr/bin/env"})
+      RETURN_IF_ERROR(environment_.add_path(path));
+    for (const std::string& path : config_.paths) {
+      if (path.starts_with('/')) RETURN_IF_ERROR(environment_.add_path(path));
+    }
+    for (const std::string& name : config_.programs) {
+      const fs::path path = find_program(name);
+      if (path.empty()) {
+        return make_error(ErrorCode::kInvalidArgument, "the program '{}' of {} is not on PATH",
+                          name, source_.get_config_name());
+      }
+      RETURN_IF_ERROR(environment_.add_path(path));
+      append_if_absent(program_directories_, path.parent_path());
+      std::error_code ignored_error;
+      program_paths_.insert(fs::canonical(path, ignored_error));
+    }
+    return {};
+  }
+
+  // Covers the scripts among the model's files and the declared programs.
+  Result<void> add_script_interpreters() {
+    std::map<std::string, std::vector<std::string>> scripts_by_interpreter;
+    for (const LayerTree* tree : {&source_.tree, &layer_}) {
+      for (const auto& [path, file] : tree->get_files()) {
+        if (file.kind != ManifestEntry::Kind::kExecutable ||
+            (tree == &layer_ && !program_paths_.contains(file.source_path)) ||
+            path == source_.file_name)
+          continue;
+        const Result<std::string> interpreter = read_shebang(file);
+        RETURN_IF_ERROR(interpreter);
+        scripts_by_interpreter[*interpreter].push_back(file.source_path);
+      }
+    }
+    for (const auto& [interpreter, script_paths] : scripts_by_interpreter) {
+      // A script whose interpreter is not installed fails in the bundle as it does outside.
+      const fs::path path = find_program(interpreter);
+      if (path.filename().native().starts_with("python3") || path.filename() == "python") {
+        RETURN_IF_ERROR(add_python(path, /*needs_numpy=*/false, script_paths));
+      } else if (!path.empty()) {
+        RETURN_IF_ERROR(environment_.add_path(path));
+        append_if_absent(program_directories_, path.parent_path());
+      }
+    }
+    return {};
+  }
+
+  Result<void> add_open_mpi() {
+    const Result<fs::path> program_directory = add_open_mpi_files(layer_, environment_);
+    RETURN_IF_ERROR(program_directory);
+    if (program_directory->empty()) return {};
+    append_if_absent(program_directories_, *program_directory);
+    // The default launcher of Open MPI 4 needs ssh, even for ranks on its own host.
+    if (access((*program_directory / "orted").c_str(), X_OK) == 0)
+      variables_.try_emplace("OMPI_MCA_plm", "isolated");
+    RETURN_IF_ERROR(libraries_.add_environment_libraries(layer_));
+    RETURN_IF_ERROR(add_pmix_files(layer_, environment_));
+    return libraries_.add_environment_libraries(layer_);
+  }
+
+  ModelSource& source_;
+  const BundleConfig& config_;
+  LayerTree& layer_;
+  EnvironmentTree environment_{layer_, config_};
+  LibraryCollector libraries_{source_, environment_};
+  std::optional<PythonEnvironment> python_;  // The first interpreter.
+  std::set<fs::path> program_paths_;
+  std::map<std::string, std::string> variables_ = config_.variables;
+  std::vector<std::string> program_directories_;
+  std::vector<std::string> python_directories_ = config_.get_search_path("PYTHONPATH");
+};
+
+}  // namespace
+
+Result<BundleSettings> build_environment(ModelSource& source, FileCache& cache,
+                                         LayerTree& environment_layer) {
+  return EnvironmentBuilder(source, environment_layer).build_layer(cache);
+}
+
+}  // namespace parareal

@@ -1,0 +1,24 @@
+// The user's own files, which become a bundle's model layer.
+#pragma once
+
+#include "bundle/packing/bundle_config.h"
+#include "bundle/packing/layer_tree.h"
+
+namespace parareal {
+
+struct ModelSource {
+  std::string name;
+  std::filesystem::path directory;  // Absolute. The model sees it as kModelMountPath.
+  std::string file_name;            // NAME.so or NAME.model.py.
+  BundleConfig config{};
+  LayerTree tree{};
+
+  bool is_python() const { return file_name.ends_with(".py"); }
+  std::string get_config_name() const { return name + ".bundle.toml"; }
+};
+
+// The parameters are those of a BundleRequest.
+Result<ModelSource> read_model_source(const std::filesystem::path& source_path,
+                                      const std::string& model_name);
+
+}  // namespace parareal

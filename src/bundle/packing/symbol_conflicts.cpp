@@ -1,0 +1,59 @@
+#include "bundle/packing/symbol_conflicts.h"
+
+#include "bundle/packing/elf_file.h"
+
+namespace parareal {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_packaged_library(const ResolvedFile& library) {
+  if (library.bundle_path != library.source_path) return false;
+  std::error_code ignored_error;
+  fs::path path = fs::weakly_canonical(library.source_path, ignored_error);
+  for (const char* prefix : {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"}) {
+    if (path.native().starts_with(prefix)) return true;
+  }
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    if (fs::exists(path / "conda-meta", ignored_error)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<void> refuse_symbol_conflicts(const ResolvedFile& library,
+                                     std::span<const ResolvedFile> dependencies,
+                                     std::span<const fs::path> host_libraries) {
+  std::vector<fs::path> model_libraries = {library.source_path};
+  for (const ResolvedFile& dependency : dependencies) {
+    if (!is_packaged_library(dependency)) model_libraries.push_back(dependency.source_path);
+  }
+  std::map<std::string, std::string> exporter_names;
+  std::set<std::string> referenced_names;
+  for (const fs::path& path : model_libraries) {
+    Result<ElfSymbols> symbols = read_elf_symbols(path);
+    RETURN_IF_ERROR(symbols);
+    for (const std::string& name : symbols->exported_names)
+      exporter_names.try_emplace(name, path.filename());
+    referenced_names.merge(symbols->referenced_names);
+  }
+
+  std::vector<std::string> conflicts;
+  for (const fs::path& path : host_libraries) {
+    const Result<ElfSymbols> symbols = read_elf_symbols(path);
+    RETURN_IF_ERROR(symbols);
+    for (const std::string& name : symbols->exported_names) {
+      if (!exporter_names.contains(name) || referenced_names.erase(name) == 0) continue;
+      conflicts.push_back(fmt::format("the symbol '{}' of {} conflicts with that of {}", name,
+                                      exporter_names.at(name), path.filename().string()));
+    }
+  }
+  if (conflicts.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}, which would replace it; rename it, make it static or hidden, or link the "
+                    "code that defines and uses it into one library with -Wl,-Bsymbolic",
+                    fmt::join(conflicts, ", and "));
+}
+
+}  // namespace parareal

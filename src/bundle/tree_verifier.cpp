@@ -1,0 +1,116 @@
+#include "bundle/tree_verifier.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "common/file.h"
+#include "common/utf8.h"
+
+namespace parareal {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = ManifestEntry::Kind;
+
+bool is_in_scope(const ManifestEntry& entry, TreeScope scope) {
+  return scope == TreeScope::kUnpackedLayer ||
+         (entry.is_file() && entry.path.find("/__pycache__/") == std::string::npos);
+}
+
+Result<bool> has_equal_content(const ManifestEntry& entry, const fs::path& path) {
+  const auto file = open_file(path, O_RDONLY);
+  RETURN_IF_ERROR(file);
+  std::array<std::byte, 65536> buffer;
+  for (size_t index = 0; index < entry.chunk_digests.size(); ++index) {
+    DigestBuilder builder;
+    for (size_t remaining_size = entry.get_chunk(index).size_bytes; remaining_size > 0;) {
+      const std::span block(buffer.data(), std::min(buffer.size(), remaining_size));
+      if (!read_exactly(file->get(), block)) return make_errno_error("read", path);
+      builder.append(block);
+      remaining_size -= block.size();
+    }
+    if (builder.finish() != entry.chunk_digests[index]) return false;
+  }
+  return true;
+}
+
+Result<bool> matches_entry(const ManifestEntry& entry, const fs::path& path) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return false;
+  if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode);
+  std::error_code error;
+  if (entry.kind == Kind::kLink) return fs::read_symlink(path, error) == entry.link_target;
+  if (!S_ISREG(status.st_mode) || status.st_size != entry.size_bytes ||
+      ((status.st_mode & S_IXUSR) != 0) != (entry.kind == Kind::kExecutable)) {
+    return false;
+  }
+  return has_equal_content(entry, path);
+}
+
+Result<void> refuse_unlisted_paths(const Manifest& manifest, const fs::path& root) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator child(root, error), end; child != end;
+       child.increment(error)) {
+    if (find_entry(manifest, child->path().lexically_relative(root).native()) == nullptr) {
+      return make_error(ErrorCode::kDataLoss, "{} is not in the model's bundle",
+                        escape_invalid_utf8(child->path().native()));
+    }
+  }
+  if (!error) return {};
+  errno = error.value();
+  return make_errno_error("list", root);
+}
+
+}  // namespace
+
+Result<void> verify_tree(const Manifest& manifest, const fs::path& root, TreeScope scope) {
+  for (const ManifestEntry& entry : manifest.entries) {
+    if (!is_in_scope(entry, scope)) continue;
+    const fs::path path = root / entry.path;
+    const Result<bool> is_equal = matches_entry(entry, path);
+    RETURN_IF_ERROR(is_equal);
+    if (!*is_equal) {
+      return make_error(ErrorCode::kDataLoss, "{} is missing or differs from the model's bundle",
+                        escape_invalid_utf8(path.native()));
+    }
+  }
+  if (scope == TreeScope::kInstalledFiles) return {};
+  return refuse_unlisted_paths(manifest, root);
+}
+
+Digest compute_tree_signature(const Manifest& manifest, const fs::path& root, TreeScope scope) {
+  DigestBuilder builder;
+  const auto append_status = [&](const fs::path& path) {
+    struct stat status{};
+    const int64_t return_value = lstat(path.c_str(), &status);
+    const std::array<int64_t, 7> fields = {
+        return_value,          static_cast<int64_t>(status.st_ino),
+        status.st_size,        status.st_mtim.tv_sec,
+        status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
+        status.st_mode};
+    builder.append(std::as_bytes(std::span(fields)));
+  };
+  if (scope == TreeScope::kUnpackedLayer) append_status(root);
+  for (const ManifestEntry& entry : manifest.entries) {
+    if (is_in_scope(entry, scope)) append_status(root / entry.path);
+  }
+  return builder.finish();
+}
+
+Result<void> TreeVerifier::verify() {
+  const std::lock_guard lock(mutex_);
+  const Digest signature = compute_tree_signature(manifest_, root_, scope_);
+  if (signature == verified_signature_) return {};
+  RETURN_IF_ERROR(verify_tree(manifest_, root_, scope_));
+  if (!verified_signature_.empty()) {
+    return make_error(ErrorCode::kDataLoss,
+                      "a file of the model's bundle under {} was rewritten while it was in use",
+                      root_.string());
+  }
+  verified_signature_ = signature;
+  return {};
+}
+
+}  // namespace parareal

@@ -1,0 +1,44 @@
+// Compares a directory with a manifest.
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+
+#include "manifest/manifest.h"
+
+namespace parareal {
+
+enum class TreeScope {
+  kUnpackedLayer,  // The directory has exactly the manifest's entries.
+  // The directory is a machine's root, which has the regular files of an environment layer. Links
+  // and Python bytecode are not compared, since bundling rewrites them.
+  kInstalledFiles,
+};
+
+// Reads every byte. Fails with kDataLoss if an entry differs, and names it.
+Result<void> verify_tree(const Manifest& manifest, const std::filesystem::path& root,
+                         TreeScope scope);
+// Returns a digest of the entries' inode numbers, sizes and times, which every write changes.
+Digest compute_tree_signature(const Manifest& manifest, const std::filesystem::path& root,
+                              TreeScope scope);
+
+// Verifies a tree that other processes can modify. Thread-safe.
+class TreeVerifier {
+ public:
+  // `manifest` outlives the verifier.
+  TreeVerifier(const Manifest& manifest, std::filesystem::path root, TreeScope scope)
+      : manifest_(manifest), root_(std::move(root)), scope_(scope) {}
+
+  // Succeeds if the tree has matched the manifest ever since the first successful call, which alone
+  // reads the files. A file that was modified and then restored fails too.
+  Result<void> verify();
+
+ private:
+  const Manifest& manifest_;
+  const std::filesystem::path root_;
+  const TreeScope scope_;
+  std::mutex mutex_;
+  Digest verified_signature_;
+};
+
+}  // namespace parareal
