@@ -250,6 +250,12 @@ paths:
                   description: >
                     Stored unchanged. With it, `parareal submit` recognizes the job file of a
                     continuation whose predecessor is gone.
+                input_report:
+                  type: array
+                  items: { type: string }
+                  description: >
+                    How the inputs were read, in sections of text. Results include it. It is not part
+                    of the job, so a repeated submission keeps the first one.
                 job: { $ref: "#/components/schemas/Job" }
       responses:
         "200":
@@ -636,6 +642,7 @@ components:
           { type: array, items: { type: integer }, description: The last index varies fastest. }
         state_units: { type: string }
         overrides_sha256: { $ref: "#/components/schemas/Sha256", description: As submitted. }
+        input_report: { type: array, items: { type: string }, description: As submitted. }
         state_description:
           description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.
           type: string

@@ -118,6 +118,15 @@ void apply_predecessors(Service& service, std::set<std::string> run_ids, std::ve
   service.predecessors.read_predecessor(run_id, std::move(handle_run));
 }
 
+std::vector<std::string> read_input_report(JsonReader& reader) {
+  const json* report = reader.get_value("input_report");
+  if (report == nullptr) return {};
+  if (report->is_array() && std::ranges::all_of(*report, &json::is_string))
+    return report->get<std::vector<std::string>>();
+  reader.refuse_value("input_report", "an array of strings");
+  return {};
+}
+
 struct PlanRequest {
   std::vector<pb::Job> jobs;
   std::vector<double> peer_serial_durations_s;
@@ -163,11 +172,13 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
       reader.get_value("overrides_sha256") ? reader.get_digest("overrides_sha256") : Digest();
   const json* document = reader.get_value("job");
   if (document == nullptr) reader.refuse_value("job", "an object");
+  const std::vector<std::string> report = read_input_report(reader);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   Result<pb::Job> job = parse_job(*document);
   RETURN_IF_ERROR(job);
   job->set_overrides_digest(overrides_digest);
+  job->mutable_input_report()->Assign(report.begin(), report.end());
 
   using OptionalRun = std::optional<pb::RunStatus>;
   const auto handle_predecessor = [&service, request_id, given_job = *job,

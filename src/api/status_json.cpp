@@ -137,6 +137,7 @@ json format_job_details(const pb::Job& job) {
     details["state_description"] = format_hex(job.state_description().SerializeAsString());
   if (!job.overrides_digest().empty())
     details["overrides_sha256"] = format_hex(job.overrides_digest());
+  if (!job.input_report().empty()) details["input_report"] = job.input_report();
   return details;
 }
 

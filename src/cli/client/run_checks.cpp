@@ -53,6 +53,8 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   Result<pb::Job> job = parse_job(document);
   RETURN_IF_ERROR(job);
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));
+  for (const std::string& section : status.value("input_report", std::vector<std::string>()))
+    job->add_input_report(section);
   if (status.contains("state_description") &&
       !parse_hex_message(status.at("state_description"), *job->mutable_state_description())) {
     return make_error(ErrorCode::kDataLoss, "the state_description of run {} is invalid",

@@ -163,14 +163,13 @@ Result<CurrentAdjuster::Adjustment> CurrentAdjuster::compute_adjustment(
 }
 
 Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& document,
-                                              LoadedJob& job, std::vector<std::string>& warnings,
-                                              bool is_new_job) {
+                                              LoadedJob& job, std::vector<std::string>& warnings) {
   // The generated currents on a plane have no divergence.
   if (job.get_problem().model().name() != ocean_heat::get_model().name ||
       !document.contains(json::json_pointer("/model/inputs/longitude"))) {
     return {};
   }
-  RETURN_IF_ERROR(set_potential(given_document, document, job, warnings, is_new_job));
+  RETURN_IF_ERROR(set_potential(given_document, document, job, warnings));
   // The rates also depend on the model's parameters.
   const json& given_model = given_document.at("model");
   if (inherits_currents(given_document) && given_model.size() == given_model.count("inputs") &&
@@ -181,8 +180,7 @@ Result<void> CurrentAdjuster::adjust_currents(const json& given_document, json& 
 }
 
 Result<void> CurrentAdjuster::set_potential(const json& given_document, json& document,
-                                            LoadedJob& job, std::vector<std::string>& warnings,
-                                            bool is_new_job) {
+                                            LoadedJob& job, std::vector<std::string>& warnings) {
   json& inputs = document["model"]["inputs"];
   // Such a continuation equals one longer run, bit for bit.
   const bool keeps_currents = inherits_currents(given_document);
@@ -221,7 +219,7 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
   RETURN_IF_ERROR(update_job(document, job));
   if (is_significant &&
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
-    if (is_new_job && adjustment.relative_change > kMaxRelativeChange &&
+    if (adjustment.relative_change > kMaxRelativeChange &&
         limits_adjustment(given_document, list_potential_digests(job) != inherited_digests)) {
       return make_error(
           ErrorCode::kInvalidArgument,

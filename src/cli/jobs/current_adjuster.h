@@ -16,10 +16,9 @@ namespace parareal::cli {
 class CurrentAdjuster {
  public:
   // Updates model.inputs of `document` and `job`, which is parsed from it. `given_document` is the
-  // job file, before its inputs and continuation were resolved. The size of the adjustment is
-  // limited only if `is_new_job` is set.
+  // job file, before its inputs and continuation were resolved.
   Result<void> adjust_currents(const nlohmann::json& given_document, nlohmann::json& document,
-                               LoadedJob& job, std::vector<std::string>& warnings, bool is_new_job);
+                               LoadedJob& job, std::vector<std::string>& warnings);
 
  private:
   struct Adjustment {
@@ -30,7 +29,7 @@ class CurrentAdjuster {
   };
 
   Result<void> set_potential(const nlohmann::json& given_document, nlohmann::json& document,
-                             LoadedJob& job, std::vector<std::string>& warnings, bool is_new_job);
+                             LoadedJob& job, std::vector<std::string>& warnings);
   static Result<Adjustment> compute_adjustment(const PararealConfig& config);
 
   // By the keys and inputs that determine the currents.

@@ -25,8 +25,8 @@ json extract_selection(json& model_table) {
 
 Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
                                                     const std::filesystem::path& job_directory,
-                                                    LoadedJob& job, const netcdf::InputArrays& grid,
-                                                    bool uses_earlier_rules) {
+                                                    LoadedJob& job,
+                                                    const netcdf::InputArrays& grid) {
   for (const json& input : model_table.value("inputs", json::object())) {
     if (input.contains("path") && input["path"].is_string()) {
       // read_model_inputs reports an error, with the name of the input.
@@ -36,13 +36,11 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
   }
   json selection = extract_selection(model_table);
   std::pair key(job_directory, selection);
-  key.second["uses_earlier_rules"] = uses_earlier_rules;
   for (const auto& [name, array] : grid) {
     key.second["grid"][name] = format_hex(compute_digest(array.values));
   }
   if (!entries_.contains(key)) {
-    Result<netcdf::ModelInputs> inputs =
-        netcdf::read_model_inputs(selection, job_directory, grid, uses_earlier_rules);
+    Result<netcdf::ModelInputs> inputs = netcdf::read_model_inputs(selection, job_directory, grid);
     RETURN_IF_ERROR(inputs);
     for (auto& [name, array] : std::exchange(inputs->arrays, {})) {
       selection["inputs"].update(add_input_range(name, array.values, job));

@@ -13,12 +13,11 @@ namespace parareal::cli {
 class InputCache {
  public:
   // Adds the arrays to `job`, and replaces the file references in `model_table`, its [model] table,
-  // by their digests. The result holds no arrays. The last two parameters are as in
+  // by their digests. The result holds no arrays. `grid` is as in
   // netcdf::read_model_inputs.
   Result<netcdf::ModelInputs> read_inputs(nlohmann::json& model_table,
                                           const std::filesystem::path& job_directory,
-                                          LoadedJob& job, const netcdf::InputArrays& grid,
-                                          bool uses_earlier_rules);
+                                          LoadedJob& job, const netcdf::InputArrays& grid);
   // Replaces each array of `job` by an equal one of an earlier job, which saves its memory.
   void share_arrays(LoadedJob& job);
 

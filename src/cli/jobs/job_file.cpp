@@ -23,7 +23,6 @@
 #include "common/memory_limit.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
-#include "netcdf/input/ocean_field.h"
 #include "protocol/runs/storage_estimate.h"
 #include "scheme/problem/problem.h"
 #include "worker/loader/ocean_job_checks.h"
@@ -48,8 +47,6 @@ struct BatchCaches {
   std::set<std::string> printed_warnings;  // Of the current file, whose members repeat them.
   std::string request_id;                  // Of the batch; may be empty.
   size_t job_count = 0;                    // Of the earlier files.
-  bool uses_earlier_rules = false;         // See load_resubmitted_file.
-  std::set<std::string> unreachable_urls;  // See find_stored_problem.
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -67,73 +64,6 @@ json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
     });
   });
   return table;
-}
-
-// The inputs of the [model] `table`, which has their digests, that differ in `earlier_job`.
-std::set<std::string> find_changed_inputs(const json& table, const LoadedJob& earlier_job) {
-  std::set<std::string> names;
-  for (const pb::ModelInput& input : earlier_job.get_problem().model().inputs()) {
-    const json::json_pointer digest = json::json_pointer("/inputs") / input.name() / "sha256";
-    if (table.contains(digest) && table[digest] != format_hex(input.blob().digest()))
-      names.insert(input.name());
-  }
-  return names;
-}
-
-bool changes_grid(const json& table, const LoadedJob& earlier_job) {
-  return std::ranges::any_of(find_changed_inputs(table, earlier_job), [](const std::string& name) {
-    return name == "initial_temperature" || name == "bathymetry" || name == "longitude" ||
-           name == "latitude" || name == "depth";
-  });
-}
-
-// The inputs of a field are its values, their later parts, its times and its range.
-bool has_input_of_field(const std::set<std::string>& names, std::string_view field_name) {
-  return std::ranges::any_of(names,
-                             [&](const std::string& name) { return name.starts_with(field_name); });
-}
-
-// Whether an input differs only in its values, as the same file does under other rules.
-bool may_repeat_earlier_file(const json& table, const LoadedJob& earlier_job) {
-  const std::set<std::string> names = find_changed_inputs(table, earlier_job);
-  return std::ranges::any_of(netcdf::kOceanFieldTypes, [&](const netcdf::OceanFieldType& type) {
-    return has_input_of_field(names, type.name) &&
-           !names.contains(fmt::format("{}_times", type.name));
-  });
-}
-
-// A continuation may repeat files that an earlier release read with other rules. Removes the inputs
-// that those rules reproduce from `table`, which is `unread_table` under the current rules, so that
-// they are inherited. For any other grid, inherit_model refuses the result.
-Result<void> remove_repeated_inputs(json unread_table, json& table, const fs::path& job_directory,
-                                    const LoadedJob& earlier_job, BatchCaches& caches,
-                                    LoadedJob& job) {
-  const netcdf::InputArrays grid = get_inherited_grid(earlier_job);
-  json earlier_table = unread_table;
-  if (LoadedJob unused_job; !caches.inputs.read_inputs(earlier_table, job_directory, unused_job,
-                                                       grid, /*uses_earlier_rules=*/true) ||
-                            changes_grid(earlier_table, earlier_job)) {
-    return {};
-  }
-  const std::set<std::string> changed_names = find_changed_inputs(earlier_table, earlier_job);
-  const auto& stored_inputs = earlier_job.get_problem().model().inputs();
-  const auto is_repeated = [&](const auto& entry) {
-    return std::ranges::any_of(netcdf::kOceanFieldTypes, [&](const netcdf::OceanFieldType& type) {
-      return entry.first.starts_with(type.name) && !has_input_of_field(changed_names, type.name) &&
-             std::ranges::count(stored_inputs, type.name, &pb::ModelInput::name) > 0;
-    });
-  };
-  if (!changes_grid(table, earlier_job)) {
-    std::erase_if(table["inputs"].get_ref<json::object_t&>(), is_repeated);
-    return {};
-  }
-  // New forcing is read on the inherited grid.
-  table = std::move(unread_table);
-  table.erase("region");
-  std::erase_if(table["inputs"].get_ref<json::object_t&>(), is_repeated);
-  RETURN_IF_ERROR(
-      caches.inputs.read_inputs(table, job_directory, job, grid, caches.uses_earlier_rules));
-  return {};
 }
 
 Result<void> load_document(json document, const fs::path& path, Connection& connection,
@@ -156,9 +86,9 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       document["model"].emplace("name", earlier_job.get_problem().model().name());
       grid = get_inherited_grid(earlier_job);
     }
-    const json unread_table = document["model"];
-    const Result<netcdf::ModelInputs> inputs = caches.inputs.read_inputs(
-        document["model"], path.parent_path(), job, grid, caches.uses_earlier_rules);
+
+    const Result<netcdf::ModelInputs> inputs =
+        caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
     RETURN_IF_ERROR(inputs);
     if (continuation && continuation->earlier_job)
       job.overrides_digest = compute_overrides_digest(document, given_document);
@@ -167,11 +97,6 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
       job.job.set_predecessor_run_id(continuation->run_id);
       if (document["name"].is_string()) job.job.set_name(document["name"].get<std::string>());
       return {};
-    }
-    if (continuation && continuation->earlier_job && !grid.empty() &&
-        may_repeat_earlier_file(document["model"], *continuation->earlier_job)) {
-      RETURN_IF_ERROR(remove_repeated_inputs(unread_table, document["model"], path.parent_path(),
-                                             *continuation->earlier_job, caches, job));
     }
     RETURN_IF_ERROR(continuation && !continuation->earlier_job
                         ? apply_state_file_clock(*inputs, continuation->step_index,
@@ -182,9 +107,7 @@ Result<void> load_document(json document, const fs::path& path, Connection& conn
   Result<pb::Job> parsed_job = parse_job(document);
   RETURN_IF_ERROR(parsed_job);
   job.job = *std::move(parsed_job);
-  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings,
-                                                  /*is_new_job=*/!caches.uses_earlier_rules));
-  if (caches.uses_earlier_rules) return validate_problem(job.get_problem());
+  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
   if (const auto causes = find_ineffective_keys(varied_keys, document["model"]); !causes.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}; expected ensemble.values to vary only keys that change the result",
@@ -303,46 +226,6 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
   return std::vector{std::move(job)};
 }
 
-// As load_job_file for a batch with a request ID. A job whose ID has a run is read with the rules
-// of earlier releases if only those give the inputs of that run. The cluster compares the other
-// fields.
-Result<std::vector<LoadedJob>> load_resubmitted_file(const fs::path& path,
-                                                     const MemberSelection& selection,
-                                                     Connection& connection, BatchCaches& caches) {
-  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
-  if (jobs ? jobs->front().input_paths.empty() : jobs.error().code != ErrorCode::kInvalidArgument)
-    return jobs;
-  std::optional<pb::Problem> stored_problem =
-      find_stored_problem(connection, caches.get_request_id(0), caches.unreachable_urls);
-  if (!stored_problem ||
-      (jobs && jobs->size() == 1 && has_stored_inputs(jobs->front(), *stored_problem)))
-    return jobs;
-
-  caches.uses_earlier_rules = true;
-  Result<std::vector<LoadedJob>> earlier_jobs = load_job_file(path, selection, connection, caches);
-  caches.uses_earlier_rules = false;
-  if (!earlier_jobs) return jobs;
-  for (size_t index = 0; index < earlier_jobs->size(); ++index) {
-    LoadedJob& job = (*earlier_jobs)[index];
-    if (!jobs || !has_stored_inputs((*jobs)[index], job.get_problem())) {
-      if (index > 0) {
-        stored_problem =
-            find_stored_problem(connection, caches.get_request_id(index), caches.unreachable_urls);
-      }
-      if (stored_problem && has_stored_inputs(job, *stored_problem)) {
-        print_warnings(
-            job.source,
-            {"the request ID has a stored run; as a new job, this one would " +
-             (jobs ? "have other input values" : "be refused: " + jobs.error().message)});
-        continue;
-      }
-    }
-    RETURN_IF_ERROR(jobs);
-    job = std::move((*jobs)[index]);
-  }
-  return earlier_jobs;
-}
-
 Result<void> validate_with_installed_models(std::vector<LoadedJob>& jobs) {
   const auto validate_job = [&](int index) -> Result<void> {
     if (jobs[index].submitted_status) return {};
@@ -383,9 +266,7 @@ Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& pa
   caches.request_id = request_id;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<std::vector<LoadedJob>> members =
-        request_id.empty() ? load_job_file(path, selection, connection, caches)
-                           : load_resubmitted_file(path, selection, connection, caches);
+    Result<std::vector<LoadedJob>> members = load_job_file(path, selection, connection, caches);
     RETURN_IF_ERROR(members);
     for (LoadedJob& job : *members) {
       caches.inputs.share_arrays(job);

@@ -151,6 +151,7 @@ Result<void> StatePerturber::perturb_initial_state(const Perturbation& perturbat
       LoadedJob().add_array(shape, std::move(state));
   Result<pb::Job> parsed_job = parse_job(document);
   if (!parsed_job) return job.attribute_error(parsed_job.error());
+  *parsed_job->mutable_input_report() = job.job.input_report();
   job.job = *std::move(parsed_job);
   job.job.set_expected_model_id(get_model_id(unperturbed->problem));
   if (!has_proved_model(unperturbed->problem) &&

@@ -1,8 +1,5 @@
 #include "cli/jobs/resubmission.h"
 
-#include <algorithm>
-
-#include "cli/client/run_checks.h"
 #include "common/run_id.h"
 #include "job/json_reader.h"
 
@@ -54,41 +51,6 @@ Result<void> match_submitted_run(Connection& connection, const std::string& requ
   RETURN_IF_ERROR(status);
   job.submitted_status = *std::move(status);
   return {};
-}
-
-std::optional<pb::Problem> find_stored_problem(Connection& connection,
-                                               const std::string& request_id,
-                                               std::set<std::string>& unreachable_urls) {
-  const Result<ClusterClient*> client = connection.get_client();
-  if (!client) return std::nullopt;
-  const std::string target = fmt::format("/v1/runs/{}?job=1", compute_run_id(request_id));
-  if (unreachable_urls.size() == (*client)->get_node_urls().size()) unreachable_urls.clear();
-  constexpr int kMaxUnavailableCount = 3;
-  int unavailable_count = 0;
-  for (const std::string& url : (*client)->get_node_urls()) {
-    if (unreachable_urls.contains(url)) continue;
-    const Result<json> status = (*client)->call_node(url, "GET", target);
-    if (!status && status.error().message.starts_with(url)) {  // See send_http_request.
-      unreachable_urls.insert(url);
-      continue;
-    }
-    if (!status && status.error().code == ErrorCode::kUnavailable &&
-        ++unavailable_count < kMaxUnavailableCount)
-      continue;
-    if (!status) break;
-    const Result<pb::Job> job = parse_stored_job(*status);
-    if (job) return job->problem();
-  }
-  return std::nullopt;
-}
-
-bool has_stored_inputs(const LoadedJob& job, const pb::Problem& stored_problem) {
-  return std::ranges::all_of(stored_problem.model().inputs(), [&](const pb::ModelInput& stored) {
-    const auto& inputs = job.get_problem().model().inputs();
-    const auto input = std::ranges::find(inputs, stored.name(), &pb::ModelInput::name);
-    return stored.name() == kInitialStateInputName ||
-           (input != inputs.end() && input->blob().digest() == stored.blob().digest());
-  });
 }
 
 }  // namespace parareal::cli

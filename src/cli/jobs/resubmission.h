@@ -1,10 +1,7 @@
 // Recognizes a continuation that was submitted before its predecessor failed or was deleted. Such a
-// job cannot be built again, so its run records a digest of what the job file gave. Also
-// recognizes a stored job whose input files a new job would read differently.
+// job cannot be built again, so its run records a digest of what the job file gave.
 #pragma once
 
-#include <optional>
-#include <set>
 #include <string>
 
 #include "cli/client/connection.h"
@@ -28,16 +25,5 @@ Result<nlohmann::json> find_submitted_continuation(Connection& connection,
 // run of `request_id` has the job's name and overrides.
 Result<void> match_submitted_run(Connection& connection, const std::string& request_id,
                                  LoadedJob& job);
-
-// The problem of the run of `request_id`. Returns nothing if there is no such run or no node can
-// tell, because a lookup may need more nodes than a submission. Skips the nodes in
-// `unreachable_urls`, and adds those that send no HTTP response.
-std::optional<pb::Problem> find_stored_problem(Connection& connection,
-                                               const std::string& request_id,
-                                               std::set<std::string>& unreachable_urls);
-
-// Whether `job` has every input of `stored_problem`, except for initial_state, which a queued
-// continuation lacks.
-bool has_stored_inputs(const LoadedJob& job, const pb::Problem& stored_problem);
 
 }  // namespace parareal::cli

@@ -315,6 +315,8 @@ Result<void> submit_jobs(ClusterClient& client, std::span<const LoadedJob> jobs,
     json body{{"request_id", id}, {"job", format_job(jobs[index].job)}};
     if (!jobs[index].overrides_digest.empty())
       body["overrides_sha256"] = format_hex(jobs[index].overrides_digest);
+    if (const auto& report = jobs[index].job.input_report(); !report.empty())
+      body["input_report"] = report;
     const std::optional<json>& submitted_status = jobs[index].submitted_status;
     // A node creates each job's model to validate it, so concurrent jobs go to different nodes.
     const std::vector<std::string>& urls = client.get_node_urls();

@@ -258,7 +258,8 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
          .inherited_error_bound = job.has_inherited_error_bound()
                                       ? std::optional(job.inherited_error_bound())
                                       : std::nullopt,
-         .is_in_process = source.is_in_process},
+         .is_in_process = source.is_in_process,
+         .input_report = {job.input_report().begin(), job.input_report().end()}},
         options_.netcdf_selection);
     RETURN_IF_ERROR(file);
     netcdf_files_.emplace(series, *std::move(file));

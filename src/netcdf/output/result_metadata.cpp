@@ -72,6 +72,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"model_name", problem.model().name()},
        {"model_version", problem.model().version()},
        {"problem_sha256", format_hex(compute_problem_digest(problem))},
+       {"input_report", fmt::to_string(fmt::join(description.input_report, "\n\n"))},
        {"job", description.job_json}});
   file.set_integer_attribute(kGlobalAttributes, "parareal_format_version", kFormatVersion);
   file.set_integer_attribute(kGlobalAttributes, "step_count", step_count);

@@ -47,7 +47,8 @@ struct ResultDescription {
   std::vector<EarlierRun> earlier_runs{};     // In time order.
   std::string predecessor_run_id{};           // Empty unless the run is a continuation.
   std::optional<double> inherited_error_bound{};
-  bool is_in_process = false;  // A local solve that uses the job's method.
+  bool is_in_process = false;               // A local solve that uses the job's method.
+  std::vector<std::string> input_report{};  // As in pb::Job.
 
   bool is_serial() const { return run_id.empty() && !is_in_process; }
 };

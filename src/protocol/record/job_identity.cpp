@@ -37,6 +37,7 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_is_sampling_explicit();
   copy.clear_state_description();
   copy.clear_overrides_digest();
+  copy.clear_input_report();
   copy.clear_has_other_initial_state();
   copy.clear_replaced_state_digest();
   problem.Clear();
