@@ -5,6 +5,7 @@ include(CMakePackageConfigHelpers)
 set(package_directory lib/cmake/parareal)
 set(parareal_DIR ${PROJECT_BINARY_DIR}/${package_directory})
 configure_file(cmake/parareal-config.cmake ${parareal_DIR}/parareal-config.cmake COPYONLY)
+configure_file(cmake/model-exports.map ${parareal_DIR}/model-exports.map COPYONLY)
 write_basic_package_version_file(${parareal_DIR}/parareal-config-version.cmake
                                  COMPATIBILITY SameMinorVersion ARCH_INDEPENDENT)
 file(CREATE_LINK ${PROJECT_SOURCE_DIR}/include ${PROJECT_BINARY_DIR}/include SYMBOLIC)
