@@ -151,7 +151,7 @@ paths:
   /v1/blobs/renew:
     post:
       operationId: renewUploads
-      summary: Keeps uploaded blobs for another 10 minutes. Ignores those that the node lacks.
+      summary: Keeps uploaded blobs for another 10 minutes, and lists those that the node lacks.
       requestBody:
         required: true
         content:
@@ -161,10 +161,20 @@ paths:
               required: [sha256s]
               properties:
                 sha256s: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
+                search:
+                  type: boolean
+                  default: false
+                  description: The node first copies the blobs that it lacks from any live node.
       responses:
         "200":
-          description: The blobs are renewed.
-          content: { application/json: { schema: { type: object } } }
+          description: The blobs are renewed, except those in `missing`, which need an upload.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [missing]
+                properties:
+                  missing: { type: array, items: { $ref: "#/components/schemas/Sha256" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/plan:
     post:
@@ -451,6 +461,10 @@ components:
           type: boolean
           description: The node takes no work, because most of its links are broken or very slow.
         models: { $ref: "#/components/schemas/Strings", description: Each is NAME@VERSION. }
+        allow_job_code: { type: boolean, description: It runs bundles that clients upload. }
+        bundle_runtimes:
+          $ref: "#/components/schemas/Strings"
+          description: The origin, isolation and scheme of each kind of bundle that it runs.
         load: { type: number, description: The busy fraction of its slots; up to a minute old. }
         memory_bytes: { type: integer, description: The most that a worker can get. }
         model_faults:
@@ -469,6 +483,18 @@ components:
     Parameter:
       type: [boolean, string, number, array]
       items: { type: number }
+    ModelBundle:
+      description: >
+        As `parareal model bundle --json` prints it. Without it, a plug-in has the bundle of the
+        job's predecessor, or else is the registered model of its name.
+      type: object
+      required: [sha256]
+      additionalProperties: false
+      properties:
+        sha256: { $ref: "#/components/schemas/Sha256" }
+        manifest_sha256:
+          $ref: "#/components/schemas/Sha256"
+          description: The blob that lists all others. Without it, the registered model must have `sha256`.
     Job:
       description: The job file's keys. Enumerations are accepted in any letter case.
       type: object
@@ -513,6 +539,7 @@ components:
           description: The keys of `model`, such as `rate` or `inputs.target`, that the model need not read. A run's job lists the unread ones.
         inherits_output: { type: boolean, description: The client copied the predecessor's `output`. }
         inherits_edges: { type: boolean, description: The client kept the predecessor's open edges. }
+        model_bundle: { $ref: "#/components/schemas/ModelBundle" }
         slices: { type: integer, minimum: 1, maximum: 4096 }
         tolerance: { type: number, minimum: 0, default: 0.001 }
         schedule: { enum: [throughput, latency], default: throughput }
@@ -600,6 +627,9 @@ components:
         problem_sha256:
           $ref: "#/components/schemas/Sha256"
           description: Runs with equal digests have bitwise-equal results.
+        bundle_sha256: { $ref: "#/components/schemas/Sha256", description: Of a plug-in. }
+        isolation: { enum: [namespace, none], description: With which the nodes run that bundle. }
+        awaits_model: { const: true, description: Present while it waits for `parareal model attach`. }
         record_holders: { $ref: "#/components/schemas/Strings" }
         retired_holder_count:
           type: integer
@@ -645,6 +675,9 @@ components:
         input_report: { type: array, items: { type: string }, description: As submitted. }
         state_description:
           description: In hexadecimal, the `StateDescription` of `scheme.proto`, if the run stores one.
+          type: string
+        model_description:
+          description: In hexadecimal, the `ModelDescription` of `scheme.proto`, if the run stores one.
           type: string
         explicit_sampling: { type: boolean, description: The submitted job had `output.sampling`. }
         state_variables:

@@ -209,18 +209,23 @@ Result<void> renew_uploads(Service& service, const Request& request, const Respo
   const json* digests = reader.get_value("sha256s");
   if (digests == nullptr || !digests->is_array())
     reader.refuse_value("sha256s", "an array of digests");
+  const bool searches_cluster = reader.get_boolean("search", false);
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
   pb::ClientRequest node_request;
   pb::ClientRequest::RenewUploads& renewal = *node_request.mutable_renew_uploads();
+  renewal.set_searches_cluster(searches_cluster);
   for (const json& digest : *digests) {
     const json entry{{"sha256s", digest}};
     JsonReader entry_reader(entry, "the request body");
     renewal.add_digests(entry_reader.get_digest("sha256s"));
     RETURN_IF_ERROR(entry_reader.get_result());
   }
-  const auto handle_answer = [respond](const pb::ClientResponse&) {
-    respond(make_json_response(json::object()));
+  const auto handle_answer = [respond](const pb::ClientResponse& answer) {
+    json missing_digests = json::array();
+    for (const Digest& digest : answer.missing_digests())
+      missing_digests.push_back(format_hex(digest));
+    respond(make_json_response({{"missing", std::move(missing_digests)}}));
   };
   send_node_request(service.backend, node_request,
                     forward_errors<pb::ClientResponse>(respond, handle_answer));

@@ -9,6 +9,7 @@
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
 #include "scheme/problem/state_variables.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::api {
 namespace {
@@ -105,6 +106,11 @@ json format_run(const pb::RunStatus& run) {
   if (run.has_own_error_bound()) document["own_error_bound"] = run.own_error_bound();
   if (!run.predecessor_run_id().empty()) document["predecessor_run_id"] = run.predecessor_run_id();
   if (!run.stall_cause().empty()) document["stall_cause"] = run.stall_cause();
+  if (run.has_model_bundle()) {
+    document["bundle_sha256"] = format_hex(run.model_bundle().digest());
+    document["isolation"] = get_choice_name(kIsolationNames, run.model_bundle().isolation());
+  }
+  if (run.awaits_model()) document["awaits_model"] = true;
   if (run.accepted_count() > 0) document["last_saved_at_ms"] = run.last_saved_at_ms();
   if (!is_active(run)) document["finished_at_ms"] = run.finished_at_ms();
   return document;
@@ -135,6 +141,8 @@ json format_job_details(const pb::Job& job) {
     details["job"]["min_client_format"] = 2;
   if (job.has_state_description())
     details["state_description"] = format_hex(job.state_description().SerializeAsString());
+  if (job.has_model_description())
+    details["model_description"] = format_hex(job.model_description().SerializeAsString());
   if (!job.overrides_digest().empty())
     details["overrides_sha256"] = format_hex(job.overrides_digest());
   if (!job.input_report().empty()) details["input_report"] = job.input_report();
@@ -203,20 +211,23 @@ json format_slice_list(const pb::RunStatus& run, const pb::ClusterStatus& cluste
 json format_cluster(const pb::ClusterStatus& cluster) {
   json nodes = json::array();
   for (const pb::MemberStatus& member : cluster.members()) {
-    nodes.push_back({{"name", member.name()},
-                     {"api_url", member.api_url()},
-                     {"address", member.address()},
-                     {"failure_domain", member.failure_domain()},
-                     {"alive", member.is_alive()},
-                     {"mode", get_choice_name(kNodeModeNames, member.mode())},
-                     {"mode_version", member.mode_version()},
-                     {"solve_slots", member.solve_slot_count()},
-                     {"free_disk_bytes", member.free_disk_bytes()},
-                     {"disk_full", member.is_disk_full()},
-                     {"bad_links", member.has_bad_links()},
-                     {"models", member.models()},
-                     {"memory_bytes", member.memory_bytes()},
-                     {"load", member.load()}});
+    nodes.push_back(
+        {{"name", member.name()},
+         {"api_url", member.api_url()},
+         {"address", member.address()},
+         {"failure_domain", member.failure_domain()},
+         {"alive", member.is_alive()},
+         {"mode", get_choice_name(kNodeModeNames, member.mode())},
+         {"mode_version", member.mode_version()},
+         {"solve_slots", member.solve_slot_count()},
+         {"free_disk_bytes", member.free_disk_bytes()},
+         {"disk_full", member.is_disk_full()},
+         {"bad_links", member.has_bad_links()},
+         {"models", member.models()},
+         {"allow_job_code", std::ranges::any_of(member.bundle_runtimes(), is_uploaded_runtime)},
+         {"bundle_runtimes", member.bundle_runtimes()},
+         {"memory_bytes", member.memory_bytes()},
+         {"load", member.load()}});
     for (const pb::ModelFault& fault : member.model_faults()) {
       nodes.back()["model_faults"].push_back({{"model", fault.model_id()},
                                               {"message", fault.message()},

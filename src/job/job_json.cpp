@@ -10,6 +10,7 @@
 #include "common/digest.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
+#include "job/bundle_json.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
 #include "parareal/model.h"
@@ -168,6 +169,7 @@ void read_problem(JsonReader& job, pb::Problem& problem) {
       static_cast<int>(job.get_integer("slots_per_solve", 1, kMaxSlotCount, 0)));
   read_variable_tolerances(job, problem);
   read_model(job, *problem.mutable_model());
+  read_model_bundle(job, *problem.mutable_model());
   read_optional_keys(job, *problem.mutable_model());
   JsonReader scheme = job.get_object("scheme");
   read_parameters(job, "scheme", scheme, *problem.mutable_scheme_options());
@@ -288,6 +290,8 @@ json format_job(const pb::Job& job) {
                 {"cost",
                  {{"step_cost_us", format_number(job.step_cost_us())},
                   {"mode", get_choice_name(kCostModeNames, job.cost_mode())}}}};
+  if (problem.model().has_bundle())
+    document[kModelBundleKey] = format_model_bundle(problem.model().bundle());
   if (problem.first_step_index() > 0) document["first_step"] = problem.first_step_index();
   if (!job.predecessor_run_id().empty()) document["predecessor_run_id"] = job.predecessor_run_id();
   if (job.awaits_predecessor()) document["awaits_predecessor"] = true;

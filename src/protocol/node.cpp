@@ -4,6 +4,7 @@
 #include "common/run_id.h"
 #include "protocol/client/client_service.h"
 #include "protocol/client/copy_releaser.h"
+#include "protocol/client/input_distribution.h"
 #include "protocol/client/model_comparison.h"
 #include "protocol/gangs/slot_lease_table.h"
 #include "protocol/gossip/gossip.h"
@@ -53,7 +54,7 @@ struct Node::Components {
         records(context, blobs, runs, copies, stored_state),
         handover(context, neighbours, records),
         lister(context, neighbours, records),
-        clients(context, gossip, blobs, copies, loads, lister) {
+        clients(context, gossip, blobs, exchange, copies, loads, lister) {
     serve_model_comparisons(context, exchange);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
@@ -115,10 +116,8 @@ struct Node::Components {
                                                     : request.dequeue_run().run_id();
     // An existing run with the same request ID may have another job.
     const bool is_repeated = request.has_submit() && context.catalog.find(run_id);
-    const pb::Problem& problem =
-        request.has_submit() ? request.submit().job().problem() : request.dequeue_run().problem();
-    for (const pb::ModelInput& input : problem.model().inputs()) {
-      const Digest& digest = input.blob().digest();
+    for (const JobBlob& entry : list_job_blobs(extract_stored_job(request))) {
+      const Digest& digest = entry.blob.digest();
       if (!is_repeated || blobs.is_pinned(run_id, digest)) blobs.consume_upload(run_id, digest);
     }
   }

@@ -6,6 +6,7 @@
 #include "scheme/model/model_instance.h"
 #include "scheme/output/output_plan.h"
 #include "scheme/problem/problem.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal::cli {
 namespace {
@@ -44,12 +45,24 @@ const char* find_inconsistent_field(const pb::Problem& problem, const pb::Certif
   return certificate.error_bound() == error_bound ? nullptr : "error_bound";
 }
 
+// Adds what serialize_canonical_problem omits from the bundle of `model`.
+void restore_bundle(const pb::ModelBundle& listed_bundle, const nlohmann::json& status,
+                    pb::ModelSpecification& model) {
+  if (listed_bundle.digest().empty()) return;
+  pb::ModelBundle& bundle = *model.mutable_bundle();
+  bundle.set_is_attached(bundle.digest().empty());
+  if (bundle.is_attached()) bundle.set_digest(listed_bundle.digest());
+  *bundle.mutable_blobs() = listed_bundle.blobs();
+  if (status.value("isolation", "") == kIsolationNames[pb::ISOLATION_NONE])
+    bundle.set_isolation(pb::ISOLATION_NONE);
+}
+
 }  // namespace
 
 Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   nlohmann::json document = status.at("job");
   // The model's defaults may exceed the limits of a user's keys, and `problem` has them too.
-  if (status.contains("problem")) document.erase("model");
+  if (status.contains("problem")) document["model"] = {{"name", document.at("model").at("name")}};
   Result<pb::Job> job = parse_job(document);
   RETURN_IF_ERROR(job);
   job->set_is_sampling_explicit(status.value("explicit_sampling", false));
@@ -60,6 +73,11 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
     return make_error(ErrorCode::kDataLoss, "the state_description of run {} is invalid",
                       status.at("run_id").get<std::string>());
   }
+  if (status.contains("model_description") &&
+      !parse_hex_message(status.at("model_description"), *job->mutable_model_description())) {
+    return make_error(ErrorCode::kDataLoss, "the model_description of run {} is invalid",
+                      status.value("run_id", ""));
+  }
   pb::Problem& problem = *job->mutable_problem();
   problem.mutable_model()->set_version(status.at("model_version"));
   if (!status.contains("problem")) return job;
@@ -67,8 +85,10 @@ Result<pb::Job> parse_stored_job(const nlohmann::json& status) {
   nlohmann::json listed_job = format_job(*job);
   listed_job["model"] = status.at("job").at("model");
   const auto scheme_options = problem.scheme_options();
+  const pb::ModelBundle listed_bundle = problem.model().bundle();
   const bool is_parsed = parse_hex_message(status.at("problem"), problem);
   *problem.mutable_scheme_options() = scheme_options;
+  restore_bundle(listed_bundle, status, *problem.mutable_model());
   const std::string digest = status.at("problem_sha256");
   if (is_parsed && format_hex(compute_problem_digest(problem)) == digest &&
       format_json(format_job(*job)) == format_json(listed_job)) {

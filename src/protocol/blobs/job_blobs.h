@@ -11,6 +11,8 @@ namespace parareal {
 struct JobBlob {
   std::string description;  // For messages, such as "model.inputs.bathymetry".
   pb::Blob blob;
+  // Every solving node fetches it before its first task. Other blobs are fetched on demand.
+  bool is_prefetched = false;
 };
 
 // RecordSync messages identify a blob by its index in this list.

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/run_id.h"
+#include "protocol/client/blob_gathering.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/mode_change.h"
 #include "protocol/client/model_comparison.h"
@@ -53,14 +54,17 @@ bool needs_draining_nodes(const NodeContext& context) {
 }  // namespace
 
 ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
-                             BlobRestorer& copies, const LoadTable& loads, RunLister& lister)
+                             BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
+                             RunLister& lister)
     : context_(context),
       gossip_(gossip),
       blobs_(blobs),
+      exchange_(exchange),
       copies_(copies),
       loads_(loads),
       lister_(lister) {
   serve_mode_exchanges(context);
+  serve_blob_searches(context, blobs);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
       [this](const pb::Envelope& message) { start_request_run_ids_.insert(message.run_id()); });
@@ -102,8 +106,9 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kFetchBlob:
       return fetch_blob(request.fetch_blob(), std::move(handler));
     case pb::ClientRequest::kRenewUploads:
-      for (const Digest& digest : request.renew_uploads().digests()) blobs_.retain_upload(digest);
-      return handler({});
+      return gather_blobs(context_, blobs_, exchange_, request.renew_uploads(), std::move(handler));
+    case pb::ClientRequest::kAttachModel:
+      return attach_model(request, handler);
     case pb::ClientRequest::kGetCluster:
       return handler(describe_cluster());
     case pb::ClientRequest::kSetNodeMode:
@@ -139,7 +144,7 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
   // As in a creation, a majority has the inputs before the register names them.
   pb::Register value;
   *value.mutable_summary() = *summary;
-  *value.mutable_definition()->mutable_job()->mutable_problem() = request.dequeue_run().problem();
+  *value.mutable_definition()->mutable_job() = extract_stored_job(request);
   const auto handle_inputs = [this, request, value, run_id, handler](bool is_on_majority) {
     if (is_on_majority) return route_request(context_, run_id, request, handler);
     const Result<void> space = check_input_space(context_.membership, loads_, value);
@@ -162,6 +167,26 @@ void ClientService::dequeue_run(const pb::ClientRequest& request, ResponseHandle
                         }
                         decline_start(refusal, handler);
                       });
+}
+
+void ClientService::attach_model(const pb::ClientRequest& request, const ResponseHandler& handler) {
+  const std::string& run_id = request.attach_model().run_id();
+  const pb::RunSummary* summary = context_.catalog.find(run_id);
+  if (!summary) {
+    return handler(make_error_response(
+        make_error(ErrorCode::kUnavailable, "run_id={} is not in this node's catalog", run_id)));
+  }
+  if (summary->is_deleted()) return route_request(context_, run_id, request, handler);
+  // As in a creation, a majority has the blobs before the register names them.
+  pb::Register value;
+  *value.mutable_summary() = *summary;
+  *value.mutable_definition()->mutable_job() = extract_stored_job(request);
+  distribute_inputs(context_, value, [this, request, value, run_id, handler](bool is_on_majority) {
+    if (is_on_majority) return route_request(context_, run_id, request, handler);
+    const Result<void> space = check_input_space(context_.membership, loads_, value);
+    handler(space ? make_unavailable_response(context_.membership, value.summary())
+                  : make_error_response(space.error()));
+  });
 }
 
 // The holders ask the owner of slice 0 to start a run, so declining that slice moves the start.
@@ -265,7 +290,7 @@ void ClientService::copy_blob(const pb::RunStatus& run, const Digest& digest,
       run.awaited_input_name().empty()
           ? std::string(kPendingBlobDescription)
           : fmt::format(
-                "is not restored: the run's recomputation needs model.inputs.{}, which has "
+                "is not restored: the run's recomputation needs {}, which has "
                 "no readable copy on a live node",
                 run.awaited_input_name());
   // Answers before the request expires, so that the client's retry keeps the run's priority.
@@ -297,6 +322,7 @@ pb::ClientResponse ClientService::describe_cluster() {
     status.set_solve_slot_count(member.process().solve_slot_count());
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();
+    *status.mutable_bundle_runtimes() = member.process().bundle_runtimes();
     status.set_memory_bytes(member.process().memory_bytes());
     if (!status.is_alive()) continue;
     status.set_is_disk_full(member.process().is_disk_full());

@@ -14,8 +14,9 @@ namespace parareal {
 
 class ClientService {
  public:
-  ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs, BlobRestorer& copies,
-                const LoadTable& loads, RunLister& lister);
+  ClientService(NodeContext& context, const Gossip& gossip, BlobTable& blobs,
+                BlobExchange& exchange, BlobRestorer& copies, const LoadTable& loads,
+                RunLister& lister);
 
   // `handler` runs once, perhaps before the function returns.
   void handle_request(const pb::ClientRequest& request, ResponseHandler handler);
@@ -23,6 +24,7 @@ class ClientService {
  private:
   void delete_run(const pb::ClientRequest& request, ResponseHandler handler);
   void dequeue_run(const pb::ClientRequest& request, ResponseHandler handler);
+  void attach_model(const pb::ClientRequest& request, const ResponseHandler& handler);
   void decline_start(const pb::ClientRequest::DequeueRun& request, ResponseHandler handler);
   pb::ClientResponse take_start_requests();
   void fetch_blob(const pb::ClientRequest::FetchBlob& request, ResponseHandler handler);
@@ -32,6 +34,7 @@ class ClientService {
   NodeContext& context_;
   const Gossip& gossip_;
   BlobTable& blobs_;
+  BlobExchange& exchange_;
   BlobRestorer& copies_;
   const LoadTable& loads_;
   RunLister& lister_;

@@ -120,4 +120,15 @@ void release_inputs(NodeContext& context, const pb::Register& value, uint64_t su
   }
 }
 
+pb::Job extract_stored_job(const pb::ClientRequest& request) {
+  pb::Job job = request.submit().job();
+  if (request.has_dequeue_run()) {
+    *job.mutable_problem() = request.dequeue_run().problem();
+    *job.mutable_model_description() = request.dequeue_run().model_description();
+  } else if (request.has_attach_model()) {
+    *job.mutable_problem()->mutable_model()->mutable_bundle() = request.attach_model().bundle();
+  }
+  return job;
+}
+
 }  // namespace parareal

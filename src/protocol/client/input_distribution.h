@@ -18,4 +18,7 @@ void distribute_inputs(NodeContext& context, const pb::Register& value,
 // accept `value`, or be asked later.
 void release_inputs(NodeContext& context, const pb::Register& value, uint64_t submission_id);
 
+// Returns a job with the blobs that `request` adds to a run's record, if it is one that does.
+pb::Job extract_stored_job(const pb::ClientRequest& request);
+
 }  // namespace parareal

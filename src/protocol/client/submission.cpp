@@ -114,7 +114,10 @@ Result<pb::Register> admit_job(NodeContext& context, BlobTable& blobs, const Loa
   summary = choose_first_holders(context.membership, run_id);
   summary.set_version(1);
   summary.set_storage_bytes(estimate_storage_bytes(job.problem()));
-  RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes()));
+  // The job's blobs are stored before the run exists, so the free space then reflects them.
+  const int64_t bundle_bytes =
+      get_quorum_size(context, summary) * count_bundle_bytes(job.problem());
+  RETURN_IF_ERROR(check_disk_space(context, loads, summary.storage_bytes() + bundle_bytes));
   return value;
 }
 

@@ -81,6 +81,13 @@ class Environment {
   // Takes effect before any later operation on the same digest.
   virtual void remove_blob(const Digest& digest) = 0;
 
+  // Starts to unpack the bundle if necessary. Returns nothing once its tasks may start. Until then,
+  // returns the blobs that the store must get first, and if there is none, calls `handle_change`
+  // later, as an event of its own.
+  virtual std::optional<std::vector<Digest>> prepare_bundle(
+      const pb::ModelBundle& /*bundle*/, const std::function<void()>& /*handle_change*/) {
+    return std::nullopt;
+  }
   // Here and in GangEnvironment, a job's inputs exclude the later parts of split inputs.
   //
   // A hint that tasks of `job` will follow. Its input blobs are in the store.

@@ -21,8 +21,9 @@ struct NodeConfig {
   std::vector<std::string> seed_addresses;
   int solve_slot_count = 1;
   int64_t memory_bytes = 0;  // The most that a worker can get; 0 if unknown.
-  // The get_model_id of each installed model.
+  // The get_model_id of each built-in model, and the name of each registered one.
   std::vector<std::string> models;
+  std::vector<std::string> bundle_runtimes;  // Each get_bundle_runtime that the node accepts.
   // Every protocol timeout is a multiple of this. A silent node is replaced after 6 intervals.
   Duration heartbeat_interval = std::chrono::seconds(1);
   // Must differ at every start. The disk ID and boot ID derive from it.

@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "common/limits.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 namespace {
@@ -59,6 +60,8 @@ bool has_model_fault(const pb::Member& member, const std::string& model_id) {
 }  // namespace
 
 bool has_model(const pb::Member& member, const std::string& model_id) {
+  if (const std::string_view runtime = extract_bundle_runtime(model_id); !runtime.empty())
+    return std::ranges::count(member.process().bundle_runtimes(), runtime) > 0;
   return std::ranges::count(member.process().models(), model_id) > 0;
 }
 
@@ -104,6 +107,8 @@ Membership::Membership(Runtime& runtime, MetadataWriter& metadata, const StoredS
   own_process_.set_solve_slot_count(config.solve_slot_count);
   own_process_.set_memory_bytes(config.memory_bytes);
   own_process_.mutable_models()->Add(config.models.begin(), config.models.end());
+  own_process_.mutable_bundle_runtimes()->Add(config.bundle_runtimes.begin(),
+                                              config.bundle_runtimes.end());
 
   for (const auto& member : load_messages<pb::Member>(stored_state, table_.get_key_prefix())) {
     table_.restore(member.name(), member);

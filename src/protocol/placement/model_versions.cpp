@@ -6,8 +6,25 @@
 #include "common/model_errors.h"
 #include "protocol/core/failure.h"
 #include "protocol/placement/placement.h"
+#include "scheme/selection/scheme_parameters.h"
 
 namespace parareal {
+
+bool awaits_model(const Membership& membership, const pb::Problem& problem) {
+  return lacks_bundle(problem) &&
+         std::ranges::none_of(membership.get_self().process().models(), [&](const auto& model_id) {
+           return has_model_name(model_id, problem.model().name());
+         });
+}
+
+bool runs_fine_solver(const pb::Member& member, const pb::Problem& problem) {
+  if (!problem.model().has_bundle()) return false;
+  pb::Problem upgraded_problem;
+  *upgraded_problem.mutable_model()->mutable_bundle() = problem.model().bundle();
+  upgraded_problem.set_cpu_class(problem.cpu_class());
+  upgraded_problem.mutable_scheme()->set_version(kSchemeVersion);
+  return has_model(member, get_model_id(upgraded_problem));
+}
 
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem) {
@@ -25,6 +42,10 @@ std::optional<pb::Failure> find_version_failure(const Membership& membership,
         other_id = model_id;
       }
     }
+  }
+  if (other_id.empty() && problem.scheme().version() != kSchemeVersion &&
+      (problem.model().has_bundle() || awaits_model(membership, problem))) {
+    other_id = fmt::format("scheme={}", kSchemeVersion);
   }
   if (other_id.empty()) return std::nullopt;
   return make_failure(

@@ -7,8 +7,15 @@
 
 namespace parareal {
 
+// Whether the problem has no bundle, and its model is built into no version of this node.
+bool awaits_model(const Membership& membership, const pb::Problem& problem);
+
+// Whether the node runs the problem's bundle, possibly under another version of the scheme.
+bool runs_fine_solver(const pb::Member& member, const pb::Problem& problem);
+
 // The failure "version_changed", if a live node has the problem's model under another model ID, and
-// every node with the problem's ID is removed, dead and draining, or dead for kRepairDelay.
+// every node with the problem's ID is removed, dead and draining, or dead for kRepairDelay. A
+// plug-in's run has it if its scheme has another version than this node's.
 std::optional<pb::Failure> find_version_failure(const Membership& membership,
                                                 const pb::Problem& problem);
 

@@ -318,6 +318,12 @@ void RecordService::handle_forwarded_request(const pb::Envelope& message) {
   } else if (request.has_delete_run()) {
     replica->decide([](pb::Register& value, int64_t now_ms) { return set_deleted(value, now_ms); },
                     answer);
+  } else if (request.has_attach_model()) {
+    replica->decide(
+        [request](pb::Register& value, int64_t) {
+          return attach_bundle(value, request.attach_model().bundle());
+        },
+        answer);
   } else if (request.has_dequeue_run()) {
     replica->decide(
         [request](pb::Register& value, int64_t now_ms) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/record/job_identity.h"
+#include "scheme/selection/model_id.h"
 
 namespace parareal {
 
@@ -30,9 +31,19 @@ bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& reque
   *job.mutable_problem() = request.problem();
   if (request.has_state_description())
     *job.mutable_state_description() = request.state_description();
+  if (request.has_model_description())
+    *job.mutable_model_description() = request.model_description();
   job.clear_awaits_predecessor();
   if (job.has_inherited_error_bound())
     job.set_inherited_error_bound(request.inherited_error_bound());
+  return true;
+}
+
+bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle) {
+  pb::Problem& problem = *value.mutable_definition()->mutable_job()->mutable_problem();
+  // Without is_attached, the bundle would change the definition's hash, which erases its slices.
+  if (value.summary().is_deleted() || !lacks_bundle(problem) || !bundle.is_attached()) return false;
+  *problem.mutable_model()->mutable_bundle() = bundle;
   return true;
 }
 

@@ -15,6 +15,9 @@ bool set_outcome(pb::Register& value, pb::RunState state, int64_t wall_time_ms,
 bool dequeue_run(pb::Register& value, const pb::ClientRequest::DequeueRun& request,
                  int64_t wall_time_ms);
 
+// Changes only a run without a bundle, so a run never has two.
+bool attach_bundle(pb::Register& value, const pb::ModelBundle& bundle);
+
 bool set_deleted(pb::Register& value, int64_t wall_time_ms);
 
 }  // namespace parareal

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "protocol/core/failure.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/slices/slice_replicator.h"
 #include "scheme/certificate/inherited_error.h"
@@ -49,6 +50,12 @@ std::string find_stall_cause(const Membership& membership, const RecordState& st
                              int saved_count) {
   const pb::Problem& problem = state.get_job().problem();
   if (saved_count == problem.slice_count()) return {};
+  if (awaits_model(membership, problem)) {
+    return fmt::format(
+        "an earlier release stored the run without its model {}; it waits for `parareal model "
+        "attach {} PATH`",
+        problem.model().name(), state.get_run_id());
+  }
   const auto find_owner = [&](int slice_index) {
     return find_slice_owner(membership, state.get_run_id(), state.get_register().definition(),
                             slice_index);
@@ -92,6 +99,10 @@ void describe_register(const pb::Register& value, pb::RunStatus& status) {
   status.set_step_count(job.problem().step_count());
   status.set_tolerance(job.problem().tolerance());
   status.set_problem_digest(compute_problem_digest(job.problem()));
+  if (job.problem().model().has_bundle()) {
+    *status.mutable_model_bundle() = job.problem().model().bundle();
+    status.mutable_model_bundle()->clear_blobs();
+  }
 }
 
 // A replaced disk's node keeps its name, but has no copy of the record until it is a holder again.
@@ -138,6 +149,7 @@ pb::RunStatus make_run_status(const Membership& membership, const RecordState& s
   }
   if (status.state() == pb::RUN_STATE_RUNNING) {
     status.set_stall_cause(find_stall_cause(membership, state, saved_count));
+    status.set_awaits_model(awaits_model(membership, state.get_job().problem()));
   }
 
   const std::string& node_name = request.referenced_node_name();

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "common/input_parts.h"
 #include "common/limits.h"
 #include "protocol/core/hashing.h"
 #include "protocol/core/task_properties.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 
 namespace parareal {
@@ -33,7 +33,10 @@ bool is_valid_definition(const pb::RunDefinition& definition) {
 
 uint64_t compute_definition_hash(const pb::RunDefinition& definition) {
   if (definition.job().awaits_predecessor()) return 0;
-  return compute_hash(definition.job().SerializeAsString()) | 1;
+  pb::Job job = definition.job();
+  if (job.problem().model().bundle().is_attached())
+    job.mutable_problem()->mutable_model()->clear_bundle();
+  return compute_hash(job.SerializeAsString()) | 1;
 }
 
 std::vector<std::string> get_live_holder_names(
@@ -124,12 +127,39 @@ bool Run::fetch_job(const std::string& source_name, DeferredCall& call) {
     return false;
   }
   bool has_inputs = fetch_parts(kInputWaitTimeout, call);
-  for (const pb::ModelInput& input : get_problem().model().inputs()) {
-    if (is_later_part(input.name())) continue;
+  for (const JobBlob& entry : job_blobs_) {
+    if (!entry.is_prefetched) continue;
     has_inputs &=
-        exchange_.fetch(input.blob().digest(), get_source_names(), call) == FetchState::kPresent;
+        exchange_.fetch(entry.blob.digest(), get_source_names(), call) == FetchState::kPresent;
   }
-  return has_inputs;
+  return prepare_bundle(call) && has_inputs;
+}
+
+bool Run::prepare_bundle(DeferredCall& call) {
+  if (awaits_model(context_.membership, get_problem())) {
+    poll_progress(kRetryPeriod);
+    return false;
+  }
+  if (!get_problem().model().has_bundle()) return true;
+  const auto missing_digests = context_.runtime.get_environment().prepare_bundle(
+      get_problem().model().bundle(),
+      [&runtime = context_.runtime, request_call = call.make_requester()] {
+        runtime.process_event(request_call);
+      });
+  if (!missing_digests) return true;
+  for (const Digest& digest : *missing_digests) {
+    part_request_times_.try_emplace(digest, context_.runtime.get_time());
+    fetch_part(digest, call);
+  }
+  return false;
+}
+
+std::vector<JobBlob> Run::list_needed_blobs() const {
+  std::vector<JobBlob> entries;
+  std::ranges::copy_if(job_blobs_, std::back_inserter(entries), [&](const JobBlob& entry) {
+    return entry.is_prefetched || part_request_times_.contains(entry.blob.digest());
+  });
+  return entries;
 }
 
 bool Run::lacks_space_for_blob(const pb::Blob& blob) const {
@@ -139,10 +169,8 @@ bool Run::lacks_space_for_blob(const pb::Blob& blob) const {
 }
 
 bool Run::lacks_space_for_input() const {
-  return std::ranges::any_of(get_problem().model().inputs(), [&](const pb::ModelInput& input) {
-    return (!is_later_part(input.name()) || part_request_times_.contains(input.blob().digest())) &&
-           lacks_space_for_blob(input.blob());
-  });
+  return std::ranges::any_of(
+      list_needed_blobs(), [&](const JobBlob& entry) { return lacks_space_for_blob(entry.blob); });
 }
 
 FetchState Run::fetch_part(const Digest& digest, DeferredCall& call) {
@@ -165,14 +193,14 @@ bool Run::fetch_parts(Intervals min_age, DeferredCall& call) {
 void Run::report_unavailable_part(DeferredCall& call) {
   if (part_request_times_.empty()) return;
   const std::vector<std::string> names = get_holder_names();
-  for (const pb::ModelInput& input : get_problem().model().inputs()) {
-    const Digest& digest = input.blob().digest();
+  for (const JobBlob& entry : job_blobs_) {
+    const Digest& digest = entry.blob.digest();
     if (!part_request_times_.contains(digest) || blobs_.contains(digest) ||
         fetch_part(digest, call) != FetchState::kExhausted) {
       continue;
     }
     pb::Envelope message = make_envelope(0);
-    message.mutable_record_report()->set_awaited_input_name(input.name());
+    message.mutable_record_report()->set_awaited_input_name(entry.description);
     for (const std::string& name : names) context_.messenger.send(name, message);
     return;
   }
@@ -260,7 +288,8 @@ void Run::query(const std::string& name) {
   if (std::exchange(is_querying_, true)) return;
   queried_at_ = context_.runtime.get_time();
   pb::Envelope message = make_envelope(0);
-  message.mutable_run_query()->set_include_definition(!definition_);
+  message.mutable_run_query()->set_include_definition(
+      !definition_ || awaits_model(context_.membership, get_problem()));
   if (definition_) message.mutable_run_query()->set_submitted_at_ms(definition_->submitted_at_ms());
   context_.messenger.call(name, std::move(message), guard_.wrap([this](const pb::Envelope* reply) {
     is_querying_ = false;
@@ -280,14 +309,24 @@ void Run::adopt_information(const pb::RunInformation& information) {
   const uint64_t hash = compute_definition_hash(information.definition());
   if (hash == 0) return;  // The sender has not learned of the queued run's start.
   if (definition_) {
-    if (hash == progress_.definition_hash()) adopt_placement(information.definition());
-    return;
+    if (hash != progress_.definition_hash()) return;
+    adopt_attached_bundle(information.definition());
+    return adopt_placement(information.definition());
   }
   definition_ = std::make_shared<pb::RunDefinition>(information.definition());
+  job_blobs_ = list_job_blobs(definition_->job());
   merge_definition_hash(hash);
   progress_.set_definition_hash(hash);
   failed_call_count_ = 0;
   for (const Callback& waiter : definition_waiters_) waiter();
+}
+
+void Run::adopt_attached_bundle(const pb::RunDefinition& definition) {
+  const pb::ModelSpecification& model = definition.job().problem().model();
+  if (get_problem().model().has_bundle() || !model.has_bundle()) return;
+  *definition_->mutable_job()->mutable_problem()->mutable_model()->mutable_bundle() =
+      model.bundle();
+  job_blobs_ = list_job_blobs(definition_->job());
 }
 
 void Run::adopt_placement(const pb::RunDefinition& definition) {
@@ -326,9 +365,9 @@ std::map<std::string, int64_t> RunDirectory::get_state_sizes() const {
 }
 
 void RunDirectory::request_part(const Digest& digest) {
-  const auto is_part = [&](const pb::ModelInput& input) { return input.blob().digest() == digest; };
+  const auto is_part = [&](const JobBlob& entry) { return entry.blob.digest() == digest; };
   for (const auto& [run_id, run] : runs_) {
-    if (run->definition_ && std::ranges::any_of(run->get_problem().model().inputs(), is_part))
+    if (std::ranges::any_of(run->job_blobs_, is_part))
       run->part_request_times_.try_emplace(digest, context_.runtime.get_time());
   }
   part_fetch_call_.request();
@@ -349,9 +388,7 @@ void RunDirectory::maintain() {
       return true;
     }
     if (run.definition_) {
-      for (const auto& input : run.get_problem().model().inputs()) {
-        blobs_.touch(input.blob().digest());
-      }
+      for (const JobBlob& job_blob : run.job_blobs_) blobs_.touch(job_blob.blob.digest());
       run.report_unavailable_part(part_fetch_call_);
     }
     return false;

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "protocol/blobs/blob_exchange.h"
+#include "protocol/blobs/job_blobs.h"
 
 namespace parareal {
 
 bool is_valid_definition(const pb::RunDefinition& definition);
-// Covers only the job: no value depends on the placement or the submission time. It is 0, which
-// means unknown, while the job awaits its predecessor.
+// Covers only the job: no value depends on the placement, the submission time or an attached
+// bundle. It is 0, which means unknown, while the job awaits its predecessor.
 uint64_t compute_definition_hash(const pb::RunDefinition& definition);
 // Whether both hashes are known and differ: the run was created for two jobs, whose values
 // must never be mixed.
@@ -51,13 +52,15 @@ class Run {
   bool should_bypass(const std::string& name) const;
 
   // Level-triggered, like BlobExchange::fetch. Returns whether the definition and the job's inputs
-  // are here. `source_name`, if not empty, is a node that probably has them. A later part of a
-  // split input counts only once a worker has waited for it in vain.
+  // are here, and its bundle is unpacked. `source_name`, if not empty, is a node that probably has
+  // them. A later part of a split input counts only once a worker has waited for it in vain.
   bool fetch_job(const std::string& source_name, DeferredCall& call);
   // Whether `blob` is missing here, has no transfer in progress, and exceeds the free disk space.
   bool lacks_space_for_blob(const pb::Blob& blob) const;
   // The same for any input that fetch_job requires. Needs has_definition.
   bool lacks_space_for_input() const;
+  // The blobs of the job that its tasks on this node have needed so far. Needs has_definition.
+  std::vector<JobBlob> list_needed_blobs() const;
 
   const pb::RunProgress& get_progress() const { return progress_; }
   void merge_progress(const pb::RunProgress& progress);
@@ -83,6 +86,7 @@ class Run {
   friend class RunDirectory;
 
   std::vector<std::string> get_holder_names(size_t max_count = SIZE_MAX) const;
+  bool prepare_bundle(DeferredCall& call);
   FetchState fetch_part(const Digest& digest, DeferredCall& call);
   // Returns whether every part that was requested at least `min_age` ago is here.
   bool fetch_parts(Intervals min_age, DeferredCall& call);
@@ -91,6 +95,7 @@ class Run {
   void query(const std::string& name);
   void merge_definition_hash(uint64_t hash);
   void adopt_information(const pb::RunInformation& information);
+  void adopt_attached_bundle(const pb::RunDefinition& definition);
   // Follows the record, if one job was created twice with different placements.
   void adopt_placement(const pb::RunDefinition& definition);
 
@@ -99,6 +104,7 @@ class Run {
   BlobExchange& exchange_;
   std::string run_id_;
   std::shared_ptr<pb::RunDefinition> definition_;
+  std::vector<JobBlob> job_blobs_;  // Of `definition_`.
   pb::RunProgress progress_;
   // For the time until the catalog has the run.
   google::protobuf::RepeatedPtrField<pb::NodeReference> holders_;

@@ -40,4 +40,11 @@ int64_t estimate_storage_bytes(const pb::Problem& problem) {
          diagnostics_count * problem.output_plan().size_bytes();
 }
 
+int64_t count_bundle_bytes(const pb::Problem& problem) {
+  const pb::ManifestBlobs& blobs = problem.model().bundle().blobs();
+  int64_t size_bytes = blobs.root().size_bytes();
+  for (const pb::Blob& blob : blobs.descendants()) size_bytes += blob.size_bytes();
+  return size_bytes;
+}
+
 }  // namespace parareal

@@ -13,4 +13,7 @@ int64_t count_iterated_slices(const pb::Problem& problem);
 // The peak total of all nodes: the saved copies, and a latency run's message logs.
 int64_t estimate_storage_bytes(const pb::Problem& problem);
 
+// The size of one copy of the problem's bundle.
+int64_t count_bundle_bytes(const pb::Problem& problem);
+
 }  // namespace parareal

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/input_parts.h"
+#include "protocol/placement/model_versions.h"
 #include "protocol/placement/placement.h"
 #include "protocol/runs/task_deadline.h"
 #include "protocol/slices/slice_replicator.h"
@@ -50,10 +50,9 @@ bool BlobRecomputation::is_input_unavailable() {
   const pb::RunSummary* summary = context_.catalog.find(run_->get_id());
   if (!summary) return false;
   const auto names = get_live_holder_names(context_.membership, summary->holders());
-  return std::ranges::any_of(run_->get_problem().model().inputs(), [&](const auto& input) {
-    return !is_later_part(input.name()) &&
-           exchange_.fetch(input.blob().digest(), names, advance_call_, /*can_recompute=*/false) ==
-               FetchState::kExhausted;
+  return std::ranges::any_of(run_->list_needed_blobs(), [&](const JobBlob& entry) {
+    return exchange_.fetch(entry.blob.digest(), names, advance_call_, /*can_recompute=*/false) ==
+           FetchState::kExhausted;
   });
 }
 
@@ -76,9 +75,13 @@ void BlobRecomputation::choose_solvers(int slice_index) {
   // A node with another version of the scheme may still have the run's fine solver.
   std::vector<std::string> names =
       rank_copy_nodes(membership, run_->get_id(), slice_index, BlobRole::kOutput);
+  const pb::Problem& problem = run_->get_problem();
+  const bool needs_runtime = problem.model().has_bundle() || awaits_model(membership, problem);
   std::erase_if(names, [&](const std::string& name) {
-    return full_names_.contains(name) || membership.find(name)->process().solve_slot_count() <
-                                             run_->get_problem().slots_per_solve();
+    const pb::Member& member = *membership.find(name);
+    return full_names_.contains(name) ||
+           member.process().solve_slot_count() < problem.slots_per_solve() ||
+           (needs_runtime && !runs_fine_solver(member, problem));
   });
   std::ranges::stable_partition(names, [&](const std::string& name) {
     return can_solve(membership, name, run_->get_problem());

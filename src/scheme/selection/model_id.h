@@ -1,5 +1,5 @@
 // A model ID names a model and the versions of its fine solver, its coarse solvers and the scheme.
-// A node iterates only for problems whose ID it advertises.
+// A node iterates only for problems whose ID it advertises, or whose bundle runtime it advertises.
 #pragma once
 
 #include <parareal/model.h>
@@ -13,23 +13,39 @@
 
 namespace parareal {
 
+inline constexpr const char* kBuiltInModelName = "ocean-heat";
+
 // Indexed by pb::Isolation.
 inline constexpr std::array<std::string_view, 2> kIsolationNames{"namespace", "none"};
 
-// In the coarse version of a model that was loaded from files, precedes their digest.
+// In the coarse version of a plug-in without a bundle, precedes the digest of its files.
 inline constexpr const char* kFileDigestPrefix = "+files-";
 
 // Empty if `model.version` covers the coarse solvers too.
 std::string get_coarse_version(const PararealModel& model);
+// The result of get_coarse_version for the model that completed `problem`.
+std::string get_declared_coarse_version(const pb::Problem& problem);
 
 // Of `model` under this executable's scheme.
 std::string get_model_id(const PararealModel& model);
 std::string get_model_id(const pb::Problem& problem);
 
+// What a node must accept to solve a problem with a bundle: its origin, isolation and scheme.
+std::string get_bundle_runtime(const pb::Problem& problem);
+// Returns the get_bundle_runtime of the problem with `model_id`; empty if that has no bundle.
+std::string_view extract_bundle_runtime(std::string_view model_id);
+// Whether `runtime` is that of code which a client has sent, and no operator has registered.
+bool is_uploaded_runtime(std::string_view runtime);
+
 // Whether the model's growth bound and the exactness of its split are established, as those of the
 // built-in model are in docs/internals/ocean-heat.md. Those of other models are probed at run time.
 inline bool has_proved_model(const pb::Problem& problem) {
-  return problem.model().name() == "ocean-heat";
+  return problem.model().name() == kBuiltInModelName;
+}
+
+// Whether an earlier release stored the problem's plug-in by name, and no bundle is attached yet.
+inline bool lacks_bundle(const pb::Problem& problem) {
+  return !has_proved_model(problem) && !problem.model().has_bundle();
 }
 
 // Whether an instance must be replaced after a failed call. ocean-heat caches the values that
