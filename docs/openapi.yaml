@@ -505,6 +505,14 @@ components:
         steps: { type: integer, minimum: 1, maximum: 1000000000000 }
         first_step: { type: integer, minimum: 0, maximum: 1000000000000, default: 0 }
         predecessor_run_id: { $ref: "#/components/schemas/RunId" }
+        predecessor_slice:
+          oneOf:
+            - { type: integer, minimum: 0, maximum: 4095 }
+            - { const: last }
+          description: >
+            A saved slice of the predecessor, whose output becomes the input `initial_state`, and
+            whose end becomes `first_step`. A run's job has these two instead. `last` requires a
+            predecessor that has ended. A slice that is not saved gets 409.
         awaits_predecessor:
           type: boolean
           default: false
@@ -516,7 +524,7 @@ components:
           minimum: 0
           description: >
             Of the initial state, in this job's norm. The cluster raises it to the predecessor's
-            final bound.
+            bound at `first_step`. A job file has no such key.
         initial_state_description:
           type: string
           description: >

@@ -161,6 +161,27 @@ class Run:
         self._executable.run_command("fetch", self.run_id, options)
         return output_path
 
+    def fetch_restart(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        slice_index: int | Literal["last"] | None = None,
+        step: int | None = None,
+        partial: bool = False,
+    ) -> Path:
+        """Writes the final state as a file for the job key {"continue_from": {"path": path}}.
+
+        Args:
+            path: The file to create or replace.
+            slice_index: The end state of this saved slice instead. The run need not be complete.
+            step: The state after this many steps instead.
+            partial: Permits a run that is not complete, whose last saved slice is the default.
+        """
+        restart_path = Path(path).absolute()
+        options = {"restart": restart_path, "slice": slice_index, "step": step, "partial": partial}
+        self._executable.run_command("fetch", self.run_id, options)
+        return restart_path
+
     def open_dataset(
         self,
         path: str | os.PathLike[str],

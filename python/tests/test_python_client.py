@@ -125,9 +125,9 @@ def test_mapping_with_netcdf_inputs_is_the_same_job_as_its_file(
 def test_state_file_is_relative_to_working_directory(
     python_client, cluster, make_job, tmp_path, monkeypatch
 ):
-    path = cluster.read_json("serial", make_job(), "--step", 10, "--raw", tmp_path)["path"]
+    cluster.run("serial", make_job(), "--step", 10, "--restart", tmp_path / "restart.nc")
     monkeypatch.chdir(tmp_path)
-    run = python_client.submit_job(SMALL_JOB | {"continue_from": {"path": path, "step": 10}})
+    run = python_client.submit_job(SMALL_JOB | {"continue_from": {"path": "restart.nc"}})
     assert run.wait_until_complete().state == "complete"
 
 

@@ -7,6 +7,7 @@
 #include "api/limits.h"
 #include "api/plan.h"
 #include "api/predecessor.h"
+#include "api/predecessor_slice.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
 #include "common/run_id.h"
@@ -68,6 +69,10 @@ void submit_complete_job(Service& service, const Submission& submission, const p
   if (submission.predecessor_error_bound)
     request.mutable_submit()->set_predecessor_error_bound(*submission.predecessor_error_bound);
   *request.mutable_submit()->mutable_job() = job;
+  if (!job.predecessor_run_id().empty() && !job.awaits_predecessor()) {
+    request.mutable_submit()->mutable_job()->set_predecessor_error_bound(
+        submission.predecessor_error_bound.value_or(0));
+  }
   for (const pb::ModelParameter& parameter : job.problem().model().parameters()) {
     if (std::ranges::count(submission.submitted_model.parameters(), parameter.key(),
                            &pb::ModelParameter::key) == 0) {
@@ -100,6 +105,43 @@ void validate_and_submit_job(Service& service, const Submission& submission, con
         *divergence_error = problem.divergence_error;
         *defaults = problem.omitted_defaults;
       });
+}
+
+void submit_job(Service& service, const std::string& request_id, const pb::Job& given_job,
+                const Responder& respond) {
+  using OptionalRun = std::optional<pb::RunStatus>;
+  const auto handle_predecessor = [&service, request_id, given_job,
+                                   respond](const OptionalRun& predecessor) {
+    pb::Job bounded_job = given_job;
+    apply_predecessor(predecessor, bounded_job);
+    // Only its start raises a queued job's bound, so that a repeat matches without the predecessor.
+    if (given_job.awaits_predecessor())
+      bounded_job.set_inherited_error_bound(given_job.inherited_error_bound());
+    const Submission submission{
+        request_id, given_job.problem().model(),
+        predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
+        predecessor && inherits_currents(given_job, predecessor->job()), respond};
+    refuse_new_run(service, submission, check_initial_state(given_job, predecessor),
+                   [&service, submission, bounded_job] {
+                     validate_and_submit_job(service, submission, bounded_job);
+                   });
+  };
+  service.predecessors.read_predecessor(given_job.predecessor_run_id(),
+                                        forward_errors<OptionalRun>(respond, handle_predecessor));
+}
+
+// Applies resolve_predecessor_slice to the jobs from `index` on.
+void resolve_predecessor_slices(Service& service, std::vector<pb::Job> jobs, size_t index,
+                                const Callback<std::vector<pb::Job>>& callback) {
+  while (index < jobs.size() && !jobs[index].has_predecessor_slice()) ++index;
+  if (index == jobs.size()) return callback(std::move(jobs));
+  const auto handle_job = [&service, jobs, index, callback](Result<pb::Job> job) {
+    if (!job) return callback(add_job_index(job.error(), index, jobs.size()));
+    std::vector<pb::Job> resolved_jobs = jobs;
+    resolved_jobs[index] = *std::move(job);
+    resolve_predecessor_slices(service, std::move(resolved_jobs), index + 1, callback);
+  };
+  resolve_predecessor_slice(service.backend, jobs[index], /*request_id=*/"", handle_job);
 }
 
 // Reads each of `run_ids`, and applies it to the jobs that continue it.
@@ -180,25 +222,11 @@ Result<void> submit_run(Service& service, const Request& request, const Responde
   job->set_overrides_digest(overrides_digest);
   job->mutable_input_report()->Assign(report.begin(), report.end());
 
-  using OptionalRun = std::optional<pb::RunStatus>;
-  const auto handle_predecessor = [&service, request_id, given_job = *job,
-                                   respond](const OptionalRun& predecessor) {
-    pb::Job bounded_job = given_job;
-    apply_predecessor(predecessor, bounded_job);
-    // Only its start raises a queued job's bound, so that a repeat matches without the predecessor.
-    if (given_job.awaits_predecessor())
-      bounded_job.set_inherited_error_bound(given_job.inherited_error_bound());
-    const Submission submission{
-        request_id, given_job.problem().model(),
-        predecessor ? find_predecessor_bound(given_job, *predecessor) : std::nullopt,
-        predecessor && inherits_currents(given_job, predecessor->job()), respond};
-    refuse_new_run(service, submission, check_initial_state(given_job, predecessor),
-                   [&service, submission, bounded_job] {
-                     validate_and_submit_job(service, submission, bounded_job);
-                   });
+  const auto handle_job = [&service, request_id, respond](const pb::Job& resolved_job) {
+    submit_job(service, request_id, resolved_job, respond);
   };
-  service.predecessors.read_predecessor(job->predecessor_run_id(),
-                                        forward_errors<OptionalRun>(respond, handle_predecessor));
+  resolve_predecessor_slice(service.backend, *job, request_id,
+                            forward_errors<pb::Job>(respond, handle_job));
   return {};
 }
 
@@ -255,10 +283,14 @@ Result<void> plan_jobs(Service& service, const Request& request, const Responder
   const auto validate_jobs = [&service, respond, handle_jobs](Jobs jobs) {
     service.validator.complete_jobs(std::move(jobs), forward_errors<Jobs>(respond, handle_jobs));
   };
-  std::set<std::string> predecessor_ids;
-  for (const pb::Job& job : plan->jobs) predecessor_ids.insert(job.predecessor_run_id());
-  apply_predecessors(service, std::move(predecessor_ids), std::move(plan->jobs),
-                     forward_errors<Jobs>(respond, validate_jobs));
+  const auto read_predecessors = [&service, respond, validate_jobs](Jobs jobs) {
+    std::set<std::string> predecessor_ids;
+    for (const pb::Job& job : jobs) predecessor_ids.insert(job.predecessor_run_id());
+    apply_predecessors(service, std::move(predecessor_ids), std::move(jobs),
+                       forward_errors<Jobs>(respond, validate_jobs));
+  };
+  resolve_predecessor_slices(service, std::move(plan->jobs), /*index=*/0,
+                             forward_errors<Jobs>(respond, read_predecessors));
   return {};
 }
 

@@ -28,9 +28,8 @@ std::optional<int> find_saved_slice_index(const pb::RunStatus& run, int64_t step
 // Null unless a saved slice ends at `step_index`.
 const pb::Blob* find_saved_state(const pb::RunStatus& run, int64_t step_index) {
   const std::optional<int> slice_index = find_saved_slice_index(run, step_index);
-  if (!slice_index) return nullptr;
-  const StepRange steps = get_step_range(run.job().problem(), *slice_index);
-  if (steps.first_step_index + steps.step_count != step_index) return nullptr;
+  if (!slice_index || get_end_step_index(run.job().problem(), *slice_index) != step_index)
+    return nullptr;
   return &run.slices(*slice_index).certificate().output();
 }
 
@@ -80,10 +79,26 @@ std::vector<double> list_total_error_bounds(const pb::RunStatus& run, double inh
 std::optional<double> find_predecessor_bound(const pb::Job& job, const pb::RunStatus& predecessor) {
   const pb::Job& earlier_job = predecessor.job();
   const auto slice_index = find_saved_slice_index(predecessor, job.problem().first_step_index());
-  if (!slice_index || lacks_inherited_error_bound(earlier_job)) return std::nullopt;
-  const std::vector<double> bounds =
-      list_total_error_bounds(predecessor, earlier_job.inherited_error_bound());
-  return convert_error_bound(bounds.back(), earlier_job.problem(), job.problem());
+  if (!slice_index) return std::nullopt;
+  const double bound =
+      list_total_error_bounds(predecessor, earlier_job.inherited_error_bound())[*slice_index];
+  if (!check_inheritable_bound(earlier_job, predecessor.failure().code(), bound))
+    return std::nullopt;
+  return convert_error_bound(bound, earlier_job.problem(), job.problem());
+}
+
+void set_initial_state(const pb::Blob& state, pb::Problem& problem) {
+  auto& inputs = *problem.mutable_model()->mutable_inputs();
+  const auto entry = std::ranges::find(inputs, kInitialStateInputName, &pb::ModelInput::name);
+  pb::ModelInput& input = entry == inputs.end() ? *inputs.Add() : *entry;
+  input.Clear();
+  input.set_name(kInitialStateInputName);
+  input.add_shape(state.size_bytes() / int64_t{sizeof(double)});
+  input.mutable_blob()->set_digest(state.digest());
+  input.mutable_blob()->set_size_bytes(state.size_bytes());
+  // The order of parse_job, on which the problem's digest depends.
+  std::sort(inputs.pointer_begin(), inputs.pointer_end(),
+            [](const auto* left, const auto* right) { return left->name() < right->name(); });
 }
 
 // Steps increase along a chain, so this also refuses a cycle.

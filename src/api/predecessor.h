@@ -15,8 +15,11 @@ namespace parareal::api {
 std::vector<double> list_total_error_bounds(const pb::RunStatus& run, double inherited_bound);
 
 // The bound of the predecessor's state at the job's first step, in the job's norm. Empty if that
-// step is not saved, or if the error that the predecessor inherits is unknown.
+// step is not saved, or if check_inheritable_bound refuses its bound.
 std::optional<double> find_predecessor_bound(const pb::Job& job, const pb::RunStatus& predecessor);
+
+// Adds or replaces the input initial_state.
+void set_initial_state(const pb::Blob& state, pb::Problem& problem);
 
 // Fails if the job's model name, first step or initial state does not continue `predecessor`.
 Result<void> check_continuity(const pb::Job& job, const pb::RunStatus& predecessor);

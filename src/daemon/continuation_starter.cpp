@@ -16,13 +16,10 @@ constexpr std::chrono::milliseconds kPollPeriod{250};
 constexpr int kMaxFetchAttemptCount = 3;
 
 // The job that a client would submit now that `predecessor` is complete.
-Result<pb::Job> resolve_initial_state(const pb::Job& job, const pb::RunStatus& predecessor) {
-  const pb::Blob& state = predecessor.slices().rbegin()->certificate().output();
-  nlohmann::json document = format_submittable_job(job);
-  document["model"]["inputs"][kInitialStateInputName] = {
-      {"shape", nlohmann::json::array({state.size_bytes() / int64_t{sizeof(double)}})},
-      {"sha256", format_hex(state.digest())}};
-  return parse_job(document);
+Result<pb::Job> resolve_initial_state(pb::Job job, const pb::RunStatus& predecessor) {
+  api::set_initial_state(predecessor.slices().rbegin()->certificate().output(),
+                         *job.mutable_problem());
+  return parse_job(format_submittable_job(std::move(job)));
 }
 
 }  // namespace
@@ -107,12 +104,14 @@ void ContinuationStarter::resolve_job(const pb::RunStatus& run,
   if (!predecessor) return end_attempt(run.run_id());
   Result<pb::Job> job = resolve_initial_state(run.job(), *predecessor);
   if (!job) return fail_run(run.run_id(), "invalid_continuation", job.error().message);
-  if (!api::find_predecessor_bound(*job, *predecessor)) {
+  const std::optional<double> bound = api::find_predecessor_bound(*job, *predecessor);
+  if (!bound) {
     return fail_run(run.run_id(), "invalid_continuation",
-                    fmt::format("the error that run {} inherits is unknown; expected a job with "
-                                "its final state and inherited_error_bound",
+                    fmt::format("the error that run {} inherits is unknown; expected a job that "
+                                "starts a new chain from its final state",
                                 predecessor->run_id()));
   }
+  job->set_predecessor_error_bound(*bound);
   api::apply_predecessor(*predecessor, *job);
   if (run.job().has_state_description())
     *job->mutable_state_description() = run.job().state_description();
@@ -163,6 +162,7 @@ void ContinuationStarter::handle_validation(const std::string& run_id,
   *request.mutable_dequeue_run()->mutable_problem() = job.problem();
   *request.mutable_dequeue_run()->mutable_state_description() = job.state_description();
   request.mutable_dequeue_run()->set_inherited_error_bound(job.inherited_error_bound());
+  request.mutable_dequeue_run()->set_predecessor_error_bound(job.predecessor_error_bound());
   dequeue_run(run_id, std::move(request));
 }
 

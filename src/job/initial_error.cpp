@@ -12,17 +12,29 @@ Result<void> require_inherited_error_bound(const pb::Job& job) {
   if (job.has_inherited_error_bound() || (!has_computed_state && job.predecessor_run_id().empty()))
     return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "the error of the initial state at step {} is unknown: it is neither a saved "
-                    "state of a run with a known bound nor an unchanged file that --raw wrote for "
-                    "that step; expected inherited_error_bound: 0 for an exact state, or the "
-                    "error_bound of the run that computed it. If either job has [tolerances], "
-                    "multiply that by the largest ratio of a variable's error_scale in that run to "
-                    "its scale in this job",
+                    "the error of the initial state at step {} is unknown: it is no saved state of "
+                    "a run with a known bound; expected inherited_error_bound in the norm of this "
+                    "job, or 0 for an exact state",
                     problem.first_step_index());
 }
 
 bool lacks_inherited_error_bound(const pb::Job& job) {
   return !job.predecessor_run_id().empty() && !job.has_inherited_error_bound();
+}
+
+Result<void> check_inheritable_bound(const pb::Job& job, std::string_view failure_code,
+                                     double error_bound) {
+  // A bound of 0 does not rest on the model's growth bound.
+  const bool is_disproved = failure_code == "nondeterministic_model" ||
+                            failure_code == "split_changes_result" ||
+                            (failure_code == "error_bound_contradicted" && error_bound > 0);
+  if (!is_disproved && !lacks_inherited_error_bound(job)) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "the error of the run's states is unknown, because {}; to take one as the exact initial "
+      "state of a new chain, set new_chain = true in continue_from = {{ run, slice }}",
+      is_disproved ? fmt::format("its failure {} disproves their bounds", failure_code)
+                   : "it stored no inherited bound and its predecessor is deleted");
 }
 
 }  // namespace parareal

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "common/result.h"
 #include "protocol/job.pb.h"
 
@@ -11,5 +13,10 @@ Result<void> require_inherited_error_bound(const pb::Job& job);
 
 // Whether `job` continues a run, and does not record the error that it inherits.
 bool lacks_inherited_error_bound(const pb::Job& job);
+
+// Fails unless a continuation may inherit `error_bound`, the total bound of a saved slice of `job`.
+// `failure_code` is empty unless its run has failed.
+Result<void> check_inheritable_bound(const pb::Job& job, std::string_view failure_code,
+                                     double error_bound);
 
 }  // namespace parareal

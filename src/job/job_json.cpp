@@ -13,7 +13,9 @@
 #include "job/bundle_json.h"
 #include "job/json_reader.h"
 #include "job/output_json.h"
+#include "job/slice_selector.h"
 #include "parareal/model.h"
+#include "scheme/model/state_description.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/problem.h"
 
@@ -189,6 +191,15 @@ void read_predecessor(JsonReader& reader, pb::Job& job) {
   job.set_inherits_edges(reader.get_boolean("inherits_edges", false));
   if (job.awaits_predecessor() && job.predecessor_run_id().empty()) {
     reader.refuse_value("predecessor_run_id", "a run ID, since awaits_predecessor is true");
+  }
+  const std::optional<int> selector = read_slice_selector(reader, "predecessor_slice");
+  if (!selector) return;
+  job.set_predecessor_slice(*selector);
+  if (job.predecessor_run_id().empty() || job.awaits_predecessor() ||
+      find_initial_state(job.problem()) != nullptr) {
+    reader.refuse_value("predecessor_slice",
+                        "it only with predecessor_run_id, and with neither awaits_predecessor nor "
+                        "model.inputs.initial_state");
   }
 }
 

@@ -20,7 +20,7 @@ def state_path(tmp_path):
     return "state.f64"
 
 
-@pytest.mark.parametrize("key", ["slots_per_solve", "inherited_error_bound"])
+@pytest.mark.parametrize("key", ["slots_per_solve", "new_chain"])
 def test_batch_with_an_invalid_job_creates_no_run(cluster, make_job, state_path, tmp_path, key):
     source = {"path": state_path, "step": 10}
     keys = {key: 100000} if key == "slots_per_solve" else {"continue_from": source}

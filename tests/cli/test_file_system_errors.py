@@ -1,8 +1,6 @@
 """Errors of network file systems, which strace injects into the command line's system calls."""
 
-import shutil
 
-from support.harness import SMALL_JOB
 from support.system_call_faults import run_traced
 
 
@@ -50,23 +48,3 @@ def test_write_error_in_close_names_the_file(tmp_path):
     process, _ = run_traced(tmp_path, expression, *arguments, "second")
     assert process.returncode != 0
     assert "second/token" in process.stderr
-
-
-def test_state_file_keeps_its_clock_without_extended_attributes(client, make_job, tmp_path):
-    arguments = ["serial", make_job(), "--step", "10", "--raw", "raw"]
-    for _ in range(2):  # A new directory, then an existing one.
-        process, lines = run_traced(tmp_path, "inject=setxattr:error=EOPNOTSUPP", *arguments)
-        assert process.returncode == 0, process.stderr
-        assert any("INJECTED" in line for line in lines)
-    expected = client.read_json("serial", make_job(), "--step", 20)
-    shutil.copytree(tmp_path / "raw", tmp_path / "copy", copy_function=shutil.copyfile)
-    source = {"path": "copy/step_000000010.f64", "step": 10}
-    job_path = make_job(continue_from=source, model=SMALL_JOB["model"] | {"dt_s": 300})
-    assert "dt_s" in client.run("serial", job_path, "--step", 20, exit_code=2).stderr
-    job_path = make_job(continue_from=source)
-    assert client.read_json("serial", job_path, "--step", 20)["sha256"] == expected["sha256"]
-
-    state_path = tmp_path / source["path"]
-    state_path.write_bytes(bytes(state_path.stat().st_size))
-    process = client.run("serial", job_path, "--step", 20, exit_code=2)
-    assert "inherited_error_bound" in process.stderr

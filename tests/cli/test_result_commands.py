@@ -86,14 +86,16 @@ def test_continued_run_equals_one_long_run(cluster, make_job, tmp_path):
         assert dataset["time"][-1] == 4000 * 600
 
 
-def test_run_continues_from_raw_file(client, job, make_job, tmp_path):
+def test_run_starts_from_raw_file(client, job, make_job, tmp_path):
     path = client.read_json("serial", job, "--step", 1500, "--raw", tmp_path)["path"]
-    later_job = make_job(steps=2500, continue_from={"path": path, "step": 1500})
+    later_job = make_job(steps=2500, continue_from={"path": path, "step": 1500, "new_chain": True})
     expected = client.read_json("serial", job, "--step", 4000)["sha256"]
     assert client.read_json("serial", later_job, "--step", 4000)["sha256"] == expected
 
     for keys in ({"model": {"grid": [8, 8, 4]}}, {"first_step": 1}):
-        invalid_job = make_job(continue_from={"path": path, "step": 1500}, **keys)
+        invalid_job = make_job(
+            continue_from={"path": path, "step": 1500, "new_chain": True}, **keys
+        )
         client.run("serial", invalid_job, "--step", 2000, exit_code=2)
 
 

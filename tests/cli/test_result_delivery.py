@@ -115,7 +115,7 @@ def test_raw_output_keeps_start_state_of_its_job(client, make_job, tmp_path):
     state_path = tmp_path / "raw/slice_00003.f64"
     start_state = state_path.read_bytes()
     job_path = make_job(
-        **TINY_JOB, continue_from={"path": str(state_path), "step": 40}, inherited_error_bound=0
+        **TINY_JOB, continue_from={"path": str(state_path), "step": 40, "new_chain": True}
     )
     process = client.run("serial", job_path, "--raw", tmp_path / "raw", exit_code=None)
     assert state_path.read_bytes() == start_state, process

@@ -1,15 +1,13 @@
 """Runs and states that were stored without the information that a later check needs."""
 
-import shutil
-import sys
 import tomllib
 
 import pytest
 import xarray
-from support.harness import REPOSITORY, wait_until
+from support.harness import wait_until
 from support.model_builders import SLAB_JOB
 from support.model_keys import compile_plugin_with_keys
-from support.scenarios import TINY_JOB, assert_promise, known_issue
+from support.scenarios import assert_promise, known_issue
 from upgrade.stored_cluster import (
     RELEASE_DIRECTORY,
     compile_edited_cooling_model,
@@ -51,24 +49,6 @@ def find_run_id(cluster, name):
         return next((run for run in cluster.read_json("list")["runs"] if run["name"] == name), None)
 
     return wait_until(find_run)["run_id"]
-
-
-@known_issue("wrong-3")
-def test_copied_state_file_is_not_continued_with_another_step_duration(client, make_job, tmp_path):
-    """A plain copy lacks the extended attribute that holds the state's time."""
-    client.run("serial", make_job(**TINY_JOB), "--raw", tmp_path / "raw")
-    shutil.copyfile(tmp_path / "raw/slice_00003.f64", tmp_path / "state.f64")
-    keys = {
-        "continue_from": {"path": "state.f64", "step": 40},
-        "inherited_error_bound": 0,
-        "model": TINY_JOB["model"] | {"dt_s": 300},
-    }
-    process = client.run(
-        "serial", make_job(**TINY_JOB | keys), "--output", tmp_path / "result.nc", exit_code=None
-    )
-    if process.returncode == 0:
-        end_time_s = xarray.load_dataset(tmp_path / "result.nc", decode_times=False).time.values[-1]
-        assert_promise(end_time_s == 40 * 600 + 40 * 300, f"end_time_s={end_time_s}")
 
 
 @known_issue("wrong-7")
@@ -119,64 +99,6 @@ def test_periods_of_old_chain_count_from_its_first_january(archived_cluster, mak
         xarray.load_dataset(tmp_path / "means.nc", decode_times=False).time_bounds.values / 86400
     )
     assert_promise(bounds_days[0].tolist() == [0, 151], bounds_days)
-
-
-@known_issue("wrong-5")
-def test_bound_given_in_norm_of_earlier_run_is_not_certified(client, make_job, tmp_path):
-    """A copied state file does not say which [tolerances] its run's error_bound was weighted by."""
-    client.environment = {
-        "PARAREAL_MODEL_DIRECTORY": REPOSITORY / "models/estuary",
-        "PARAREAL_PYTHON": sys.executable,
-    }
-    model = {"name": "estuary", "cells": 20}
-    job_path = make_job(
-        steps=2400,
-        slices=8,
-        model=model,
-        tolerance=1e-5,
-        tolerances={"temperature": 0.1, "salinity": 0.1},
-    )
-    bound = client.read_json("run", job_path, "--in-process", "--raw", tmp_path / "raw")[
-        "error_bound"
-    ]
-    shutil.copyfile(next(tmp_path.rglob("slice_00007.f64")), tmp_path / "state.f64")
-    job_path = make_job(
-        steps=10,
-        slices=1,
-        model=model,
-        continue_from={"path": "state.f64", "step": 2400},
-        inherited_error_bound=bound,
-    )
-    if (
-        client.run(
-            "serial", job_path, "--output", tmp_path / "actual.nc", exit_code=None
-        ).returncode
-        == 0
-    ):
-        client.run(
-            "serial",
-            make_job(steps=2410, slices=1, model=model),
-            "--output",
-            tmp_path / "expected.nc",
-        )
-        actual, expected = (
-            xarray.load_dataset(tmp_path / name, decode_times=False)
-            for name in ("actual.nc", "expected.nc")
-        )
-        error_k = abs(actual.temperature.values - expected.temperature.values).max()
-        bound_k = actual.temperature_error_bound.values[-1]
-        assert_promise(error_k <= bound_k, f"error_k={error_k} exceeds bound_k={bound_k}")
-
-
-@known_issue("wrong-5")
-def test_old_run_from_a_state_file_reports_an_inherited_error(tmp_path):
-    """156272f stored neither the file's error nor the run that wrote it."""
-    extract_archive(RELEASE_DIRECTORY / "156272f.tar.xz", tmp_path)
-    name = "throughput-unfinished"
-    assert "[continue_from]" in (tmp_path / f"jobs/{name}.toml").read_text()
-    with start_stored_cluster(tmp_path) as cluster:
-        status = cluster.read_json("status", find_run_id(cluster, name))
-    assert_promise("own_error_bound" in status, "the initial state counts as exact")
 
 
 @known_issue("wrong-12")

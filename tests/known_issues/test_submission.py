@@ -3,7 +3,6 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from support.queued_jobs import JOB, make_queued_job
 from support.run_records import MAX_ACTIVE_RUN_COUNT
 from support.scenarios import (
     SLEEPING_JOB,
@@ -41,14 +40,3 @@ def test_concurrent_batches_are_not_submitted_in_part(start_cluster, make_job):
         processes = executor.map(lambda _: cluster.run("submit", *paths, exit_code=None), range(2))
     run_counts = [len(process.stdout.split()) for process in processes]
     assert_promise(set(run_counts) <= {0, len(paths)}, f"run_counts={run_counts}")
-
-
-@known_issue("promise-42")
-def test_smaller_bound_is_another_job_without_the_predecessor(cluster):
-    first_id = cluster.submit_by_http(JOB)
-    job = make_queued_job(JOB, first_id)
-    request_id = f"after-{first_id}"
-    cluster.run("wait", cluster.submit_by_http(job | {"inherited_error_bound": 0.5}, request_id))
-    cluster.run("delete", first_id)
-    response = cluster.post_job(job | {"inherited_error_bound": 0.25}, request_id)
-    assert_promise(response.status == 409, f"status={response.status}")

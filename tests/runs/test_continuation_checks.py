@@ -1,6 +1,5 @@
 """A state is continued only with the clock and the fields that produced it, from any client."""
 
-import shutil
 
 import numpy as np
 import pytest
@@ -21,7 +20,7 @@ def raw_directory(tmp_path_factory):
 @pytest.fixture(scope="module")
 def first_id(cluster, raw_directory):
     run_id = cluster.complete_run(write_job(raw_directory / "job.toml", **JOB))
-    cluster.run("fetch", run_id, "--raw", raw_directory)
+    cluster.run("fetch", run_id, "--raw", raw_directory, "--restart", raw_directory / "restart.nc")
     return run_id
 
 
@@ -123,41 +122,48 @@ def test_continuation_of_an_active_run_is_checked_at_submission(cluster):
 @pytest.mark.usefixtures("first_id")
 @pytest.mark.parametrize(
     ("model", "expected_message"),
-    [({"dt_s": 300}, "clock"), ({"time_offset_s": 60}, "clock"), ({"dx_m": 12345}, "grid")],
+    [
+        ({"start_date": "2021-07-16"}, "clock"),
+        ({"time_offset_s": 60}, "clock"),
+        ({"dx_m": 12345}, "grid"),
+    ],
 )
-def test_state_file_is_checked(cluster, make_job, raw_directory, model, expected_message):
-    source = {"path": str(raw_directory / "slice_00003.f64"), "step": 400}
+def test_restart_file_is_checked(cluster, make_job, raw_directory, model, expected_message):
+    source = {"path": str(raw_directory / "restart.nc")}
     job_path = make_job(**JOB | {"model": JOB["model"] | model}, continue_from=source)
     for command in (["submit"], ["run", "--in-process"], ["serial", "--step", 401]):
         assert expected_message in cluster.run(*command, job_path, exit_code=2).stderr
 
 
-def test_each_state_file_of_a_chain_has_the_clock_of_its_run(cluster, first_id, make_job, tmp_path):
+def test_each_restart_file_of_a_chain_has_the_clock_of_its_run(
+    cluster, first_id, make_job, tmp_path
+):
     run_id = cluster.complete_run(
         make_job(**JOB | {"model": {"dt_s": 300}}, continue_from=first_id)
     )
-    cluster.run("fetch", run_id, "--chain", "--raw", tmp_path)
-    for slice_index, step, dt_s, time_s in ((3, 400, 600, 240000), (7, 800, 300, 360000)):
-        source = {"path": f"slice_{slice_index:05}.f64", "step": step}
-        job_path = make_job(model=JOB["model"] | {"dt_s": dt_s}, continue_from=source)
+    for step, dt_s, time_s in ((399, 600, 239400), (400, 300, 240000), (800, 300, 360000)):
+        cluster.run("fetch", run_id, "--chain", "--step", step, "--restart", tmp_path / "state.nc")
+        job_path = make_job(continue_from={"path": "state.nc"})
         cluster.run("serial", job_path, "--step", step + 1, "--output", tmp_path / "result.nc")
         result = xarray.load_dataset(tmp_path / "result.nc", decode_times=False)
         assert result.time.item() == time_s + dt_s
 
 
 @pytest.mark.parametrize("first_step", [0, 144])
-def test_state_file_keeps_the_default_start_date(client, make_job, tmp_path, first_step):
+def test_restart_file_keeps_the_default_start_date(client, make_job, tmp_path, first_step):
     dataset = make_records(["2021-07-16"], [20], cell_methods="time: point")
     dataset.to_netcdf(tmp_path / "input.nc")
     job = JOB | {"model": {"inputs": {"initial_temperature": make_input()}}}
     first_path = make_job(**job, first_step=first_step)
-    path = client.read_json("serial", first_path, "--step", 200, "--raw", tmp_path)["path"]
-    job_path = make_job(**job, continue_from={"path": path, "step": 200})
+    path = client.read_json(
+        "serial", first_path, "--step", 200, "--raw", tmp_path, "--restart", tmp_path / "restart.nc"
+    )["path"]
+    job_path = make_job(**job, continue_from={"path": "restart.nc"})
     expected = client.read_json("serial", first_path, "--step", 400)
     assert client.read_json("serial", job_path, "--step", 400)["sha256"] == expected["sha256"]
 
-    source = {"path": str(shutil.copyfile(path, tmp_path / "copy.f64")), "step": 200}
-    job_path = make_job(**job, continue_from=source, inherited_error_bound=0)
+    source = {"path": path, "step": 200, "new_chain": True}
+    job_path = make_job(**job, continue_from=source)
     assert "model.start_date" in client.run("serial", job_path, "--step", 400, exit_code=2).stderr
 
 
@@ -172,8 +178,8 @@ def test_slots_per_solve_is_inherited(
     )
     cluster = start_cluster(2, "--solve-slots", 2, environment=model_environment)
     first_id = cluster.complete_run(make_job(**SLAB_JOB, slots_per_solve=2))
-    cluster.run("fetch", first_id, "--raw", tmp_path)
-    for source in (first_id, {"path": "slice_00003.f64", "step": 8}):
+    cluster.run("fetch", first_id, "--restart", tmp_path / "restart.nc")
+    for source in (first_id, {"path": "restart.nc"}):
         run_id = cluster.complete_run(make_job(**SLAB_JOB, continue_from=source))
         cluster.run("fetch", run_id, "--raw", tmp_path / run_id)
         assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 32

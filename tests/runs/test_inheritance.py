@@ -1,11 +1,9 @@
 """The error bound and the tolerances that a continuation takes from a file or an earlier run."""
 
 import json
-import shutil
 import sys
 import tomllib
 
-import numpy as np
 import parareal
 import pytest
 import xarray
@@ -26,14 +24,11 @@ def python_client(cluster):
     return parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
 
 
-@pytest.mark.parametrize(
-    ("options", "name", "step"),
-    [([], "slice_00015.f64", 4000), (["--step", 3100], "step_000003100.f64", 3100)],
-)
-def test_state_file_passes_on_its_bound(cluster, make_job, tmp_path, options, name, step):
+@pytest.mark.parametrize(("options", "step"), [([], 4000), (["--step", 3100], 3100)])
+def test_restart_file_passes_on_its_bound(cluster, make_job, tmp_path, options, step):
     first_id = cluster.complete_run(make_job())
-    first = cluster.read_json("fetch", first_id, "--raw", tmp_path / "first", *options)
-    source = {"path": f"first/{name}", "step": step}
+    first = cluster.read_json("fetch", first_id, "--restart", tmp_path / "restart.nc", *options)
+    source = {"path": "restart.nc"}
     run_id = cluster.complete_run(make_job(continue_from=source, steps=100, tolerance=0))
     options = ["--step", step + 100, "--raw"]
     actual = cluster.read_json("fetch", run_id, *options, tmp_path / "actual")
@@ -42,30 +37,24 @@ def test_state_file_passes_on_its_bound(cluster, make_job, tmp_path, options, na
     assert 0 < error <= first["error_bound"] < actual["error_bound"] < 1.01 * first["error_bound"]
 
 
-@pytest.mark.parametrize("change", ["copy", "edit", "other step", "step 0"])
-def test_state_file_with_unknown_error_is_refused(cluster, make_job, tmp_path, change):
+def test_raw_file_is_not_continued(cluster, make_job, tmp_path):
     path = cluster.read_json("serial", make_job(), "--step", 10, "--raw", tmp_path)["path"]
-    if change == "copy":
-        path = str(shutil.copyfile(path, tmp_path / "copy.f64"))
-    elif change == "edit":
-        (np.fromfile(path) * 1.001).tofile(path)
-    source = {"path": path, "step": {"other step": 11, "step 0": 0}.get(change, 10)}
-    keys = {"continue_from": source, "steps": 100, "tolerance": 0}
+    keys = {"continue_from": {"path": path, "step": 10}, "steps": 100, "tolerance": 0}
     ensemble = {"perturbation": {"count": 1, "amplitude": 0.1}}
     for job in (make_job(**keys), make_job(**keys, ensemble=ensemble)):
         for command in (["submit"], ["run", "--in-process"]):
-            assert "inherited_error_bound" in cluster.run(*command, job, exit_code=2).stderr
-    process = cluster.run("serial", make_job(**keys), "--step", 20, exit_code=2)
-    assert "inherited_error_bound" in process.stderr
-    for bound in (0, 0.25):
-        status = cluster.read_json("run", make_job(**keys, inherited_error_bound=bound))
-        assert status["error_bound"] == pytest.approx(bound)
+            assert "new_chain" in cluster.run(*command, job, exit_code=2).stderr
+    assert "new_chain" in cluster.run("serial", make_job(**keys), "--step", 20, exit_code=2).stderr
 
 
-def test_slices_of_an_in_process_run_include_the_inherited_error(client, make_job):
-    job_path = make_job(steps=100, slices=2, tolerance=0, inherited_error_bound=0.25)
-    slices = client.read_json("run", "--in-process", job_path)["slices"]
-    assert [entry["error_bound"] for entry in slices] == pytest.approx([0.25, 0.25])
+def test_local_solves_include_the_inherited_error(cluster, make_job, tmp_path):
+    first_id = cluster.complete_run(make_job())
+    bound = cluster.read_json("status", first_id)["error_bound"]
+    job = {"steps": 100, "slices": 2, "tolerance": 0}
+    cluster.run("serial", make_job(**job, continue_from=first_id), "--restart", tmp_path / "a.nc")
+    job_path = make_job(**job, continue_from={"path": "a.nc"})
+    slices = cluster.read_json("run", "--in-process", job_path)["slices"]
+    assert [entry["error_bound"] for entry in slices] == pytest.approx([bound, bound], rel=1e-3)
     assert [entry["own_error_bound"] for entry in slices] == [0, 0]
 
 
@@ -118,8 +107,8 @@ def test_each_variable_keeps_its_tolerance_and_its_bound(start_cluster, tmp_path
     job_path.write_text(format_toml(first_job | {"steps": 5800}))
     expected = read_result("serial", job_path)
     first_id = cluster.complete_run(directory / "estuary.toml")
-    cluster.run("fetch", first_id, "--raw", tmp_path)
-    source = {"path": "slice_00015.f64", "step": 5760}
+    cluster.run("fetch", first_id, "--restart", tmp_path / "restart.nc")
+    source = {"path": "restart.nc"}
     for keys, expected_tolerances in (
         ({}, {"salinity": 1e-5}),
         ({"tolerance": 1e-6}, {}),
@@ -134,20 +123,3 @@ def test_each_variable_keeps_its_tolerance_and_its_bound(start_cluster, tmp_path
         for name in ("temperature", "salinity"):
             bound = actual.slice_error_bound * actual[name].attrs.get("error_scale", 1)
             assert 0 < abs(actual[name] - expected[name]).max() <= bound
-
-
-def test_given_bound_of_a_moved_state_file_is_converted(client, make_job, tmp_path):
-    directory = REPOSITORY / "models/estuary"
-    client.environment = {"PARAREAL_MODEL_DIRECTORY": directory, "PARAREAL_PYTHON": sys.executable}
-    model = {"name": "estuary", "cells": 20}
-    tolerances = {"temperature": 0.1, "salinity": 0.1}
-    job_path = make_job(steps=2400, slices=8, model=model, tolerance=1e-5, tolerances=tolerances)
-    bound = client.read_json("run", job_path, "--in-process", "--raw", tmp_path)["error_bound"]
-
-    def compute_total_bound(step_index):
-        source = {"path": str(next(tmp_path.rglob("slice_00007.f64"))), "step": step_index}
-        keys = {"continue_from": source, "inherited_error_bound": 0.999 * bound}  # As printed.
-        job_path = make_job(steps=10, slices=1, model=model, **keys)
-        return client.read_json("run", job_path, "--in-process")["error_bound"]
-
-    assert 100 * bound < compute_total_bound(2400) == pytest.approx(compute_total_bound(0))

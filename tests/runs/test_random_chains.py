@@ -11,7 +11,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
 
 MODEL = SMALL_JOB["model"] | {"start_date": "2021-03-01"}
 LINK_COUNT = 8
-SOURCES = ["run", "file", "copied file", "http", "queued http"]
+SOURCES = ["run", "slice", "file", "http", "http slice", "queued http"]
 NEUTRAL_OVERRIDES = [{}, {"dt_s": 600}, {"seed": 0}, {"time_offset_s": 0}]
 # Each would change the chain's solution, and has a word of the expected refusal.
 INVALID_OVERRIDES = [
@@ -27,7 +27,8 @@ class Chain:
         self.client = parareal.Client(cluster.config_path, executable=BINARY_DIRECTORY / "parareal")
         self.directory = directory
         self.random = random.Random(seed)
-        job = self.draw_job()
+        self.job = job = self.draw_job()
+        self.slice_index = 0
         self.step_index = job["steps"]
         self.run_id = self.client.submit_job(job).run_id
 
@@ -48,18 +49,24 @@ class Chain:
         """Returns the run ID, or raises RefusedError."""
         if source == "run":
             return self.client.submit_job(job | {"continue_from": self.run_id}).run_id
-        if source.endswith("http"):
-            return self.post_link(job, is_queued=source == "queued http")
-        state = self.fetch_final_state()
-        if source == "copied file":
-            state["path"] = str(shutil.copyfile(state["path"], self.directory / "copy.f64"))
-            job = job | {"inherited_error_bound": state["error_bound"]}
-        keys = {"continue_from": {"path": state["path"], "step": self.step_index}}
-        return self.client.submit_job(job | keys).run_id
+        if "http" in source:
+            return self.post_link(job, source)
+        self.cluster.run("wait", self.run_id)
+        if source == "slice":
+            table = {"run": self.run_id, "slice": self.slice_index}
+        else:
+            path = self.directory / "restart.nc"
+            self.client.get_run(self.run_id).fetch_restart(path, slice_index=self.slice_index)
+            table = {"path": shutil.copyfile(path, self.directory / "copy.nc")}
+        return self.client.submit_job(job | {"continue_from": table}).run_id
 
-    def post_link(self, job, is_queued):
+    def post_link(self, job, source):
+        is_queued = source == "queued http"
         keys = {"predecessor_run_id": self.run_id, "first_step": self.step_index}
-        if not is_queued:
+        if source == "http slice":
+            self.cluster.run("wait", self.run_id)
+            keys["predecessor_slice"] = self.slice_index
+        elif not is_queued:
             state = self.cluster.upload_array(
                 read_state(self.directory / self.fetch_final_state()["path"])
             )
@@ -71,10 +78,14 @@ class Chain:
 
     def add_link(self):
         job, source = self.draw_job(), self.random.choice(SOURCES)
-        if source != "copied file":  # Nothing describes such a file.
-            overrides, expected_message = self.random.choice(INVALID_OVERRIDES)
-            with pytest.raises(parareal.RefusedError, match=expected_message):
-                self.submit_link(job | {"model": MODEL | overrides}, source)
+        if source in ("slice", "file", "http slice"):
+            step_count, slice_count = self.job["steps"], self.job["slices"]
+            self.slice_index = self.random.randrange(slice_count)
+            self.step_index += step_count * (self.slice_index + 1) // slice_count - step_count
+        self.job = job
+        overrides, expected_message = self.random.choice(INVALID_OVERRIDES)
+        with pytest.raises(parareal.RefusedError, match=expected_message):
+            self.submit_link(job | {"model": MODEL | overrides}, source)
         job["model"] = MODEL | self.random.choice(NEUTRAL_OVERRIDES)
         predecessor_id, self.run_id = self.run_id, self.submit_link(job, source)
         self.step_index += job["steps"]

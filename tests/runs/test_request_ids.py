@@ -11,21 +11,42 @@ from support.queued_jobs import JOB, make_queued_job
 INEXACT_JOB = JOB | {"steps": 4000, "slices": 16, "tolerance": 1e-3, "splitting": False}
 
 
-@pytest.mark.parametrize("source", ["none", "file", "run"])
-def test_other_inherited_bound_is_another_job(cluster, make_job, tmp_path, source):
+@pytest.mark.parametrize("kind", ["path", "run"])
+def test_other_inherited_bound_is_another_job(cluster, make_job, tmp_path, kind):
     first_id = cluster.complete_run(make_job())
-    cluster.run("fetch", first_id, "--raw", tmp_path)
-    sources = {"file": {"path": "slice_00015.f64", "step": 4000}, "run": first_id}
-    job = JOB | ({"continue_from": sources[source]} if source in sources else {})
-    job_paths = [make_job(**job), make_job(**job, inherited_error_bound=0.5)]
-    for path in job_paths:
-        path.write_text(f'name = "next"\n{path.read_text()}')
+    cluster.run("fetch", first_id, "--restart", tmp_path / "restart.nc")
+    source = {kind: {"path": "restart.nc", "run": first_id}[kind]}
+    job_paths = [
+        make_job(**JOB, name="next", continue_from=source | {"new_chain": new_chain})
+        for new_chain in (False, True)
+    ]
     for first_path, other_path in (job_paths, reversed(job_paths)):
         options = ["--request-id", uuid.uuid4()]
         run_id = cluster.read_json("submit", first_path, *options)["run_id"]
         cluster.run("wait", run_id)
         assert "another job" in cluster.run("submit", other_path, *options, exit_code=2).stderr
         assert cluster.read_json("submit", first_path, *options)["run_id"] == run_id
+
+
+@pytest.mark.parametrize("kind", ["first", "queued", "slice"])
+def test_other_given_bound_is_another_job_without_the_predecessor_too(cluster, kind):
+    first_id = cluster.submit_by_http(JOB)
+    cluster.run("wait", first_id)
+    job = {
+        "first": JOB,
+        "queued": make_queued_job(JOB, first_id),
+        "slice": JOB | {"predecessor_run_id": first_id, "predecessor_slice": 0},
+    }[kind]
+    request_id = f"after-{first_id}"
+
+    def post_jobs():
+        jobs = [job | {"inherited_error_bound": bound} for bound in (0, 0.25, 0.5, 1)]
+        return [cluster.post_job(document, request_id).status for document in jobs]
+
+    cluster.run("wait", cluster.submit_by_http(job | {"inherited_error_bound": 0.5}, request_id))
+    assert post_jobs() == [409, 409, 200, 409]
+    cluster.run("delete", first_id)
+    assert post_jobs() == [409, 409, 200, 409]
 
 
 def test_queued_run_is_not_a_job_with_another_state_or_bound(cluster):

@@ -1,9 +1,9 @@
 """Continuations of runs that have neither a description nor an inherited_error_bound."""
 
 import json
-import os
 import sys
 
+import netCDF4
 import pytest
 from stored_cluster import RELEASE_DIRECTORY, extract_archive, start_stored_cluster
 from support.harness import write_job
@@ -43,10 +43,19 @@ def test_error_of_a_deleted_predecessor_is_unknown(stored_cluster, tmp_path):
     assert status["error_bound"] == sys.float_info.max
     assert status["own_error_bound"] == stored_status["error_bound"]
     stored_cluster.run("fetch", run_id, "--raw", tmp_path, "--output", tmp_path / "result.nc")
-    assert "user.parareal.error_bound" not in os.listxattr(tmp_path / "slice_00015.f64")
+    process = stored_cluster.run("fetch", run_id, "--restart", tmp_path / "state.nc", exit_code=2)
+    assert "new_chain" in process.stderr
 
-    keys = {"continue_from": run_id, "steps": 100, "tolerance": 0, "model": {}}
-    process = stored_cluster.run("submit", write_job(tmp_path / "job.toml", **keys), exit_code=2)
-    assert "inherited_error_bound" in process.stderr
-    job_path = write_job(tmp_path / "job.toml", **keys, inherited_error_bound=0.25)
-    assert stored_cluster.read_json("run", job_path)["error_bound"] == pytest.approx(0.25)
+    keys = {"steps": 100, "tolerance": 0, "model": {}}
+    job_path = write_job(tmp_path / "job.toml", **keys, continue_from=run_id)
+    assert "new_chain" in stored_cluster.run("submit", job_path, exit_code=2).stderr
+    write_job(job_path, **keys, continue_from={"run": run_id, "new_chain": True})
+    status = stored_cluster.read_json("run", job_path)
+    assert (status["error_bound"], status.get("predecessor_run_id")) == (0, None)
+
+
+def test_run_from_a_raw_file_is_the_start_of_its_chain(stored_cluster, tmp_path):
+    run_id = STATUSES["throughput-unfinished"]["run_id"]
+    stored_cluster.run("fetch", run_id, "--partial", "--output", tmp_path / "result.nc")
+    with netCDF4.Dataset(tmp_path / "result.nc") as result:
+        assert "serial fine solve from the given state at step 100" in result.certificate

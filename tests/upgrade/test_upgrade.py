@@ -1,6 +1,7 @@
 """What each release stored opens whole in this one. README.md describes the fixtures."""
 
 import json
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from stored_cluster import (
     extract_archive,
     start_stored_cluster,
 )
-from support.harness import Cluster, compute_digests, wait_until, write_job
+from support.harness import Cluster, compute_digests, format_toml, wait_until, write_job
 
 FINAL_STATES = ("complete", "failed", "cancelled")
 RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
@@ -111,10 +112,25 @@ def test_certificates_verify_against_the_serial_solve(upgrade):
         assert upgrade.cluster.read_json("verify", run["status"]["run_id"], *options)["verified"]
 
 
+def upgrade_raw_file_job(upgrade, job_path):
+    """Applies the changelog's step for a job that continues a raw file."""
+    job = tomllib.loads(job_path.read_text())
+    if "step" not in job.get("continue_from", {}):
+        return
+    if job_path.stem == "continued-file-complete":
+        (status,) = (r["status"] for r in upgrade.runs if r["status"]["name"] == "means-complete")
+        upgrade.cluster.run("fetch", status["run_id"], "--restart", job_path.with_name("state.nc"))
+        job |= {"continue_from": {"path": "state.nc"}, "output": False}
+    else:
+        job["continue_from"]["new_chain"] = True
+    job_path.write_text(format_toml(job))
+
+
 def test_repeated_submission_returns_the_stored_run(upgrade):
     for run in upgrade.runs:
         name = run["status"]["name"]
         job_path = upgrade.job_directory / f"{name}.toml"
+        upgrade_raw_file_job(upgrade, job_path)
         status = upgrade.cluster.read_json("submit", job_path, "--request-id", name)
         assert {key: status[key] for key in run["status"]} == run["status"]
 
@@ -127,8 +143,11 @@ def test_stored_request_id_refuses_another_job(upgrade):
     assert "another job" in process.stderr
 
 
-def test_new_runs_continue_the_stored_runs(upgrade, tmp_path):
-    for status in (run["status"] for run in upgrade.runs if run["status"]["state"] == "complete"):
-        keys = {"continue_from": status["run_id"], "steps": 600, "slices": 4, "model": {}}
+def test_new_runs_continue_the_last_saved_slice_of_each_run(upgrade, tmp_path):
+    for run in upgrade.runs:
+        source = {"run": run["status"]["run_id"], "slice": "last"}
+        keys = {"continue_from": source, "steps": 600, "slices": 4, "model": {}}
         run_id = upgrade.cluster.complete_run(write_job(tmp_path / "job.toml", **keys))
+        first_slice = upgrade.cluster.list_slices(run_id)[0]
+        assert first_slice["predecessor_sha256"] == run["slice_sha256s"][-1]
         assert upgrade.cluster.read_json("verify", run_id, "--serial")["verified"]

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -30,7 +29,7 @@ ITERATIONS = {
     "serial": {"tolerance": 0},
 }
 SLOW_COST = {"cost": {"step_cost_us": 4000, "mode": "sleep"}}
-CONTINUATION = {"continue_from": {"path": "step_000000100.f64", "step": 100}}
+CONTINUATION = {"continue_from": {"path": "step_000000100.f64", "step": 100, "new_chain": True}}
 # A step inside slice 0, which every run has saved.
 REGENERATED_STEP = 37
 DATA_DIRECTORY = "/usr/share/ferret-vis/data"
@@ -287,23 +286,16 @@ def create_ended_runs(cluster, job_directory):
     return deleted_run_ids
 
 
-def create_run_from_state_file(cluster, job_directory):
+def create_run_from_restart_file(cluster, job_directory):
     """The run inherits a positive error bound, and has no predecessor."""
     (run,) = (run for run in cluster.read_json("list")["runs"] if run["name"] == "means-complete")
-    cluster.run("fetch", run["run_id"], "--step", BASE_JOB["steps"], "--raw", job_directory)
-    source = {"path": f"step_{BASE_JOB['steps']:09}.f64", "step": BASE_JOB["steps"]}
+    cluster.run("fetch", run["run_id"], "--restart", job_directory / "restart.nc")
+    source = {"path": "restart.nc"}
     keys = {"tolerance": 1e-4, "splitting": False, "continue_from": source}
     run_id = submit_job(cluster, job_directory, "continued-file-complete", keys)
     cluster.run("wait", run_id)
     status = cluster.read_json("status", run_id)
     assert status["error_bound"] > status["own_error_bound"]
-
-
-def write_state_records(job_directory):
-    """The archive has no extended attributes, so the release reads these hidden files instead."""
-    for path in job_directory.glob("*.f64"):
-        record = os.getxattr(path, "user.parareal.error_bound")
-        path.with_name(f".{path.name}.record").write_bytes(record)
 
 
 def create_unfinished_runs(cluster, job_directory):
@@ -374,10 +366,9 @@ def main():
         write_manifest(directory)
         with start_stored_cluster(directory, "--solve-slots", 24) as cluster:
             deleted_run_ids = create_ended_runs(cluster, directory / "jobs")
-            create_run_from_state_file(cluster, directory / "jobs")
+            create_run_from_restart_file(cluster, directory / "jobs")
             create_unfinished_runs(cluster, directory / "jobs")
             cluster.kill_node(0)  # Leaves a write-ahead log to recover.
-        write_state_records(directory / "jobs")
         write_archive(directory, archive_path)
 
         extract_archive(archive_path, Path(resumed))

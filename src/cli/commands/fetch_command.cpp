@@ -2,6 +2,7 @@
 #include "cli/commands/commands.h"
 #include "cli/results/fetch.h"
 #include "cli/support/console.h"
+#include "job/slice_selector.h"
 
 namespace parareal::cli {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 struct FetchCommand {
   Connection connection;
   std::string run_id;
+  std::string slice;
   ReadOptions read_options;
   OutputOptions output_options;
   ChainOptions chain_options;
@@ -16,12 +18,30 @@ struct FetchCommand {
   void add_options(Command& command) {
     command.add_required("RUN", run_id, "Run ID");
     output_options.add_options(command);
+    command.add_option("--slice", slice,
+                       "For --restart: the index of a saved slice, or \"last\", of any run");
     chain_options.add_options(command);
     read_options.add_options(command);
     connection.add_options(command);
   }
 
+  Result<void> parse_slice_option() {
+    if (slice.empty()) return {};
+    if (output_options.restart_path.empty() || output_options.needs_model() ||
+        !output_options.raw_directory.empty()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--slice requires --restart, and excludes --output, --raw, --step and --every");
+    }
+    const Result<nlohmann::json> number = parse_json(slice);
+    const nlohmann::json options{{"--slice", number ? *number : nlohmann::json(slice)}};
+    JsonReader reader(options, "the command line");
+    read_options.slice_selector = read_slice_selector(reader, "--slice");
+    return reader.get_result();
+  }
+
   Result<ExitCode> execute() {
+    RETURN_IF_ERROR(parse_slice_option());
     RETURN_IF_ERROR(output_options.require_destination());
     const Result<RemoteRun> run = connection.get_run(run_id);
     RETURN_IF_ERROR(run);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <mutex>
 
+#include "cli/jobs/continuation_source.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
@@ -64,8 +65,7 @@ ocean_heat::AdjustmentSize combine_sizes(const std::vector<ocean_heat::Adjustmen
 }
 
 bool inherits_currents(const json& given_document) {
-  return given_document.value("continue_from", json()).is_string() &&
-         select_current_keys(given_document.at("model")).empty();
+  return continues_run(given_document) && select_current_keys(given_document.at("model")).empty();
 }
 
 std::map<std::string, std::string> list_potential_digests(const LoadedJob& job) {

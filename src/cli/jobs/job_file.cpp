@@ -1,17 +1,12 @@
 #include "cli/jobs/job_file.h"
 
-#include <pwd.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "cli/jobs/continuation.h"
-#include "cli/jobs/current_adjuster.h"
 #include "cli/jobs/ensemble.h"
-#include "cli/jobs/input_cache.h"
-#include "cli/jobs/model_inheritance.h"
+#include "cli/jobs/job_resolver.h"
 #include "cli/jobs/model_isolation.h"
 #include "cli/jobs/ocean_job.h"
 #include "cli/jobs/resubmission.h"
@@ -22,10 +17,7 @@
 #include "cli/support/toml_file.h"
 #include "common/memory_limit.h"
 #include "job/job_json.h"
-#include "job/json_reader.h"
 #include "protocol/runs/storage_estimate.h"
-#include "scheme/problem/problem.h"
-#include "worker/loader/ocean_job_checks.h"
 
 namespace parareal::cli {
 namespace {
@@ -35,18 +27,12 @@ using nlohmann::json;
 
 constexpr int kMaxValidationThreadCount = 8;
 
-std::string get_user_name() {
-  const passwd* user = getpwuid(getuid());
-  return user != nullptr ? user->pw_name : std::to_string(getuid());
-}
-
-// The work that the jobs of a batch share.
-struct BatchCaches {
-  InputCache inputs;
-  CurrentAdjuster currents;
-  std::set<std::string> printed_warnings;  // Of the current file, whose members repeat them.
-  std::string request_id;                  // Of the batch; may be empty.
-  size_t job_count = 0;                    // Of the earlier files.
+// The state that the jobs of one command share.
+struct Batch {
+  JobResolver resolver;
+  std::set<std::string> printed_warnings{};  // Of the current file, whose members repeat them.
+  std::string request_id{};                  // Of the batch; may be empty.
+  size_t job_count = 0;                      // Of the earlier files.
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -66,67 +52,15 @@ json select_varied_keys(const Ensemble& ensemble, size_t variant_index) {
   return table;
 }
 
-Result<void> load_document(json document, const fs::path& path, Connection& connection,
-                           BatchCaches& caches, size_t member_offset, LoadedJob& job,
-                           const json& varied_keys = json::object()) {
-  document.emplace("name", json::parse(format_json(path.stem().string())));  // As valid UTF-8.
-  document.emplace("owner", get_user_name());
-  document.emplace("model", json::object());
-  const json given_document = document;
-  std::vector<std::string> warnings;
-  // parse_job refuses a [model] that is not a table.
-  if (document["model"].is_object()) {
-    auto read_result = read_continuation(document, path.parent_path(), connection,
-                                         caches.get_request_id(member_offset));
-    RETURN_IF_ERROR(read_result);
-    std::optional<Continuation> continuation = *std::move(read_result);
-    netcdf::InputArrays grid;
-    if (continuation && continuation->earlier_job) {
-      const LoadedJob& earlier_job = *continuation->earlier_job;
-      document["model"].emplace("name", earlier_job.get_problem().model().name());
-      grid = get_inherited_grid(earlier_job);
-    }
-
-    const Result<netcdf::ModelInputs> inputs =
-        caches.inputs.read_inputs(document["model"], path.parent_path(), job, grid);
-    RETURN_IF_ERROR(inputs);
-    if (continuation && continuation->earlier_job)
-      job.overrides_digest = compute_overrides_digest(document, given_document);
-    if (continuation && continuation->predecessor_error) {
-      job.predecessor_error = continuation->predecessor_error;
-      job.job.set_predecessor_run_id(continuation->run_id);
-      if (document["name"].is_string()) job.job.set_name(document["name"].get<std::string>());
-      return {};
-    }
-    RETURN_IF_ERROR(continuation && !continuation->earlier_job
-                        ? apply_state_file_clock(*inputs, continuation->step_index,
-                                                 continuation->file_record, document)
-                        : apply_initial_date(*inputs, document));
-    if (continuation) RETURN_IF_ERROR(apply_continuation(*std::move(continuation), document, job));
+Result<void> load_document(json document, const fs::path& path, Batch& batch, size_t member_offset,
+                           LoadedJob& job, const json& varied_keys = json::object()) {
+  const Result<std::vector<std::string>> warnings = batch.resolver.resolve_job(
+      std::move(document), path, batch.get_request_id(member_offset), varied_keys, job);
+  RETURN_IF_ERROR(warnings);
+  for (const std::string& warning : *warnings) {
+    if (batch.printed_warnings.insert(warning).second) print_warnings(job.source, {warning});
   }
-  Result<pb::Job> parsed_job = parse_job(document);
-  RETURN_IF_ERROR(parsed_job);
-  job.job = *std::move(parsed_job);
-  RETURN_IF_ERROR(caches.currents.adjust_currents(given_document, document, job, warnings));
-  if (const auto causes = find_ineffective_keys(varied_keys, document["model"]); !causes.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{}; expected ensemble.values to vary only keys that change the result",
-                      causes.front());
-  }
-  std::vector<std::shared_ptr<const std::vector<double>>> arrays;
-  const auto load_input = [&](int index) -> Result<std::span<const double>> {
-    const auto array = job.load_input(job.get_problem().model().inputs(index));
-    RETURN_IF_ERROR(array);
-    return std::span(*arrays.emplace_back(*array));
-  };
-  RETURN_IF_ERROR(check_new_ocean_job(job.get_problem(), load_input,
-                                      given_document.at("model").contains("start_date")));
-  std::ranges::move(find_ineffective_keys(given_document.at("model"), document["model"]),
-                    std::back_inserter(warnings));
-  for (const std::string& warning : warnings) {
-    if (caches.printed_warnings.insert(warning).second) print_warnings(job.source, {warning});
-  }
-  return validate_problem(job.get_problem());
+  return {};
 }
 
 // The number of threads that may create the models of `jobs` concurrently.
@@ -142,8 +76,7 @@ int choose_thread_count(const std::vector<LoadedJob>& jobs) {
 
 // Loads the members with the indexes in [first_index, end_index), and each variant only once.
 Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_index,
-                                            int end_index, const fs::path& path,
-                                            Connection& connection, BatchCaches& caches) {
+                                            int end_index, const fs::path& path, Batch& batch) {
   const size_t variant_count = ensemble.variants.size();
   std::map<size_t, LoadedJob> variant_jobs;
   std::vector<LoadedJob> members;
@@ -154,10 +87,9 @@ Result<std::vector<LoadedJob>> load_members(const Ensemble& ensemble, int first_
     job.source = fmt::format("{} --member {}", path.string(), index);
     if (is_new) {
       const Result<void> loaded =
-          load_document(ensemble.variants[variant_index], path, connection, caches, members.size(),
-                        job, select_varied_keys(ensemble, variant_index));
+          load_document(ensemble.variants[variant_index], path, batch, members.size(), job,
+                        select_varied_keys(ensemble, variant_index));
       if (!loaded) return job.attribute_error(loaded.error());
-      caches.inputs.share_arrays(job);
     }
     members.emplace_back(job).job.set_name(fmt::format("{}-{:03}", job.job.name(), index));
     if (!ensemble.perturbations.empty() && !job.overrides_digest.empty()) {
@@ -204,10 +136,10 @@ Result<void> check_selection(const MemberSelection& selection, bool is_ensemble,
 }
 
 Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberSelection& selection,
-                                             Connection& connection, BatchCaches& caches) {
+                                             Batch& batch) {
   Result<json> document = read_toml_file(path);
   RETURN_IF_ERROR(document);
-  caches.printed_warnings.clear();
+  batch.printed_warnings.clear();
   LoadedJob job{path, {}, {}, {}};
   const Result<Ensemble> ensemble = parse_ensemble(*document);
   if (!ensemble) return job.attribute_error(ensemble.error());
@@ -218,10 +150,10 @@ Result<std::vector<LoadedJob>> load_job_file(const fs::path& path, const MemberS
   if (is_ensemble) {
     const int first_index = selection.index.value_or(0);
     const int end_index = selection.index ? first_index + 1 : ensemble->get_member_count();
-    return load_members(*ensemble, first_index, end_index, path, connection, caches);
+    return load_members(*ensemble, first_index, end_index, path, batch);
   }
   const Result<void> loaded =
-      load_document(*std::move(document), path, connection, caches, /*member_offset=*/0, job);
+      load_document(*std::move(document), path, batch, /*member_offset=*/0, job);
   if (!loaded) return job.attribute_error(loaded.error());
   return std::vector{std::move(job)};
 }
@@ -249,8 +181,8 @@ void MemberSelection::add_options(Command& command) {
 Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
                                 MemberSelection selection) {
   selection.is_single_job_required = true;
-  BatchCaches caches;
-  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, connection, caches);
+  Batch batch{JobResolver(connection)};
+  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, batch);
   RETURN_IF_ERROR(jobs);
   RETURN_IF_ERROR(require_initial_state(jobs->front(), "a local solve"));
   RETURN_IF_ERROR(jobs->front().load_all_inputs());
@@ -262,17 +194,16 @@ Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& pa
                                               const MemberSelection& selection,
                                               const std::string& request_id) {
   std::vector<LoadedJob> jobs;
-  BatchCaches caches;
-  caches.request_id = request_id;
+  Batch batch{JobResolver(connection)};
+  batch.request_id = request_id;
   for (const std::string& path : paths) {
     RETURN_IF_ERROR(check_interrupt());
-    Result<std::vector<LoadedJob>> members = load_job_file(path, selection, connection, caches);
+    Result<std::vector<LoadedJob>> members = load_job_file(path, selection, batch);
     RETURN_IF_ERROR(members);
     for (LoadedJob& job : *members) {
-      caches.inputs.share_arrays(job);
-      RETURN_IF_ERROR(match_submitted_run(connection, caches.get_request_id(0), job));
+      RETURN_IF_ERROR(match_submitted_run(connection, batch.get_request_id(0), job));
       jobs.push_back(std::move(job));
-      ++caches.job_count;
+      ++batch.job_count;
     }
   }
   RETURN_IF_ERROR(validate_with_installed_models(jobs));

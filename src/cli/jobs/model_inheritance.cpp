@@ -11,6 +11,7 @@
 #include "job/job_conditions.h"
 #include "job/job_json.h"
 #include "netcdf/file/input_options.h"
+#include "netcdf/input/ocean_field.h"
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/ocean_defaults.h"
@@ -214,6 +215,31 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
   if (const OpenEdges edges = find_open_edges(earlier_job); !edges.names.empty())
     grid[netcdf::kWallFlagsName] = {{std::ssize(edges.wall_flags)}, edges.wall_flags};
   return grid;
+}
+
+Result<void> keep_repeated_inputs(const json& inputs, LoadedJob& earlier_job) {
+  pb::ModelSpecification& model = *earlier_job.job.mutable_problem()->mutable_model();
+  KeySet missing_names;
+  for (pb::ModelInput& input : std::exchange(*model.mutable_inputs(), {})) {
+    const std::string name = input.name();
+    if (inputs.contains(name)) {
+      // inherit_ocean_model would inherit it.
+      if (is_ocean_heat(earlier_job) && name == "depth_bounds" &&
+          inputs[name]["sha256"] != format_hex(input.blob().digest())) {
+        return refuse_keys({"inputs", "region"}, earlier_job, "grid");
+      }
+      *model.add_inputs() = std::move(input);
+    } else if (is_ocean_heat(earlier_job) ? std::ranges::count(netcdf::kOceanFieldTypes, name,
+                                                               &netcdf::OceanFieldType::name) > 0
+                                          : !is_later_part(name)) {
+      missing_names.insert(name);
+    }
+  }
+  if (missing_names.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs lacks {}, which the job of {} has; expected its [model.inputs] "
+                    "and any [model.region] again, because a restart file holds no inputs",
+                    fmt::join(missing_names, ", "), earlier_job.source);
 }
 
 Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job) {

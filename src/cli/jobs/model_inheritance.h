@@ -13,6 +13,10 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job);
 // Gives a boundary_temperature of `document` without `edges` the open edges of `earlier_job`.
 void inherit_open_edges(const LoadedJob& earlier_job, nlohmann::json& document);
 
+// For the job of a restart file, which has no arrays to inherit. Fails unless the table `inputs`
+// gives each input of `earlier_job` again, and removes the derived ones that it lacks.
+Result<void> keep_repeated_inputs(const nlohmann::json& inputs, LoadedJob& earlier_job);
+
 // Adds the keys and inputs of `earlier_job` that `document` lacks, and their arrays to `job`. Fails
 // on a key or input that changes the state's grid, its mask or its model time.
 Result<void> inherit_model(LoadedJob earlier_job, nlohmann::json& document, LoadedJob& job);

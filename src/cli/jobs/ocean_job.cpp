@@ -5,13 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <utility>
 
-#include "common/calendar.h"
 #include "common/limits.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/inputs.h"
-#include "ocean_heat/problem/parameters.h"
 #include "scheme/model/model_instance.h"
 
 namespace parareal::cli {
@@ -19,8 +16,7 @@ namespace parareal::cli {
 using nlohmann::json;
 
 Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& document) {
-  if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0 ||
-      document.value("continue_from", json()).is_string()) {
+  if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0) {
     return {};
   }
   RETURN_IF_ERROR(inputs.initial_date);
@@ -28,50 +24,15 @@ Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& documen
   return {};
 }
 
-void record_ocean_clock(const pb::Problem& problem, pb::Job& record) {
-  if (problem.model().name() != ocean_heat::get_model().name) return;
-  pb::ModelSpecification& model = *record.mutable_problem()->mutable_model();
-  model.set_name(problem.model().name());
-  pb::OutputClock clock;
-  Date date;
-  for (const pb::ModelParameter& parameter : problem.model().parameters()) {
-    if (parameter.key() == "dt_s") clock.set_step_duration_s(parameter.number());
-    if (parameter.key() != "start_date" && parameter.key() != "time_offset_s") continue;
-    *model.add_parameters() = parameter;
-    if (!parameter.has_text()) {
-      clock.set_start_time_s(parameter.number());
-    } else if (const Result<Date> start_date = ocean_heat::parse_start_date(parameter.text())) {
-      date = *start_date;
-    }
-  }
-  // The runs of earlier releases have no description.
-  if (record.state_description().has_clock()) return;
-  clock.set_start_time_s(clock.start_time_s() + std::exchange(date.time_of_day_s, 0));
-  clock.set_day_number(Calendar(Calendar::kNoLeap).get_day_number(date));
-  clock.set_has_exact_midpoints(true);
-  *record.mutable_state_description()->mutable_clock() = clock;
-}
-
-Result<void> apply_state_file_clock(const netcdf::ModelInputs& inputs, int64_t step_index,
-                                    const std::optional<pb::Job>& record, json& document) {
-  json& table = document["model"];
-  const json name = ocean_heat::get_model().name;
-  if (table.value("name", name) != name) return {};
-  if (record && record->problem().first_step_index() == step_index &&
-      name == record->problem().model().name()) {
-    for (const pb::ModelParameter& parameter : record->problem().model().parameters()) {
-      table.emplace(parameter.key(),
-                    parameter.has_text() ? json(parameter.text()) : json(parameter.number()));
-    }
-    return {};
-  }
+Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step_index,
+                                 json& document) {
+  const json& table = document["model"];
   if (table.contains("start_date")) return {};
   RETURN_IF_ERROR(apply_initial_date(inputs, document));
-  if (record || step_index == 0 || !table.contains("start_date")) return {};
+  if (step_index == 0 || !table.contains("start_date")) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "continue_from.path has lost the attribute that records its clock; expected "
-                    "model.start_date: {}, the date of initial_temperature, or \"0001-01-01\" if "
-                    "the first run had first_step and no start_date",
+                    "continue_from.path is a raw file, which has no clock; expected "
+                    "model.start_date, the date of step 0. That of initial_temperature is {}",
                     table["start_date"].dump());
 }
 

@@ -13,16 +13,12 @@
 namespace parareal::cli {
 
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
-// its own clock: a start_date, a first_step or a run that it continues.
+// its own clock: a start_date or a first_step.
 Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document);
 
-// Adds the clock of `problem`, if it is one of ocean-heat, to the `record` of a state file.
-void record_ocean_clock(const pb::Problem& problem, pb::Job& record);
-
-// Replaces apply_initial_date for a job that continues a state file at `step_index`. The clock keys
-// that `document` lacks come from the file's `record`.
-Result<void> apply_state_file_clock(const netcdf::ModelInputs& inputs, int64_t step_index,
-                                    const std::optional<pb::Job>& record, nlohmann::json& document);
+// Replaces apply_initial_date for a job that starts from a raw file at `step_index`.
+Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step_index,
+                                 nlohmann::json& document);
 
 // Returns the entry NAME_range of model.inputs if the input `name` needs one, or an empty table.
 nlohmann::json add_input_range(const std::string& name, std::span<const double> values,

@@ -73,8 +73,8 @@ Result<void> write_diagnostics(const SavedResult& result, int thread_count, Resu
 // `slice_offset` counts the slices of the earlier runs in `output`.
 Result<void> write_run(SavedResult& result, const StepSelection& selection, int slice_offset,
                        ResultOutput& output) {
-  const int thread_count = selection.is_default() ? result.get_thread_count(/*is_solving=*/false)
-                                                  : result.get_solvers().get_process_count();
+  const int thread_count = result.has_solvers() ? result.get_solvers().get_process_count()
+                                                : result.get_thread_count(/*is_solving=*/false);
   if (output.needs_states()) {
     RETURN_IF_ERROR(write_states(result, selection, slice_offset, thread_count, output));
   }
@@ -94,21 +94,18 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
   const Result<ModelDescription> model =
       output_options.needs_model() ? last.load_model_description() : ModelDescription{};
   RETURN_IF_ERROR(model);
-  std::vector<pb::Job> earlier_jobs;
-  for (const SavedResult& result : chain->results) {
-    if (&result != &last) earlier_jobs.push_back(result.get_job().job);
-  }
-  const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
-      output_options,
-      {last.get_job(), &*model, last.get_run().get_id(), static_cast<int>(last.get_slices().size()),
-       last.is_partial(), chain->earlier_runs, std::move(earlier_jobs)});
+  if (!output_options.restart_path.empty()) RETURN_IF_ERROR(last.check_inheritable_bounds());
+  const Result<std::unique_ptr<ResultOutput>> output =
+      ResultOutput::create(output_options, {last.get_job(), &*model, last.get_run().get_id(),
+                                            static_cast<int>(last.get_slices().size()),
+                                            last.is_partial(), chain->earlier_runs});
   RETURN_IF_ERROR(output);
   last.unload_model();
 
+  const StepSelection& selection = (*output)->get_steps();
   std::vector<netcdf::CertifiedSlice> slices;
   for (SavedResult& result : chain->results) {
-    const StepSelection steps =
-        &result == &last ? output_options.steps : output_options.steps.select_in_earlier_run();
+    const StepSelection steps = &result == &last ? selection : selection.select_in_earlier_run();
     RETURN_IF_ERROR(write_run(result, steps, static_cast<int>(slices.size()), **output));
     std::ranges::move(certify_slices(result.get_job().job, list_certificates(result.get_slices()),
                                      last.get_job().get_problem()),

@@ -66,13 +66,13 @@ class BackgroundWriter {
 };
 
 Result<void> write_serial_states(ModelInstance& model, const pb::Problem& problem,
-                                 const StepSelection& selection, ResultOutput& output) {
+                                 ResultOutput& output) {
   std::vector<double> state(model.get_info().value_count);
   RETURN_IF_ERROR(model.write_initial_state(state));
   BackgroundWriter writer(output);
   int64_t state_step = problem.first_step_index();
   for (int slice_index = 0; slice_index < problem.slice_count(); ++slice_index) {
-    if (output.needs_diagnostics()) {  // `selection` is then the default one.
+    if (output.needs_diagnostics()) {  // Only ends of slices are then selected.
       Result<std::vector<double>> diagnostics = advance_and_sample(
           problem, slice_index, state, std::bind_front(&ModelInstance::advance_fine, &model));
       RETURN_IF_ERROR(diagnostics);
@@ -80,7 +80,7 @@ Result<void> write_serial_states(ModelInstance& model, const pb::Problem& proble
       RETURN_IF_ERROR(check_finite_state(state, state_step));
       RETURN_IF_ERROR(writer.write_diagnostics(*std::move(diagnostics)));
     }
-    for (const int64_t step : selection.list_steps(problem, slice_index)) {
+    for (const int64_t step : output.get_steps().list_steps(problem, slice_index)) {
       while (state_step < step) {
         RETURN_IF_ERROR(check_interrupt());
         const int64_t end_step =
@@ -123,12 +123,11 @@ nlohmann::json format_in_process_run(const LoadedJob& job, const InProcessRun& r
   return status;
 }
 
-Result<nlohmann::json> write_serial_result(const StepSelection& selection, LoadedJob& job,
-                                           ResultOutput& output) {
+Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output) {
   const Result<std::unique_ptr<ModelInstance>> model = create_model(job);
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
-  RETURN_IF_ERROR(write_serial_states(**model, problem, selection, output));
+  RETURN_IF_ERROR(write_serial_states(**model, problem, output));
   // A serial solve has no jump, so its only error is the inherited one.
   std::vector<pb::Certificate> certificates(
       job.job.inherited_error_bound() > 0 ? problem.slice_count() : 0);
@@ -195,8 +194,7 @@ Result<nlohmann::json> solve_in_model_process(
 }  // namespace
 
 Result<nlohmann::json> solve_job_serially(LoadedJob job, const OutputOptions& options) {
-  return solve_in_model_process(job, options, /*is_in_process=*/false,
-                                std::bind_front(write_serial_result, options.steps));
+  return solve_in_model_process(job, options, /*is_in_process=*/false, write_serial_result);
 }
 
 Result<nlohmann::json> solve_job_in_process(LoadedJob job, const OutputOptions& options) {

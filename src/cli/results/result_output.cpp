@@ -7,9 +7,11 @@
 
 #include "cli/support/console.h"
 #include "cli/support/interrupt.h"
+#include "cli/support/temporary_paths.h"
 #include "common/limits.h"
 #include "job/job_json.h"
 #include "scheme/certificate/inherited_error.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {
@@ -47,6 +49,9 @@ std::string format_state_summary(const nlohmann::json& summary, bool has_netcdf_
   if (summary.contains("raw_directory")) {
     text += ", written to " + summary.at("raw_directory").get<std::string>();
   }
+  if (summary.contains("restart")) {
+    text += ", restart file " + summary.at("restart").get<std::string>();
+  }
   return text;
 }
 
@@ -60,7 +65,7 @@ std::vector<std::vector<int64_t>> list_steps_by_slice(const StepSelection& selec
       steps.push_back(run_selection.list_steps(problem, index));
   };
   for (const netcdf::EarlierRun& run : source.earlier_runs)
-    add_run(selection.select_in_earlier_run(), run.problem, run.problem.slice_count());
+    add_run(selection.select_in_earlier_run(), run.problem, run.slice_count);
   add_run(selection, source.job.get_problem(), source.slice_count);
   return steps;
 }
@@ -83,6 +88,8 @@ std::vector<netcdf::CertifiedSlice> certify_slices(const pb::Job& job,
 void OutputOptions::add_options(Command& command) {
   command.add_option("--output", netcdf_path, "Write this CF NetCDF file")
       .add_option("--raw", raw_directory, "Write one float64 file per state into this directory")
+      .add_option("--restart", restart_path,
+                  "Write the last state as this NetCDF file, which continue_from.path takes")
       .add_number("--step", steps.step_index, 0, std::numeric_limits<int64_t>::max(),
                   "Only the state after this many steps, instead of each slice's end state")
       .add_number("--every", steps.step_interval, 1, kMaxStepCount,
@@ -95,8 +102,10 @@ Result<void> OutputOptions::require_destination() const {
     return make_error(ErrorCode::kInvalidArgument,
                       "--series, --region and --variables require --output FILE.nc");
   }
-  if (steps.step_index || !raw_directory.empty() || !netcdf_path.empty()) return {};
-  return make_error(ErrorCode::kInvalidArgument, "expected --output FILE.nc or --raw DIRECTORY");
+  if (steps.step_index || !raw_directory.empty() || !netcdf_path.empty() || !restart_path.empty())
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected --output FILE.nc, --restart FILE.nc or --raw DIRECTORY");
 }
 
 std::vector<fs::path> OutputOptions::list_netcdf_paths(const pb::Problem& problem) const {
@@ -121,8 +130,8 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   for (const netcdf::EarlierRun& run : source.earlier_runs) {
     RETURN_IF_ERROR(options.steps.validate(run.problem));
     output->state_count_ +=
-        options.steps.select_in_earlier_run().count_steps(run.problem, run.problem.slice_count());
-    output->slice_count_ += run.problem.slice_count();
+        options.steps.select_in_earlier_run().count_steps(run.problem, run.slice_count);
+    output->slice_count_ += run.slice_count;
   }
   if (options.steps.step_index && output->state_count_ == 0) {
     return make_error(ErrorCode::kConflict, "--step={} lies after the {} slices that are saved",
@@ -134,6 +143,7 @@ Result<std::unique_ptr<ResultOutput>> ResultOutput::create(const OutputOptions& 
   }
   if (!options.raw_directory.empty()) RETURN_IF_ERROR(output->open_raw_directory(source));
   if (!options.netcdf_path.empty()) RETURN_IF_ERROR(output->open_netcdf_files(source));
+  if (!options.restart_path.empty()) RETURN_IF_ERROR(output->open_restart_file(source));
   if (!output->needs_states()) output->state_count_ = 0;
   return output;
 }
@@ -144,6 +154,8 @@ Result<PreparedState> ResultOutput::prepare(StateRecord record) const {
                                                record.values));
   }
   PreparedState state{record.slice_index, record.step_index, std::move(record.digest), {}};
+  if (restart_file_ && record.step_index == restart_state_.step_index)
+    state.restart_values = record.values;
   if (const auto file = netcdf_files_.find(netcdf::Series::kStates); file != netcdf_files_.end()) {
     state.netcdf_record =
         file->second.prepare_record(make_snapshot(record.step_index, std::move(record.values)));
@@ -160,11 +172,14 @@ Result<void> ResultOutput::append(const PreparedState& state) {
   last_slice_index_ = state.slice_index;
   summary_["step_index"] = state.step_index;
   summary_["sha256"] = format_hex(state.digest);
-  if (!raw_directory_) return {};
-  const std::string name = get_file_name(state.slice_index, state.step_index);
-  raw_files_.emplace(state.slice_index, StateFile{raw_directory_->get_staged_path(name),
-                                                  state.step_index, state.digest});
-  if (options_.steps.step_index) summary_["path"] = fs::path(options_.raw_directory) / name;
+  if (!state.restart_values.empty()) {
+    restart_state_.values = state.restart_values;
+    restart_state_.digest = state.digest;
+  }
+  if (raw_directory_ && options_.steps.step_index) {
+    summary_["path"] =
+        fs::path(options_.raw_directory) / get_file_name(state.slice_index, state.step_index);
+  }
   return {};
 }
 
@@ -186,16 +201,18 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
         state_count_);
   progress_.reset();
   RETURN_IF_ERROR(finish_netcdf_files(slices));
+  if (restart_file_) {
+    restart_state_.error_bound = slices.empty() ? 0 : slices[last_slice_index_].error_bound;
+    RETURN_IF_ERROR(write_restart_file(std::exchange(restart_state_, {}), *restart_file_));
+    summary_["restart"] = options_.restart_path;
+  }
   if (raw_directory_) {
-    for (const auto& [slice_index, file] : raw_files_) {
-      RETURN_IF_ERROR(write_state_bound(file, slices.empty() ? 0 : slices[slice_index].error_bound,
-                                        raw_problem_, raw_jobs_.lower_bound(slice_index)->second));
-    }
     RETURN_IF_ERROR(raw_directory_->commit(partial_label_));
     summary_["raw_directory"] = options_.raw_directory;
   }
   // No NetCDF file gets its name before every write has succeeded.
   for (const auto& [series, file] : netcdf_files_) RETURN_IF_ERROR(file.writer->commit_file());
+  if (restart_file_) RETURN_IF_ERROR(restart_file_->commit());
   summary_["state_count"] = state_count_;
   summary_["partial"] = !partial_label_.empty();
   if (!slices.empty()) {
@@ -207,11 +224,6 @@ Result<nlohmann::json> ResultOutput::finish(std::span<const netcdf::CertifiedSli
 }
 
 Result<void> ResultOutput::open_raw_directory(const ResultSource& source) {
-  raw_problem_ = source.job.get_problem();
-  int last_slice_index = -1;
-  for (const pb::Job& job : source.earlier_jobs)
-    raw_jobs_[last_slice_index += job.problem().slice_count()] = job;
-  raw_jobs_[last_slice_index + raw_problem_.slice_count()] = source.job.job;
   std::set<std::string> file_names;
   const auto steps_by_slice = list_steps_by_slice(options_.steps, source);
   for (int index = 0; index < std::ssize(steps_by_slice); ++index) {
@@ -271,6 +283,34 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
   return {};
 }
 
+Result<void> ResultOutput::open_restart_file(const ResultSource& source) {
+  const fs::path path = options_.restart_path;
+  RETURN_IF_ERROR(check_not_input(source.job, path));
+  for (const auto& [series, file] : netcdf_files_) {
+    if (fs::weakly_canonical(fs::absolute(file.path)) != fs::weakly_canonical(fs::absolute(path)))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--restart={} is also a file of --output; expected another path",
+                      path.string());
+  }
+  auto steps_by_slice = list_steps_by_slice(options_.steps, source);
+  // A state of an earlier run would need that run's job.
+  steps_by_slice.erase(steps_by_slice.begin(), steps_by_slice.end() - source.slice_count);
+  std::erase(steps_by_slice, std::vector<int64_t>());
+  if (steps_by_slice.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "--restart selects no state in the {} saved slices of run {}",
+                      source.slice_count, source.run_id);
+  }
+  restart_state_ = {source.job.job, source.run_id, steps_by_slice.back().back()};
+  if (!raw_directory_ && !netcdf_files_.contains(netcdf::Series::kStates)) {
+    options_.steps = {restart_state_.step_index, std::nullopt};
+    state_count_ = 1;
+  }
+  restart_file_ = std::make_unique<netcdf::OutputFile>(path, register_temporary_path);
+  return restart_file_->get_status();
+}
+
 Result<void> ResultOutput::finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices) {
   for (const auto& [series, file] : netcdf_files_) {
     RETURN_IF_ERROR(file.writer->finish(slices));
@@ -297,7 +337,7 @@ std::string format_output_summary(const nlohmann::json& summary) {
         "{} {}, error bound {:.3g}, written to {}", series.at("record_count").dump(), name,
         series.at("error_bound").get<double>(), series.at("output").get<std::string>()));
   }
-  if (lines.empty() || summary.contains("raw_directory")) {
+  if (lines.empty() || summary.contains("raw_directory") || summary.contains("restart")) {
     lines.push_back(format_state_summary(summary, /*has_netcdf_states=*/lines.empty()));
   }
   return fmt::format("{}{}", summary.at("partial") ? "PARTIAL result: " : "",

@@ -1,4 +1,4 @@
-// Where a command writes a trajectory: raw files, NetCDF files, or both.
+// Where a command writes a trajectory: any of raw files, NetCDF results and a restart file.
 #pragma once
 
 #include <map>
@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "cli/jobs/loaded_job.h"
-#include "cli/jobs/state_file_bound.h"
+#include "cli/jobs/restart_file.h"
 #include "cli/results/raw_directory.h"
 #include "cli/results/series_file.h"
 #include "cli/results/step_selection.h"
@@ -24,8 +24,9 @@ struct OutputOptions {
   std::string netcdf_path;
   StepSelection steps;
   NetcdfSelection netcdf_selection{};
+  std::string restart_path{};  // Gets the last selected state.
 
-  // Adds --raw, --output, --step, --every and the options of NetcdfSelection.
+  // Adds --raw, --output, --restart, --step, --every and the options of NetcdfSelection.
   void add_options(Command& command);
   bool needs_model() const { return !netcdf_path.empty() || !steps.is_default(); }
   // Only a single step is useful without a destination.
@@ -48,6 +49,7 @@ struct PreparedState {
   int64_t step_index;
   Digest digest;
   netcdf::Record netcdf_record;
+  std::vector<double> restart_values{};  // Empty unless the restart file has this state.
 };
 
 struct ResultSource {
@@ -57,7 +59,6 @@ struct ResultSource {
   int slice_count;                // Of the slices that are available.
   bool is_partial = false;
   std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
-  std::vector<pb::Job> earlier_jobs{};             // One for each of `earlier_runs`.
   bool is_in_process = false;                      // As in netcdf::ResultDescription.
 };
 
@@ -73,8 +74,10 @@ class ResultOutput {
                                                       const ResultSource& source);
 
   // A destination may need the states, the diagnostics of the job's [output], or both.
-  bool needs_states() const { return raw_directory_ || !assembler_; }
+  bool needs_states() const { return raw_directory_ || restart_file_ || !assembler_; }
   bool needs_diagnostics() const { return assembler_.has_value(); }
+  // Those of the options, without the states that no destination needs.
+  const StepSelection& get_steps() const { return options_.steps; }
 
   // Each selected state is passed to `prepare`, on any thread and in any order, and then to
   // `append`, one at a time and in step order.
@@ -91,14 +94,14 @@ class ResultOutput {
 
   Result<void> open_raw_directory(const ResultSource& source);
   Result<void> open_netcdf_files(const ResultSource& source);
+  Result<void> open_restart_file(const ResultSource& source);
   Result<void> finish_netcdf_files(std::span<const netcdf::CertifiedSlice> slices);
   std::string get_file_name(int slice_index, int64_t step_index) const;
 
   OutputOptions options_;
   std::unique_ptr<RawDirectory> raw_directory_;
-  pb::Problem raw_problem_;
-  std::map<int, pb::Job> raw_jobs_;          // By the index of their last slice.
-  std::multimap<int, StateFile> raw_files_;  // By slice index.
+  std::unique_ptr<netcdf::OutputFile> restart_file_;
+  RestartState restart_state_{};
   std::map<netcdf::Series, SeriesFile> netcdf_files_;
   std::optional<ChainAssembler> assembler_;
   int slice_count_ = 0;

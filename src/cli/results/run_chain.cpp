@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "job/output_json.h"
+#include "scheme/problem/problem.h"
 
 namespace parareal::cli {
 namespace {
@@ -35,7 +36,9 @@ Result<RunDescription> describe_run(SavedResult& result,
                                     std::span<const netcdf::Series> series_list,
                                     const OutputOptions& options) {
   const pb::Problem& problem = result.get_job().get_problem();
-  RunDescription description{{result.get_run().get_id(), problem, 0, 0}, json::object()};
+  RunDescription description{
+      {result.get_run().get_id(), problem, static_cast<int>(result.get_slices().size()), 0, 0},
+      json::object()};
   if (!options.needs_model()) return description;
   const Result<ModelDescription> model = result.load_model_description();
   RETURN_IF_ERROR(model);
@@ -91,20 +94,25 @@ Result<std::optional<SavedResult>> open_predecessor(const SavedResult& result,
   const Result<RemoteRun> run = RemoteRun::create(result.get_run().get_client(), predecessor_id);
   RETURN_IF_ERROR(run);
   Result<SavedResult> predecessor = SavedResult::open(*run, {true, read_options.parallelism, ""});
-  if (predecessor ? predecessor->is_partial() : predecessor.error().code == ErrorCode::kNotFound) {
+  if (!predecessor && predecessor.error().code != ErrorCode::kNotFound) return predecessor.error();
+  const auto refuse_predecessor = [&](const std::string& reason) {
     return make_error(ErrorCode::kConflict,
-                      "run {0}, which run {1} continues, is {2}; --chain-from {1} starts after it",
-                      predecessor_id, run_id, predecessor ? "not complete" : "deleted or unknown");
+                      "run {0}, which run {1} continues, {2}; --chain-from {1} starts after it",
+                      predecessor_id, run_id, reason);
+  };
+  if (!predecessor) return refuse_predecessor("is deleted or unknown");
+  const int64_t step_index = result.get_job().get_problem().first_step_index();
+  const std::vector<SavedSlice>& slices = predecessor->get_slices();
+  const auto last_slice = std::ranges::find(slices, step_index, [&](const SavedSlice& slice) {
+    return get_end_step_index(predecessor->get_job().get_problem(),
+                              slice.certificate.slice_index());
+  });
+  if (last_slice == slices.end()) {
+    return refuse_predecessor(fmt::format("{}has no saved slice that ends at first_step={}",
+                                          predecessor->is_partial() ? "is not complete and " : "",
+                                          step_index));
   }
-  RETURN_IF_ERROR(predecessor);
-  const pb::Problem& earlier = predecessor->get_job().get_problem();
-  const int64_t end_step_index = earlier.first_step_index() + earlier.step_count();
-  if (const int64_t step_index = result.get_job().get_problem().first_step_index();
-      step_index != end_step_index) {
-    return make_error(ErrorCode::kConflict,
-                      "run {} has first_step={}; expected {}, the end of run {}", run_id,
-                      step_index, end_step_index, predecessor_id);
-  }
+  predecessor->truncate_slices(last_slice->certificate.slice_index() + 1);
   return std::optional(*std::move(predecessor));
 }
 

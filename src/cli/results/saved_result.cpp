@@ -6,7 +6,9 @@
 #include "cli/jobs/model_isolation.h"
 #include "cli/results/step_selection.h"
 #include "cli/support/parallel.h"
+#include "job/initial_error.h"
 #include "job/job_conditions.h"
+#include "job/slice_selector.h"
 #include "scheme/problem/problem.h"
 #include "worker/loader/model_loader.h"
 
@@ -39,7 +41,7 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
   Result<nlohmann::json> status = run.get_status("?job=1");
   RETURN_IF_ERROR(status);
   result.status_ = *std::move(status);
-  if (result.is_partial() && !options.allows_partial) {
+  if (result.is_partial() && !options.allows_partial && !options.slice_selector) {
     return describe_incomplete_run(result.status_);
   }
   const std::string problem_sha256 = result.status_.at("problem_sha256");
@@ -59,7 +61,20 @@ Result<SavedResult> SavedResult::open(const RemoteRun& run, const ReadOptions& o
       list_checked_slices(run, result.job_.get_problem(), !result.is_partial());
   RETURN_IF_ERROR(slices);
   result.slices_ = *std::move(slices);
+  if (!options.slice_selector) return result;
+  const Result<int> slice_index = select_saved_slice(
+      *options.slice_selector, run.get_id(), static_cast<int>(result.slices_.size()),
+      /*is_active=*/!is_final_state(result.status_.at("state").get<std::string>()));
+  RETURN_IF_ERROR(slice_index);
+  result.truncate_slices(*slice_index + 1);
   return result;
+}
+
+Result<void> SavedResult::check_inheritable_bounds() const {
+  const double own_bound = slices_.empty() ? 0 : slices_.back().certificate.error_bound();
+  return check_inheritable_bound(job_.job,
+                                 status_.value(nlohmann::json::json_pointer("/error/code"), ""),
+                                 job_.job.inherited_error_bound() + own_bound);
 }
 
 Result<void> SavedResult::download_inputs() {

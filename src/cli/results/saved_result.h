@@ -16,6 +16,8 @@ struct ReadOptions {
   bool allows_partial = false;
   std::optional<int> parallelism;
   std::string problem_sha256;  // From the submission, if this client made it.
+  // See job/slice_selector.h. The result ends with this slice, and its run need not be complete.
+  std::optional<int> slice_selector{};
 
   // Adds --partial and --parallel.
   void add_options(Command& command);
@@ -26,6 +28,11 @@ class SavedResult {
   // Unless options.allows_partial is set, fails with kConflict if the run is still active, and
   // with kModelFailure if it failed or was cancelled. Applies the checks of run_checks.h.
   static Result<SavedResult> open(const RemoteRun& run, const ReadOptions& options);
+
+  // Drops the slices after the first `slice_count`.
+  void truncate_slices(int slice_count) { slices_.resize(slice_count); }
+  // Applies check_inheritable_bound to the slices.
+  Result<void> check_inheritable_bounds() const;
 
   // Without it, a model downloads each later part of a split input when it reads it.
   Result<void> download_all_inputs();
@@ -52,6 +59,7 @@ class SavedResult {
 
   // Null unless the model is loaded.
   ModelInstance* get_model() const { return model_.get(); }
+  bool has_solvers() const { return solvers_ != nullptr; }
   SolverPool& get_solvers() const { return *solvers_; }
 
   // Thread-safe.

@@ -51,9 +51,4 @@ int64_t StepSelection::count_steps(const pb::Problem& problem, int slice_count) 
   return step_count;
 }
 
-int64_t get_end_step_index(const pb::Problem& problem, int slice_index) {
-  const StepRange range = get_step_range(problem, slice_index);
-  return range.first_step_index + range.step_count;
-}
-
 }  // namespace parareal::cli

@@ -26,6 +26,4 @@ struct StepSelection {
   int64_t count_steps(const pb::Problem& problem, int slice_count) const;
 };
 
-int64_t get_end_step_index(const pb::Problem& problem, int slice_index);
-
 }  // namespace parareal::cli

@@ -25,7 +25,8 @@ void write_column(OutputFile& file, const char* name, std::span<const CertifiedS
 std::string describe_certificate(const ResultDescription& description) {
   const pb::Problem& problem = description.problem;
   std::string reference;
-  if (description.inherited_error_bound) {
+  if (const auto& bound = description.inherited_error_bound;
+      bound && (*bound > 0 || !description.predecessor_run_id.empty())) {
     reference = " of this run and all that it continues";
   } else if (problem.first_step_index() > 0) {
     const auto& runs = description.earlier_runs;
@@ -54,8 +55,9 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
   int64_t slice_count = problem.slice_count();
   std::vector<std::string> earlier_run_ids;
   for (const EarlierRun& run : description.earlier_runs) {
-    step_count += run.problem.step_count();
-    slice_count += run.problem.slice_count();
+    step_count +=
+        get_end_step_index(run.problem, run.slice_count - 1) - run.problem.first_step_index();
+    slice_count += run.slice_count;
     earlier_run_ids.push_back(run.run_id);
   }
   file.set_text_attributes(

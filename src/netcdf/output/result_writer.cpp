@@ -234,7 +234,7 @@ struct ResultWriter::State {
     const auto step = static_cast<double>(step_index);
     if (!(description.step_duration_s > 0)) return step;
     for (const EarlierRun& run : description.earlier_runs) {
-      if (step_index <= run.problem.first_step_index() + run.problem.step_count())
+      if (step_index <= get_end_step_index(run.problem, run.slice_count - 1))
         return run.start_time_s + step * run.step_duration_s;
     }
     return start_time_s + step * description.step_duration_s;

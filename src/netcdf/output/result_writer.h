@@ -20,10 +20,11 @@ namespace parareal::netcdf {
 // Means and snapshots are those of the job's [output] table, which also sets their encoding.
 enum class Series { kStates, kMeans, kSnapshots };
 
-// A complete run that precedes the described one in the same file.
+// A run that precedes the described one in the same file.
 struct EarlierRun {
   std::string run_id;
   pb::Problem problem;
+  int slice_count;      // Up to the slice that the next run continues.
   double start_time_s;  // Of step index 0.
   double step_duration_s;
 };

@@ -32,6 +32,8 @@ std::string serialize_submitted_fields(const pb::Job& job,
   copy.clear_predecessor_run_id();
   copy.clear_awaits_predecessor();
   copy.clear_inherited_error_bound();
+  copy.clear_predecessor_error_bound();
+  copy.clear_predecessor_slice();
   copy.clear_inherits_output();
   copy.clear_inherits_edges();
   copy.clear_is_sampling_explicit();
@@ -89,15 +91,15 @@ bool has_same_error_bound(const pb::ClientRequest::Submit& submission, const pb:
   const pb::Job& job = submission.job();
   const double bound = job.inherited_error_bound();
   const double stored_bound = stored_job.inherited_error_bound();
-  // A state file may have lost its bound since the first submission.
-  if (!job.has_inherited_error_bound() && job.problem().first_step_index() > 0 &&
-      find_initial_state(job.problem()) != nullptr) {
-    return true;
-  }
-  if (submission.has_predecessor_error_bound()) {
-    return std::max(bound, submission.predecessor_error_bound()) ==
-           std::max(stored_bound, submission.predecessor_error_bound());
-  }
+  const auto is_equal_once_raised = [&](double predecessor_bound) {
+    return std::max(bound, predecessor_bound) == std::max(stored_bound, predecessor_bound);
+  };
+  if (stored_job.has_predecessor_error_bound())
+    return is_equal_once_raised(
+        std::max(stored_job.predecessor_error_bound(), submission.predecessor_error_bound()));
+  // Format 4 raised the bound of any state to that of the predecessor's last saved slice.
+  if (submission.has_predecessor_error_bound() && !stored_job.has_other_initial_state())
+    return is_equal_once_raised(submission.predecessor_error_bound());
   if (stored_job.predecessor_run_id().empty() || stored_job.awaits_predecessor())
     return bound == stored_bound;
   // A continuation that release 156272f stored reports no bound once its predecessor is gone.
@@ -126,7 +128,7 @@ bool has_same_predecessor(const pb::Job& job, const pb::Job& stored_job) {
 }
 
 // The client may have read the final state and bound of a predecessor that the node no longer
-// finds. overrides_digest covers any perturbation and inherited_error_bound of the job file.
+// finds. overrides_digest covers any perturbation of the job file.
 bool repeats_queued_job_file(const pb::Job& job, const pb::Job& stored_job) {
   return stored_job.awaits_predecessor() && !job.overrides_digest().empty() &&
          job.overrides_digest() == stored_job.overrides_digest() &&

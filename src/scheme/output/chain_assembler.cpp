@@ -14,10 +14,6 @@ PeriodGrid make_period_grid(const pb::Problem& problem) {
   return {problem.output_request().means(), problem.output_plan().clock()};
 }
 
-int64_t get_last_step_index(const pb::Problem& problem) {
-  return problem.first_step_index() + problem.step_count();
-}
-
 // In steps if the model has no time.
 double get_step_duration(const pb::Problem& problem) {
   const double duration_s = problem.output_plan().clock().step_duration_s();
@@ -34,11 +30,14 @@ bool have_equal_sample_spacing(const pb::Problem& left, const pb::Problem& right
 }  // namespace
 
 ChainAssembler::ChainAssembler(std::vector<pb::Problem> problems)
-    : problems_(std::move(problems)), assembler_(problems_.front()) {}
+    : problems_(std::move(problems)),
+      assembler_(std::in_place, problems_.front(), get_last_step_index(0)) {}
 
 std::vector<OutputRecord> ChainAssembler::add_slice(std::span<const double> diagnostics) {
-  if (slice_index_ == problems_[run_index_].slice_count()) {
-    assembler_.emplace(problems_.at(++run_index_));
+  if (slice_index_ > 0 && get_end_step_index(problems_[run_index_], slice_index_ - 1) ==
+                              get_last_step_index(run_index_)) {
+    const pb::Problem& next_problem = problems_.at(++run_index_);
+    assembler_.emplace(next_problem, get_last_step_index(run_index_));
     slice_index_ = 0;
   }
   const pb::Problem& problem = problems_[run_index_];
@@ -61,6 +60,11 @@ std::vector<OutputRecord> ChainAssembler::add_slice(std::span<const double> diag
   return records;
 }
 
+int64_t ChainAssembler::get_last_step_index(size_t run_index) const {
+  if (run_index + 1 < problems_.size()) return problems_[run_index + 1].first_step_index();
+  return problems_.back().first_step_index() + problems_.back().step_count();
+}
+
 bool ChainAssembler::shares_period_with_next_run(size_t run_index) const {
   if (run_index + 1 == problems_.size()) return false;
   const pb::Problem& problem = problems_[run_index];
@@ -69,7 +73,7 @@ bool ChainAssembler::shares_period_with_next_run(size_t run_index) const {
     return false;
   }
   const PeriodGrid grid = make_period_grid(problem);
-  const int64_t step_index = get_last_step_index(problem);
+  const int64_t step_index = get_last_step_index(run_index);
   return grid.find_period_index(step_index) == grid.find_period_index(step_index + 1);
 }
 
@@ -85,12 +89,11 @@ PlannedRecord ChainAssembler::extend_period(PlannedRecord period) const {
   }
   int64_t& end = period.end_step_index;
   for (size_t index = run_index_;
-       end == get_last_step_index(problems_[index]) && shares_period_with_next_run(index);
-       ++index) {
+       end == get_last_step_index(index) && shares_period_with_next_run(index); ++index) {
     const pb::Problem& later = problems_[index + 1];
     const PeriodGrid grid = make_period_grid(later);
     end = std::min(grid.get_boundary(grid.find_period_index(end + 1) + 1),
-                   get_last_step_index(later));
+                   get_last_step_index(index + 1));
   }
   return period;
 }

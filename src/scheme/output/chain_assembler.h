@@ -11,7 +11,8 @@ namespace parareal {
 
 class ChainAssembler {
  public:
-  // Each of `problems` continues the previous one, with the same region.
+  // Each of `problems` continues a slice of the previous one, with the same region. Later slices
+  // of that run are not part of the chain.
   explicit ChainAssembler(std::vector<pb::Problem> problems);
   ChainAssembler(const ChainAssembler&) = delete;
   ChainAssembler& operator=(const ChainAssembler&) = delete;
@@ -27,6 +28,7 @@ class ChainAssembler {
     const pb::Problem* problem;
   };
 
+  int64_t get_last_step_index(size_t run_index) const;
   bool shares_period_with_next_run(size_t run_index) const;
   PlannedRecord extend_period(PlannedRecord period) const;
   std::vector<double> list_weights() const;

@@ -22,7 +22,8 @@ std::vector<OutputRecord> RecordAssembler::add_slice(std::span<const double> dia
         "slice_index={} has {} diagnostic values", slice_index_, diagnostics.size());
   std::vector<OutputRecord> records;
   int64_t record_count = 0;
-  for (const PlannedRecord& part : list_planned_records(problem_, slice_index_)) {
+  for (PlannedRecord part : list_planned_records(problem_, slice_index_)) {
+    part.end_step_index = std::min(part.end_step_index, end_step_index_);
     const int64_t record_index = record_count++;
     if (!part.is_mean) {
       records.push_back({part, unpack_record(problem_, diagnostics, record_index),

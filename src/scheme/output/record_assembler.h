@@ -24,8 +24,9 @@ double compute_summation_bound(int64_t term_count, double magnitude_sum);
 
 class RecordAssembler {
  public:
-  // `problem` outlives the assembler.
-  explicit RecordAssembler(const pb::Problem& problem) : problem_(problem) {}
+  // `problem` outlives the assembler. A slice that ends at `end_step_index` ends its period.
+  explicit RecordAssembler(const pb::Problem& problem, int64_t end_step_index = INT64_MAX)
+      : problem_(problem), end_step_index_(end_step_index) {}
 
   // Takes the diagnostics of the next slice, from 0 on, and returns the records that end in it.
   std::vector<OutputRecord> add_slice(std::span<const double> diagnostics);
@@ -34,6 +35,7 @@ class RecordAssembler {
   OutputRecord finish_mean();
 
   const pb::Problem& problem_;
+  const int64_t end_step_index_;
   int slice_index_ = 0;
   OutputRecord sum_{};  // Of the current period; without values before its first sample.
   double max_magnitude_ = 0;

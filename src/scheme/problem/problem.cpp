@@ -55,6 +55,11 @@ StepRange get_step_range(const pb::Problem& problem, int slice_index) {
   return {first_step_index, get_first_step_index(problem, slice_index + 1) - first_step_index};
 }
 
+int64_t get_end_step_index(const pb::Problem& problem, int slice_index) {
+  const StepRange range = get_step_range(problem, slice_index);
+  return range.first_step_index + range.step_count;
+}
+
 int find_slice_index(const pb::Problem& problem, int64_t step_index) {
   // floor(steps * n / N) <= offset holds exactly if steps * n < (offset + 1) * N.
   const int64_t offset = step_index - problem.first_step_index();

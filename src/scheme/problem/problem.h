@@ -15,6 +15,7 @@ struct StepRange {
 };
 
 StepRange get_step_range(const pb::Problem& problem, int slice_index);
+int64_t get_end_step_index(const pb::Problem& problem, int slice_index);
 
 // The last slice that starts at or before `step_index`, which lies within the run's steps.
 int find_slice_index(const pb::Problem& problem, int64_t step_index);

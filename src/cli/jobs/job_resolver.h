@@ -1,0 +1,45 @@
+// Turns the document of one job into a LoadedJob, in one pass:
+//   1. Parse `continue_from`, and load the state and the earlier job that it names.
+//   2. Read the input files, on the earlier run's grid.
+//   3. Inherit what the document lacks. This follows 2, because it compares the inputs' digests.
+//   4. Parse and validate the whole job.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/client/connection.h"
+#include "cli/jobs/continuation.h"
+#include "cli/jobs/current_adjuster.h"
+#include "cli/jobs/input_cache.h"
+
+namespace parareal::cli {
+
+// The jobs of one resolver share their converted inputs.
+class JobResolver {
+ public:
+  explicit JobResolver(Connection& connection) : connection_(connection) {}
+
+  // `document` is that of the job file at `path`, or one variant of its ensemble, whose other
+  // variants do not share the [model] entries `varied_keys`. `request_id` may be empty. Returns
+  // warnings. `job` may get only a predecessor_error, for match_submitted_run.
+  Result<std::vector<std::string>> resolve_job(nlohmann::json document,
+                                               const std::filesystem::path& path,
+                                               const std::string& request_id,
+                                               const nlohmann::json& varied_keys, LoadedJob& job);
+
+ private:
+  Result<void> read_inputs(const ContinuationSource& source, const Continuation& continuation,
+                           const std::filesystem::path& job_directory, nlohmann::json& document,
+                           LoadedJob& job);
+  Result<std::vector<std::string>> validate_job(const nlohmann::json& given_document,
+                                                const nlohmann::json& varied_keys,
+                                                nlohmann::json& document, LoadedJob& job);
+
+  Connection& connection_;
+  InputCache inputs_;
+  CurrentAdjuster currents_;
+};
+
+}  // namespace parareal::cli
