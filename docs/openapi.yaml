@@ -283,10 +283,6 @@ paths:
           in: query
           description: 1 adds `job`, `problem`, `model_version`, the bounds and budgets, and the `state_*` fields.
           schema: { type: integer, enum: [0, 1] }
-        - name: describe
-          in: query
-          description: With `job`, 1 derives a `state_description` that the run lacks from the node's model, if that has the run's version.
-          schema: { type: integer, enum: [0, 1] }
         - name: activity
           in: query
           description: 1 adds `activity`.

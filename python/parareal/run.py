@@ -132,6 +132,7 @@ class Run:
         variables: str | Sequence[str] = (),
         chain: bool = False,
         chain_from: str | None = None,
+        unverified: bool = False,
     ) -> Path:
         """Writes the result as CF NetCDF: the job's [output], or else each slice's end state.
 
@@ -145,6 +146,7 @@ class Run:
             variables: Only these state variables and integrals.
             chain: Joins the run with all runs that it continues, with one mean per period.
             chain_from: As `chain`, from the run with this ID on.
+            unverified: Permits a plug-in's run from before format 4. The file is then labelled so.
         """
         output_path = Path(path).absolute()
         options = {
@@ -154,6 +156,7 @@ class Run:
             "partial": partial,
             "chain": chain,
             "chain-from": chain_from,
+            "unverified": unverified,
             "series": series,
             "region": _format_region(region) if region else None,
             "variables": (variables if isinstance(variables, str) else ",".join(variables)) or None,
@@ -194,6 +197,7 @@ class Run:
         variables: str | Sequence[str] = (),
         chain: bool = False,
         chain_from: str | None = None,
+        unverified: bool = False,
     ) -> xarray.Dataset:
         """Calls `fetch_netcdf`, and opens the file with xarray, which reads it lazily."""
         from parareal import _datasets  # Its imports are optional, and checked before the download.
@@ -209,6 +213,7 @@ class Run:
                 variables=variables,
                 chain=chain,
                 chain_from=chain_from,
+                unverified=unverified,
             )
         )
 

@@ -222,19 +222,6 @@ TEST_F(EndpointsTest, QueuedRunHasNoFinishWhileItsPredecessorIsStalled) {
   EXPECT_FALSE(call_endpoint("GET", "/v1/runs")["runs"][1].contains("expected_finish_at_ms"));
 }
 
-TEST_F(EndpointsTest, StoredPluginRunWithSplitInputsIsDescribed) {
-  for (const std::string name : {"forcing", "forcing.part1"}) {
-    pb::ModelInput& input = *run.mutable_job()->mutable_problem()->mutable_model()->add_inputs();
-    input.set_name(name);
-    input.add_shape(1);
-    input.mutable_blob()->set_digest(compute_digest(name));
-    input.mutable_blob()->set_size_bytes(sizeof(double));
-  }
-  EXPECT_FALSE(call_endpoint("GET", run_path + "?job=1").contains("state_description"));
-  EXPECT_TRUE(call_endpoint("GET", run_path + "?job=1&describe=1").contains("state_description"));
-  EXPECT_EQ(std::ranges::count_if(backend.requests, &pb::ClientRequest::has_fetch_blob), 2);
-}
-
 TEST_F(EndpointsTest, StatusHasTheGangAndItsWaste) {
   pb::SlotDemand& demand = backend.costs.demands[kRunId];
   demand.mutable_member_node_hashes()->Resize(3, 0);

@@ -146,7 +146,13 @@ Result<void> check_initial_state(pb::Job job, const std::optional<pb::RunStatus>
   }
   if (predecessor) {
     RETURN_IF_ERROR(check_continuity(job, *predecessor));
-    // They may differ for a run of an earlier release, whose files only the client still has.
+    if (has_unverifiable_model(predecessor->job()) && !job.has_initial_state_description()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "run {} stored neither the clock nor the coordinates of its model; expected "
+          "an empty initial_state_description to continue it without comparing them",
+          predecessor->run_id());
+    }
     RETURN_IF_ERROR(check_state_continuity(job.initial_state_description(),
                                            get_state_description(predecessor->job()),
                                            job.problem().first_step_index()));

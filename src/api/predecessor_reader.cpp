@@ -57,23 +57,20 @@ void PredecessorReader::complete_predecessor(pb::RunStatus run,
                                              const Callback<pb::RunStatus>& callback) {
   add_inherited_error(std::move(run), [this, callback](Result<pb::RunStatus> bounded_run) {
     if (!bounded_run) return callback(std::move(bounded_run));
-    add_state_description(*std::move(bounded_run), /*accepts_other_version=*/true, callback);
+    add_state_description(*std::move(bounded_run), callback);
   });
 }
 
-void PredecessorReader::add_state_description(pb::RunStatus run, bool accepts_other_version,
+void PredecessorReader::add_state_description(pb::RunStatus run,
                                               const Callback<pb::RunStatus>& callback) {
-  // The later parts of split inputs are large, and the built-in model cannot have been edited.
-  if (run.job().has_state_description() ||
-      (has_proved_model(run.job().problem()) &&
-       std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
-                           &pb::ModelInput::name))) {
+  // The later parts of split inputs are large.
+  if (run.job().has_state_description() || !has_proved_model(run.job().problem()) ||
+      std::ranges::any_of(run.job().problem().model().inputs(), is_later_part,
+                          &pb::ModelInput::name)) {
     return callback(std::move(run));
   }
   Result<pb::Job> job = parse_job(format_submittable_job(run.job()));
   if (!job) return callback(std::move(run));
-  if (!accepts_other_version)
-    job->mutable_problem()->mutable_model()->set_version(run.job().problem().model().version());
   derive_state_description(run, job->problem(), /*input_index=*/0, callback);
 }
 

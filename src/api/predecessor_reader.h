@@ -22,9 +22,6 @@ class PredecessorReader {
   // Adds the inherited_error_bound and the state_description to an answer to
   // make_predecessor_request, if its job lacks them and they can be derived.
   void complete_predecessor(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
-  // Adds only the state_description, which this node's model gives. `run` has its job.
-  void add_state_description(pb::RunStatus run, bool accepts_other_version,
-                             const Callback<pb::RunStatus>& callback);
   // Adds the inherited error to the bounds and the job of a continuation that was stored without
   // it. If it is unknown, the job stays as it is, and the bounds become the largest finite double.
   void add_inherited_error(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
@@ -32,6 +29,8 @@ class PredecessorReader {
  private:
   using OptionalBound = std::optional<double>;
 
+  // `run` has its job. Only the built-in model is known to be the one that solved it.
+  void add_state_description(pb::RunStatus run, const Callback<pb::RunStatus>& callback);
   // `run` has its job.
   void derive_inherited_bound(const pb::RunStatus& run, const Callback<OptionalBound>& callback);
   void derive_state_description(const pb::RunStatus& run, const pb::Problem& problem,

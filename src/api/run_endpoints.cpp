@@ -206,7 +206,6 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
   const json parameters = parse_numeric_query(request);
   JsonReader query(parameters, "the query");
   const bool includes_job = query.get_integer("job", 0, 1, 0) == 1;
-  const bool derives_description = query.get_integer("describe", 0, 1, 0) == 1;
   const bool includes_activity = query.get_integer("activity", 0, 1, 0) == 1;
   query.refuse_unread_keys();
   RETURN_IF_ERROR(query.get_result());
@@ -215,7 +214,7 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
   node_request.mutable_get_run()->set_run_id(*run_id);
   node_request.mutable_get_run()->set_include_job(true);  // The forecast needs it.
   node_request.mutable_get_run()->set_include_activity(includes_activity);
-  const auto handle_answer = [&service, includes_job, derives_description, includes_activity,
+  const auto handle_answer = [&service, includes_job, includes_activity,
                               respond](const pb::ClientResponse& answer) {
     const auto send_response = [&service, run = answer.run(), includes_activity,
                                 respond](json extra_fields) {
@@ -230,14 +229,7 @@ Result<void> get_run(Service& service, const Request& request, const Responder& 
       service.workload.refresh_cache(
           [&service, finish] { service.workload.sample_untimed_runs(finish); });
     };
-    if (!includes_job) return send_response(json::object());
-    const auto send_details = [send_response](const pb::RunStatus& run) {
-      send_response(format_job_details(run.job()));
-    };
-    if (!derives_description) return send_details(answer.run());
-    service.predecessors.add_state_description(
-        answer.run(), /*accepts_other_version=*/false,
-        forward_errors<pb::RunStatus>(respond, send_details));
+    send_response(includes_job ? format_job_details(answer.run().job()) : json::object());
   };
   send_run_request(service, node_request,
                    forward_errors<pb::ClientResponse>(respond, handle_answer));

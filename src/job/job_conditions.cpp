@@ -44,6 +44,10 @@ pb::StateDescription get_state_description(const pb::Job& job) {
   return description;
 }
 
+bool has_unverifiable_model(const pb::Job& job) {
+  return !has_proved_model(job.problem()) && job.state_description().grid_digest().empty();
+}
+
 bool inherits_thread_variables(const pb::Job& stored_job) {
   return stored_job.problem().inherits_thread_variables() ||
          (!has_proved_model(stored_job.problem()) &&

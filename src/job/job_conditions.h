@@ -10,6 +10,10 @@ namespace parareal {
 // Omits the fingerprint, whose size may exceed the limits of a job's key or a file's attribute.
 pb::StateDescription get_state_description(const pb::Job& job);
 
+// Whether the complete `job` is that of a plug-in whose clock and fields were not stored, as in
+// format 3 and earlier. Nothing then shows that a model describes its states as its own did.
+bool has_unverifiable_model(const pb::Job& job);
+
 // Whether the solves of a run, and of its continuations, have ThreadVariables::kInherited.
 bool inherits_thread_variables(const pb::Job& stored_job);
 

@@ -50,7 +50,14 @@ void expect_first_boundary(pb::Job earlier_job, int64_t expected_step_index) {
 
 TEST(JobConditionsTest, ChainKeepsThePeriodsOfItsFirstRun) {
   expect_first_boundary(make_yearly_job(0), 5 * 365L);
-  expect_first_boundary(make_job_of_earlier_release(3), 4 * 365L);
+}
+
+TEST(JobConditionsTest, PeriodsThatCountFromTheYearZeroAreNotExtended) {
+  pb::Job job = make_yearly_job(4);
+  *job.mutable_initial_state_description() = get_state_description(make_job_of_earlier_release(3));
+  const Result<void> checked = consume_job_conditions(job);
+  ASSERT_FALSE(checked);
+  EXPECT_NE(checked.error().message.find("year 0"), std::string::npos);
 }
 
 TEST(JobConditionsTest, PeriodsCountFromTheStartYearUnlessAStoredPeriodHasEnded) {

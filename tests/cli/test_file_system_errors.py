@@ -1,6 +1,5 @@
 """Errors of network file systems, which strace injects into the command line's system calls."""
 
-
 from support.system_call_faults import run_traced
 
 

@@ -1,10 +1,9 @@
 """Models that are refused, crash, hang, or affect the service that runs them."""
 
 import pytest
-from support.harness import Client, compute_distance, read_state
+from support.harness import Client, read_state
 from support.model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
 from support.scenarios import (
-    FINAL_STATES,
     assert_promise,
     known_issue,
 )
@@ -18,35 +17,6 @@ def start_model_cluster(start_cluster, model_environment):
 @pytest.fixture
 def client(model_environment):
     return Client(environment=model_environment)
-
-
-def run_to_outcome(cluster, job_path):
-    return cluster.wait_for_state(cluster.submit(job_path), *FINAL_STATES)
-
-
-@known_issue("wrong-19")
-def test_growth_that_the_coarse_solver_lacks_is_not_certified(
-    start_model_cluster, model_directory, make_job, tmp_path
-):
-    members = """
-    coarse_relative_cost = 0.01
-
-    def advance_coarse(self, state, first_step_index, step_count):
-        return {"heat": state["heat"] + 1e-6}, 1
-
-    def get_error_bounds(self, first_step_index, step_count):
-        return 1, 1e-12
-"""
-    step_body = "heat *= 1.3 if 1350 <= step_index < 1400 else 1"
-    write_slab_python_model(model_directory, step_body, members=members)
-    cluster = start_model_cluster()
-    job_path = make_job(**SLAB_JOB | {"steps": 1600, "slices": 16, "tolerance": 1e-3})
-    status = run_to_outcome(cluster, job_path)
-    if status["state"] == "complete":
-        cluster.run("fetch", status["run_id"], "--raw", tmp_path / "cluster")
-        cluster.run("serial", job_path, "--raw", tmp_path / "serial")
-        true_error = compute_distance(*tmp_path.glob("*/slice_00015.f64"))
-        assert_promise(true_error <= 1e-3, f"true_error={true_error}")
 
 
 @known_issue("hang-21")

@@ -39,6 +39,15 @@ def test_run_with_4096_defaults_is_continued(
     cluster.run("verify", second_id, "--serial")
 
 
+def test_run_with_more_defaults_is_not_continued(
+    start_cluster, make_job, model_directory, model_environment
+):
+    compile_plugin_with_keys(model_directory, 4097)
+    cluster = start_cluster(2, environment=model_environment)
+    job_path = make_job(**SLAB_JOB, continue_from=cluster.complete_run(make_job(**SLAB_JOB)))
+    assert "at most 4096 keys" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
 def test_input_with_more_bytes_than_its_shape_is_refused(cluster):
     content = array.array("d", [10] * 1152).tobytes() + b"\n"
     digest = hashlib.sha256(content).hexdigest()

@@ -1,6 +1,5 @@
 """A state is continued only with the clock and the fields that produced it, from any client."""
 
-
 import numpy as np
 import pytest
 import xarray

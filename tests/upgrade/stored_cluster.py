@@ -46,7 +46,7 @@ def compile_edited_cooling_model(model_directory):
 
 def compute_means_digest(cluster, run_id, path):
     """Covers times and values. The bounds of 156272f omit a continuation's inherited error."""
-    cluster.run("fetch", run_id, "--partial", "--series", "means", "--output", path)
+    cluster.run("fetch", run_id, "--partial", "--unverified", "--series", "means", "--output", path)
     with netCDF4.Dataset(path) as dataset:
         dataset.set_auto_mask(False)
         means = dataset.get_variables_by_attributes(

@@ -1,17 +1,15 @@
 """Runs of plug-ins that 8fb0f03 stored, without a fingerprint or a description of their state."""
 
 import json
-import shutil
 
 import pytest
 import xarray
 from stored_cluster import (
     RELEASE_DIRECTORY,
-    compile_edited_cooling_model,
     extract_archive,
     start_stored_cluster,
 )
-from support.harness import REPOSITORY, Client, compute_digests
+from support.harness import REPOSITORY, compute_digests
 from support.model_builders import compile_library
 
 RUN_IDS = {
@@ -19,6 +17,10 @@ RUN_IDS = {
     for run in json.loads((RELEASE_DIRECTORY / "8fb0f03.json").read_text())["runs"]
 }
 CONTINUATION = {"steps": 576, "slices": 4, "tolerance": 0, "model": {}}
+
+
+def make_source(name):
+    return {"run": RUN_IDS[name], "unverified": True}
 
 
 @pytest.fixture
@@ -43,54 +45,31 @@ def install_rounding_module(cluster, directory, condition="True"):
 def test_continuation_detects_changed_library(stored_cluster, make_job, tmp_path):
     cost = {"mode": "sleep", "step_cost_us": 1e6}
     run_id = stored_cluster.submit(
-        make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"], cost=cost)
+        make_job(**CONTINUATION, continue_from=make_source("python-means-complete"), cost=cost)
     )
     install_rounding_module(stored_cluster, tmp_path / "site-packages")
     assert "other bits" in str(stored_cluster.wait_for_state(run_id, "failed"))
 
 
 def test_chain_inherits_thread_variables(stored_cluster, make_job, tmp_path):
-    run_id = RUN_IDS["python-means-complete"]
-    job_path = make_job(**CONTINUATION | {"steps": 2 * 576}, continue_from=run_id)
+    source = make_source("python-means-complete")
+    job_path = make_job(**CONTINUATION | {"steps": 2 * 576}, continue_from=source)
     stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw")
     stored_cluster.environment["OMP_NUM_THREADS"] = 3
     condition = 'os.environ["OMP_NUM_THREADS"] != "3"'
     install_rounding_module(stored_cluster, tmp_path / "site-packages", condition)
     for _ in range(2):
-        run_id = stored_cluster.submit(make_job(**CONTINUATION, continue_from=run_id))
+        source = run_id = stored_cluster.submit(make_job(**CONTINUATION, continue_from=source))
     digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
     assert digest == compute_digests(tmp_path / "raw")[-1]
     stored_cluster.run("verify", run_id, "--serial")
 
 
-def test_client_with_an_edited_step_duration_is_refused(stored_cluster, make_job, tmp_path):
-    compile_edited_cooling_model(tmp_path / "edited-models")
-    client = Client(
-        stored_cluster.config_path, {"PARAREAL_MODEL_DIRECTORY": tmp_path / "edited-models"}
-    )
-    run_id = RUN_IDS["plugin-complete"]
-    process = client.run("fetch", run_id, "--output", tmp_path / "result.nc", exit_code=2)
-    assert "differ from those of the run" in process.stderr
-    client.run("fetch", run_id, "--raw", tmp_path / "raw")
-    job_path = make_job(**CONTINUATION, continue_from=run_id)
-    for arguments in (["submit"], ["serial", "--raw", tmp_path / "serial"]):
-        assert "clock would jump" in client.run(*arguments, job_path, exit_code=2).stderr
-
-
-def test_client_with_the_files_of_the_run_refuses_edited_nodes(stored_cluster, make_job, tmp_path):
-    shutil.copytree(tmp_path / "models", tmp_path / "original-models")
-    stored_cluster.stop_nodes()
-    model_path = tmp_path / "models/decay.model.py"
-    model_path.write_text(model_path.read_text().replace('{"x": 4}', '{"y": 4}'))
-    stored_cluster.start_nodes()
-    stored_cluster.environment["PARAREAL_MODEL_DIRECTORY"] = tmp_path / "original-models"
-    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"])
-    assert "grid coordinates" in stored_cluster.run("submit", job_path, exit_code=2).stderr
-
-
 def test_library_change_after_a_saved_slice_is_never_mixed_in(stored_cluster, make_job, tmp_path):
     cost = {"mode": "sleep", "step_cost_us": 20000}
-    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"], cost=cost)
+    job_path = make_job(
+        **CONTINUATION, continue_from=make_source("python-means-complete"), cost=cost
+    )
     stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw")
     run_id = stored_cluster.submit(job_path)
     stored_cluster.wait_for_slices(run_id, 1)
@@ -101,13 +80,13 @@ def test_library_change_after_a_saved_slice_is_never_mixed_in(stored_cluster, ma
 
 
 def test_continuation_has_one_problem_digest(stored_cluster, make_job):
-    job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["python-means-complete"])
+    job_path = make_job(**CONTINUATION, continue_from=make_source("python-means-complete"))
     expected_digest = stored_cluster.read_json("run", job_path, "--in-process")["problem_sha256"]
     assert stored_cluster.read_json("submit", job_path)["problem_sha256"] == expected_digest
 
 
 def test_chain_without_an_ended_period_counts_from_its_first_january(make_job, tmp_path):
-    extract_archive(REPOSITORY / "tests/known_issues/stored_runs.tar.xz", tmp_path)
+    extract_archive(REPOSITORY / "tests/upgrade/stored_runs.tar.xz", tmp_path)
     with start_stored_cluster(tmp_path) as cluster:
         (run_id,) = (
             run["run_id"]
@@ -126,7 +105,7 @@ def test_run_continues_with_plugin_that_new_jobs_cannot_use(make_job, tmp_path):
     source += "__thread double step; double get_step(void) { return step; }"
     compile_library(tmp_path / "models/cooling.so", source, "-lm", "-ftls-model=initial-exec")
     with start_stored_cluster(tmp_path) as cluster:
-        job_path = make_job(**CONTINUATION, continue_from=RUN_IDS["plugin-complete"])
+        job_path = make_job(**CONTINUATION, continue_from=make_source("plugin-complete"))
         run_id = cluster.complete_run(job_path)
         cluster.run("verify", run_id, "--recompute")
         cluster.run("fetch", run_id, "--every", 100, "--raw", tmp_path / "raw")

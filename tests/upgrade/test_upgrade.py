@@ -95,10 +95,14 @@ def test_stored_and_resumed_runs_have_the_bytes_of_the_release(upgrade, tmp_path
     for run in upgrade.runs:
         run_id, name = run["status"]["run_id"], run["status"]["name"]
         destinations = ["--raw", tmp_path / name, "--output", tmp_path / f"{name}.nc"]
-        upgrade.cluster.run("fetch", run_id, "--partial", "--series", "states", *destinations)
+        upgrade.cluster.run(
+            "fetch", run_id, "--partial", "--unverified", "--series", "states", *destinations
+        )
         assert compute_digests(tmp_path / name) == run["slice_sha256s"], name
         with netCDF4.Dataset(tmp_path / f"{name}.nc") as dataset:
             assert len(dataset["time"]) == len(run["slice_sha256s"]), name
+            is_plugin = dataset.model_name != "ocean-heat"
+            assert is_plugin or "unverified" not in dataset.ncattrs(), name
         state = upgrade.cluster.read_json("fetch", run_id, "--partial", "--step", run["step"])
         assert state["sha256"] == run["step_sha256"], name
         if run.get("means_sha256"):
@@ -145,8 +149,9 @@ def test_stored_request_id_refuses_another_job(upgrade):
 
 def test_new_runs_continue_the_last_saved_slice_of_each_run(upgrade, tmp_path):
     for run in upgrade.runs:
-        source = {"run": run["status"]["run_id"], "slice": "last"}
-        keys = {"continue_from": source, "steps": 600, "slices": 4, "model": {}}
+        source = {"run": run["status"]["run_id"], "slice": "last", "unverified": True}
+        model = {"failing_step": 10**9} if run["status"]["name"] == "python-data-failed" else {}
+        keys = {"continue_from": source, "steps": 600, "slices": 4, "model": model}
         run_id = upgrade.cluster.complete_run(write_job(tmp_path / "job.toml", **keys))
         first_slice = upgrade.cluster.list_slices(run_id)[0]
         assert first_slice["predecessor_sha256"] == run["slice_sha256s"][-1]

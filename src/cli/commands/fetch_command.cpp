@@ -22,6 +22,8 @@ struct FetchCommand {
                        "For --restart: the index of a saved slice, or \"last\", of any run");
     chain_options.add_options(command);
     read_options.add_options(command);
+    command.add_flag("--unverified", read_options.allows_unverified,
+                     "For --output: accept a plug-in's run from before format 4");
     connection.add_options(command);
   }
 

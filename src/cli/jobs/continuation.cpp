@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "common/limits.h"
 #include "job/initial_error.h"
+#include "job/job_conditions.h"
 #include "job/slice_selector.h"
 #include "scheme/certificate/inherited_error.h"
 #include "scheme/problem/problem.h"
@@ -110,10 +111,8 @@ Result<Continuation> download_submitted_job(Connection& connection, const std::s
   return start;
 }
 
-}  // namespace
-
-Result<Continuation> load_continuation(const ContinuationSource& source, Connection& connection,
-                                       const std::string& request_id) {
+Result<Continuation> load_source(const ContinuationSource& source, Connection& connection,
+                                 const std::string& request_id) {
   if (source.kind == Kind::kNone) return Continuation();
   if (source.kind == Kind::kRawFile) return load_raw_file(source);
   if (source.kind == Kind::kRestartFile) return load_restart_file(source.path);
@@ -125,6 +124,30 @@ Result<Continuation> load_continuation(const ContinuationSource& source, Connect
     start = download_submitted_job(connection, request_id, predecessor_id, start.error());
   if (start) start->predecessor_run_id = predecessor_id;
   return start;
+}
+
+}  // namespace
+
+Result<Continuation> load_continuation(const ContinuationSource& source, Connection& connection,
+                                       const std::string& request_id) {
+  Result<Continuation> start = load_source(source, connection, request_id);
+  RETURN_IF_ERROR(start);
+  const std::optional<LoadedJob>& earlier_job = start->earlier_job;
+  if (source.allows_unverified || source.starts_new_chain || !earlier_job ||
+      !has_unverifiable_model(earlier_job->job)) {
+    return start;
+  }
+  if (!request_id.empty()) {  // A repeated submission creates no run.
+    const Result<json> status =
+        find_submitted_continuation(connection, request_id, start->predecessor_run_id);
+    if (status) return start;
+    if (status.error().code != ErrorCode::kNotFound) return status.error();
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} has neither the clock nor the coordinates of model {}, since its release "
+                    "did not store them; if the model's step duration and grid are unchanged, set "
+                    "unverified = true in continue_from = {{ run }} or {{ path }}",
+                    earlier_job->source, earlier_job->get_problem().model().name());
 }
 
 Result<void> require_initial_state(const LoadedJob& job, std::string_view operation) {

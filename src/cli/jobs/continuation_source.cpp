@@ -42,6 +42,7 @@ Result<ContinuationSource> parse_continuation_source(const json& document,
   const json parent{{"continue_from", value.is_string() ? json{{"run", value}} : value}};
   JsonReader reader = JsonReader(parent, "the job").get_object("continue_from");
   source.starts_new_chain = reader.get_boolean("new_chain", false);
+  source.allows_unverified = reader.get_boolean("unverified", false);
   if (has_run) {
     source.kind = Kind::kRun;
     source.run_id = reader.get_text("run", kMaxTextSizeBytes);

@@ -20,6 +20,7 @@ struct ContinuationSource {
   int64_t raw_step_index = 0;
   // The state counts as an exact initial condition. Always true for a raw file.
   bool starts_new_chain = false;
+  bool allows_unverified = false;  // See has_unverifiable_model.
 };
 
 // A path is relative to `job_directory`.

@@ -4,7 +4,6 @@
 #include <mutex>
 
 #include "cli/client/run_checks.h"
-#include "cli/support/console.h"
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "common/limits.h"
@@ -12,7 +11,6 @@
 #include "ocean_heat/ocean_heat.h"
 #include "scheme/model/state_description.h"
 #include "scheme/problem/problem.h"
-#include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
 #include "worker/loader/model_loader.h"
 
@@ -33,12 +31,6 @@ Error refuse_model_files(const LoadedJob& job, std::string_view property) {
       "this host's files of the model {} differ from those of the run in the {}; restore "
       "them, or fetch the saved states with --raw alone",
       job.get_problem().model().name(), property));
-}
-
-// Whether the run has no description, and `model` has other files than it.
-bool has_unchecked_model(const LoadedJob& job, const ModelDescription& model) {
-  return !job.job.has_state_description() && !is_model_reentrant(job) &&
-         model.model_id != get_model_id(job.get_problem());
 }
 
 Result<void> complete_job(ModelInstance& model, pb::Job& job) {
@@ -177,27 +169,11 @@ Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job) {
   return instance;
 }
 
-Result<pb::StateDescription> read_state_description(const LoadedJob& job,
-                                                    const ModelDescription& model) {
-  if (!has_unchecked_model(job, model) || !job.part_source) return get_state_description(job.job);
-  const Result<nlohmann::json> status = job.part_source->get_status("?job=1&describe=1");
-  RETURN_IF_ERROR(status);
-  const Result<pb::Job> described_job = parse_stored_job(*status);
-  RETURN_IF_ERROR(described_job);
-  return get_state_description(*described_job);
-}
-
 Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job,
                                                         const ModelDescription& model) {
-  const Result<pb::StateDescription> description = read_state_description(job, model);
-  RETURN_IF_ERROR(description);
   if (const char* property = find_label_difference(
-          *description, describe_state(model.fields, model.step_duration_s))) {
+          get_state_description(job.job), describe_state(model.fields, model.step_duration_s))) {
     return refuse_model_files(job, property);
-  }
-  if (has_unchecked_model(job, model)) {
-    print_warnings(job.source, {"the run has other model files than this host, and its release "
-                                "stored no description to check the times and coordinates with"});
   }
   return model.fields;
 }

@@ -81,11 +81,6 @@ bool is_model_reentrant(const LoadedJob& job);
 // Unless the model is reentrant, call it only in a ModelProcess, and once.
 Result<std::unique_ptr<ModelInstance>> create_model(LoadedJob& job);
 
-// The description of the complete `job`. If its release stored none and this host's `model` has
-// other files than the run, a node derives it from its own model of the run's version.
-Result<pb::StateDescription> read_state_description(const LoadedJob& job,
-                                                    const ModelDescription& model);
-
 // The fields of `model`, with which to label the states of the complete `job`. Fails if they or the
 // model's clock are not those with which the job was completed.
 Result<std::vector<ModelField>> describe_checked_fields(const LoadedJob& job,

@@ -109,24 +109,6 @@ Result<void> inherit_ocean_model(const LoadedJob& earlier_job, const json& earli
   return {};
 }
 
-// Earlier releases stored no description. Unless a node derives one, it comes from this host's
-// version of the model.
-Result<void> derive_state_description(LoadedJob earlier_job, json& document) {
-  LoadedJob unversioned_job = earlier_job;
-  unversioned_job.job.mutable_problem()->mutable_model()->clear_version();
-  const Result<ModelDescription> model = describe_model(unversioned_job);
-  RETURN_IF_ERROR(model);
-  Result<pb::StateDescription> description = read_state_description(earlier_job, *model);
-  RETURN_IF_ERROR(description);
-  if (description->grid_digest().empty()) {
-    *earlier_job.job.mutable_state_description() = describe_stored_state(
-        earlier_job.get_problem(), describe_state(model->fields, model->step_duration_s));
-    description = get_state_description(earlier_job.job);
-  }
-  document["initial_state_description"] = format_hex(description->SerializeAsString());
-  return {};
-}
-
 // Whoever completes the job checks its clock and fields. Doing so here adds the changed keys to an
 // error.
 Result<void> check_plugin_keys(const KeySet& changed_keys, const json& document,
@@ -242,7 +224,7 @@ Result<void> keep_repeated_inputs(const json& inputs, LoadedJob& earlier_job) {
                     fmt::join(missing_names, ", "), earlier_job.source);
 }
 
-Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job) {
+Result<void> inherit_model(const LoadedJob& earlier_job, json& document, LoadedJob& job) {
   const json earlier_table = format_submittable_job(earlier_job.job).at("model");
   if (document["model"]["name"] != earlier_table.at("name"))
     return refuse_keys({"name"}, earlier_job, "model");
@@ -262,8 +244,6 @@ Result<void> inherit_model(LoadedJob earlier_job, json& document, LoadedJob& job
   for (const std::string& key : given_keys) optional_keys.erase(key);
   document["optional_model_keys"] = optional_keys;
   if (!is_model_installed(earlier_job)) return {};
-  if (!earlier_job.job.has_state_description())
-    RETURN_IF_ERROR(derive_state_description(std::move(earlier_job), document));
   return check_plugin_keys(changed_keys, document, job);
 }
 

@@ -19,6 +19,6 @@ Result<void> keep_repeated_inputs(const nlohmann::json& inputs, LoadedJob& earli
 
 // Adds the keys and inputs of `earlier_job` that `document` lacks, and their arrays to `job`. Fails
 // on a key or input that changes the state's grid, its mask or its model time.
-Result<void> inherit_model(LoadedJob earlier_job, nlohmann::json& document, LoadedJob& job);
+Result<void> inherit_model(const LoadedJob& earlier_job, nlohmann::json& document, LoadedJob& job);
 
 }  // namespace parareal::cli

@@ -95,10 +95,10 @@ Result<nlohmann::json> fetch_result(const RemoteRun& run, const ReadOptions& rea
       output_options.needs_model() ? last.load_model_description() : ModelDescription{};
   RETURN_IF_ERROR(model);
   if (!output_options.restart_path.empty()) RETURN_IF_ERROR(last.check_inheritable_bounds());
-  const Result<std::unique_ptr<ResultOutput>> output =
-      ResultOutput::create(output_options, {last.get_job(), &*model, last.get_run().get_id(),
-                                            static_cast<int>(last.get_slices().size()),
-                                            last.is_partial(), chain->earlier_runs});
+  const Result<std::unique_ptr<ResultOutput>> output = ResultOutput::create(
+      output_options,
+      {last.get_job(), &*model, last.get_run().get_id(), static_cast<int>(last.get_slices().size()),
+       last.is_partial(), chain->earlier_runs, chain->unverified_label});
   RETURN_IF_ERROR(output);
   last.unload_model();
 

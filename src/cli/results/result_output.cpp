@@ -266,6 +266,7 @@ Result<void> ResultOutput::open_netcdf_files(const ResultSource& source) {
          .is_partial = source.is_partial,
          .series = series,
          .earlier_runs = source.earlier_runs,
+         .unverified_label = source.unverified_label,
          .predecessor_run_id = job.predecessor_run_id(),
          .inherited_error_bound = job.has_inherited_error_bound()
                                       ? std::optional(job.inherited_error_bound())

@@ -59,7 +59,9 @@ struct ResultSource {
   int slice_count;                // Of the slices that are available.
   bool is_partial = false;
   std::vector<netcdf::EarlierRun> earlier_runs{};  // Those to write before it.
-  bool is_in_process = false;                      // As in netcdf::ResultDescription.
+  // As in netcdf::ResultDescription.
+  std::string unverified_label{};
+  bool is_in_process = false;
 };
 
 // Adds the inherited error to `certificates`, those of `job`, in the norm of `target_problem`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "job/job_conditions.h"
 #include "job/output_json.h"
 #include "scheme/problem/problem.h"
 
@@ -154,6 +155,18 @@ Result<std::vector<netcdf::EarlierRun>> describe_earlier_runs(std::span<SavedRes
   return runs;
 }
 
+std::string format_unverified_label(std::span<const SavedResult> results) {
+  for (const SavedResult& result : results) {
+    if (!has_unverifiable_model(result.get_job().job)) continue;
+    return fmt::format(
+        "run {} predates format 4, so its times and coordinates cannot be checked against the "
+        "given "
+        "model, and any means may have been summed in that model's floating-point mode",
+        result.get_run().get_id());
+  }
+  return "";
+}
+
 }  // namespace
 
 void ChainOptions::add_options(Command& command) {
@@ -167,6 +180,13 @@ Result<RunChain> open_run_chain(const RemoteRun& run, const ChainOptions& chain_
   const StepSelection& steps = output_options.steps;
   auto results = open_results(run, chain_options, read_options, steps.step_index);
   RETURN_IF_ERROR(results);
+  std::string unverified_label = format_unverified_label(*results);
+  if (!unverified_label.empty() && !output_options.netcdf_path.empty() &&
+      !read_options.allows_unverified) {
+    return make_error(ErrorCode::kConflict,
+                      "{}; expected --unverified, which labels the file so, or --raw alone",
+                      unverified_label);
+  }
   const int max_solver_count =
       steps.step_index ? 1 : std::max(1, kMaxSolverCount / static_cast<int>(results->size()));
   for (SavedResult& result : *results) {
@@ -176,7 +196,7 @@ Result<RunChain> open_run_chain(const RemoteRun& run, const ChainOptions& chain_
   }
   auto earlier_runs = describe_earlier_runs(*results, output_options);
   RETURN_IF_ERROR(earlier_runs);
-  return RunChain{*std::move(results), *std::move(earlier_runs)};
+  return RunChain{*std::move(results), *std::move(earlier_runs), std::move(unverified_label)};
 }
 
 }  // namespace parareal::cli

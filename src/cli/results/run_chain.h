@@ -20,6 +20,8 @@ struct ChainOptions {
 struct RunChain {
   std::vector<SavedResult> results;              // In time order. None has a loaded model.
   std::vector<netcdf::EarlierRun> earlier_runs;  // Describes all of them but the last.
+  // What cannot be verified in a NetCDF file of these runs. Usually empty.
+  std::string unverified_label;
 };
 
 // Opens `run` and the predecessors that `chain_options` selects; with --step, only the one of them

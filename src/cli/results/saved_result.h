@@ -18,6 +18,7 @@ struct ReadOptions {
   std::string problem_sha256;  // From the submission, if this client made it.
   // See job/slice_selector.h. The result ends with this slice, and its run need not be complete.
   std::optional<int> slice_selector{};
+  bool allows_unverified = false;  // See has_unverifiable_model.
 
   // Adds --partial and --parallel.
   void add_options(Command& command);

@@ -67,6 +67,7 @@ void write_provenance(OutputFile& file, const ResultDescription& description) {
        {"source", fmt::format("parareal {}, model {} version {}", PARAREAL_VERSION,
                               problem.model().name(), problem.model().version())},
        {"result_status", description.is_partial ? "partial" : "complete"},
+       {"unverified", description.unverified_label},
        {"method", description.is_serial() ? "serial" : "parareal"},
        {"run_id", description.run_id},
        {"earlier_run_ids", fmt::to_string(fmt::join(earlier_run_ids, " "))},

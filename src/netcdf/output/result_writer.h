@@ -46,6 +46,7 @@ struct ResultDescription {
   Series series = Series::kStates;
   std::vector<std::string> variable_names{};  // Of state variables and integrals; empty for all.
   std::vector<EarlierRun> earlier_runs{};     // In time order.
+  std::string unverified_label{};             // What could not be verified, if anything.
   std::string predecessor_run_id{};           // Empty unless the run is a continuation.
   std::optional<double> inherited_error_bound{};
   bool is_in_process = false;               // A local solve that uses the job's method.

@@ -215,8 +215,14 @@ Result<void> inherit_period_rules(const pb::StateDescription& earlier, pb::Probl
   const pb::OutputRequest& request = problem.output_request();
   pb::OutputClock& clock = *problem.mutable_output_plan()->mutable_clock();
   for (const auto* interval : {&request.means(), &request.sampling(), &request.snapshots()}) {
-    if (std::ranges::count(earlier.year_zero_intervals(), format_interval(*interval)) > 0)
-      clock.clear_origin_year();
+    if (std::ranges::count(earlier.year_zero_intervals(), format_interval(*interval)) == 0)
+      continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the continued run has periods of \"{}\" that count from the year 0 instead of "
+        "its start year; expected another interval in [output], or new_chain = true "
+        "in continue_from",
+        format_interval(*interval));
   }
   clock.clear_has_exact_midpoints();
   return set_diagnostics_size(problem);

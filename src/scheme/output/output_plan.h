@@ -33,7 +33,7 @@ Result<void> complete_output_plan(const std::vector<ModelField>& fields, double 
 // The intervals of a complete problem that count from the year 0, as in release 8fb0f03, and for
 // which that has affected a record up to its last step. Each is a result of format_interval.
 std::vector<std::string> list_year_zero_intervals(const pb::Problem& problem);
-// Gives a complete problem those rules of release 8fb0f03 with which `earlier` has records.
+// Gives a complete problem the samples of release 8fb0f03. Refuses earlier.year_zero_intervals.
 Result<void> inherit_period_rules(const pb::StateDescription& earlier, pb::Problem& problem);
 
 // The means in time order, then the snapshots. Empty for a problem without an output plan.

@@ -9,8 +9,8 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from stored_cluster import start_stored_cluster, write_archive, write_manifest
 from support.model_builders import SLAB_JOB, compile_slab_plugin
-from upgrade.stored_cluster import start_stored_cluster, write_archive, write_manifest
 
 ARCHIVE_PATH = Path(__file__).with_name("stored_runs.tar.xz")
 SURPLUS_CONTENT = array.array("d", [10] * 24).tobytes() + b"\n"
