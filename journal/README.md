@@ -67,6 +67,7 @@ open ones.
 | [own-models](own-models.md) | How do models get several variables, and run in Python? |
 | [queued-continuations](queued-continuations.md) | How does a continuation start by itself when its initial state does not exist at submission? |
 | [continuations-and-sampling](continuations-and-sampling.md) | What does a continuation inherit, and how often is a mean sampled? |
+| [restart-files](restart-files.md) | What can be continued, and how does a state keep its clock and bound outside the cluster? |
 | [model-identity-and-range](model-identity-and-range.md) | How is a model identified, and what margin does its range need? |
 | [mpi-executables](mpi-executables.md) | How do MPI executables run, and why are ranks across nodes not planned? |
 | [model-interface-examples](model-interface-examples.md) | How are users' models connected and checked? |

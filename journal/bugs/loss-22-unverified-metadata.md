@@ -32,3 +32,5 @@ A build whose model IDs omitted the scheme and coarse versions resumed the 15 un
 Eight completed with their release's bits. Six completed with other bits, which breaks guarantee 4, and one failed as `nondeterministic_model`. So the check stays.
 The eight include both sequential runs, which an exception might admit; but one fixture does not show that a method's stored logs mean the same in another
 scheme. A full fix must keep every earlier scheme and coarse solver.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the unfinished runs.

@@ -11,3 +11,5 @@ The returned bound is the larger one, so it is still valid.
 and is not affected.
 
 **Test.** The expected failure is in `tests/known_issues/test_submission.py`.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

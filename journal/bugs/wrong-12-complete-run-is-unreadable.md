@@ -23,3 +23,5 @@ surplus bytes, both clients download the input, check its digest, and compare th
   the completed problem, which only a successful validation gives. Without validation, a concurrent deletion of the run would let the invalid job create another.
 
 **Test.** `tests/models/test_model_defaults.py` and `tests/runs/test_surplus_input_bytes.py`.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

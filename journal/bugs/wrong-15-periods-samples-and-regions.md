@@ -33,3 +33,5 @@ periods of one new run. Cost: such a continuation has other periods than 8fb0f03
 
 No fix exists for the other chains. Their stored sums end at the old boundaries and cannot be divided again, and switching in mid-chain would give
 a period that no single run has.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

@@ -23,3 +23,5 @@ The test is `test_model_that_rounds_downward_can_reduce`.
 **What remains.** The stored means are results that the run's record names by their digests, and clients may have fetched them. A correction would give a complete run other bytes,
 which an upgrade must not do. The record does not hold the mode, so `verify --recompute` cannot distinguish such a mean from a corrupt one without a tolerance.
 `test_old_means_do_not_depend_on_the_rounding_mode_of_the_model` shows a run of 8fb0f03, as an expected failure.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

@@ -26,3 +26,5 @@ split invariance. The screening misses growth that the coarse solver lacks, or o
 split, or whose coarse solvers all cost over 1/64 of the fine one.
 
 **Tests.** `tests/runs/test_growth_screening.py`. `test_growth_that_the_coarse_solver_lacks_is_not_certified` in `tests/known_issues/` shows the open part.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

@@ -40,3 +40,5 @@ That fix was tried. With the hidden file always written, two of the 82 tests in 
 `test_output.py` of 8fb0f03 failed, which pass without it: `test_netcdf_and_raw_files_hold_same_states` and `test_raw_directory_never_mixes_two_results`.
 It was not kept. A record beside the directory is not copied by `cp -r`. The mode bits are the only other part of a file that `cp` keeps, and they
 cannot hold a clock.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

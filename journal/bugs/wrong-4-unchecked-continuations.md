@@ -39,3 +39,5 @@ solver gives other bits on the same grid, and an edited `step_duration_s` may gi
 variable stores its units but not its name, and only named variables were compared. `variables_digest` now starts with a digest of the
 first variable's units, and digests are compared as far as both go. It costs 8 bytes per job. Renaming the only variable of such a run stays
 undetected. `JobConditionsTest.StoredUnitsOfAnOnlyVariableAreCompared` shows it.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

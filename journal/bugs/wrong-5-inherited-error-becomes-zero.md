@@ -28,3 +28,5 @@ takes one more quorum read.
 
 **Tests.** `src/daemon/continuation_starter_test.cpp`, `tests/runs/test_inheritance.py`, `tests/cli/test_partial_fetch.py` and
 `expect_inherited_error` in `tests/upgrade/test_upgrade.py`.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.

@@ -24,3 +24,5 @@ have other files than the run and disagree, it refuses, although the client may 
 for runs with split inputs.
 
 **Test.** `tests/models/test_result_labels.py`.
+
+**Later.** [restart-files](../restart-files.md) describes what became of the remainder.
