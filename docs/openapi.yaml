@@ -59,12 +59,11 @@ paths:
       operationId: setNodeMode
       summary: Drains, reactivates or permanently removes a node.
       description: >-
-        Needs a majority of the nodes, not counting dead ones that the request removes. After a 503,
-        the change may still take effect. The removal of a running node gets 409 if it is the only
-        holder of a run's record and no drain or copy is pending. It gets 503 if it would fail an
-        active run, take away a quorum or retire the last copy of a run's data or record, if a run
-        is unavailable, or during another such removal. It also gets 409 if the
-        node is resumed or drained during that check.
+        Needs a majority of all nodes. After a 503, the change may still take effect. A removal
+        drains a running node, and gets 503 until other nodes have hashed its data; the message then
+        starts with "the removal awaits", and repeating the request on the same node continues the
+        check. It gets 409 if the node is resumed or drained meanwhile, or if its runs would be left
+        in one failure domain.
       requestBody:
         required: true
         content:
@@ -78,15 +77,13 @@ paths:
                 additional_node_names:
                   type: array
                   items: { type: string }
+                  description: Nodes that get the mode in the same change.
+                expected_mode_versions:
+                  type: object
+                  additionalProperties: { type: integer, minimum: 0 }
                   description: >-
-                    Nodes that get the mode in the same change. Remove nodes together only if they
-                    are permanently lost.
-                permanently_lost:
-                  type: boolean
-                  default: false
-                  description: >-
-                    Permits a removal that neither these nodes nor a majority of every run's holders
-                    confirm. Set it only for stopped or destroyed nodes, never for cut-off ones.
+                    The `mode_version` that getCluster gave, by node name. The request gets 409 if one
+                    differs. Without it, a request that timed out can undo a later one.
       responses:
         "200":
           description: The mode is set.
@@ -107,21 +104,26 @@ paths:
       summary: Decides whether a draining node is safe to stop. A positive answer takes at least 2 s.
       responses:
         "200":
-          description: It is safe if no run refers to it and a majority remains without all draining nodes.
+          description: >-
+            It is safe if no run refers to it, active nodes in two failure domains have hashed its
+            data, and a majority remains without all draining nodes.
           content:
             application/json:
               schema:
                 type: object
-                required: [name, safe_to_stop, reference_count]
+                required: [name, safe_to_stop, reference_count, unverified_count]
                 properties:
                   name: { type: string }
                   safe_to_stop: { type: boolean }
                   reference_count: { type: integer }
+                  unverified_count:
+                    type: integer
+                    description: With the obstacle `unverified`, the blobs and runs that remain to be checked.
                   obstacle:
                     type: object
                     required: [code, message]
                     properties:
-                      code: { enum: [not_draining, referenced, run_unavailable, majority_needed] }
+                      code: { enum: [not_draining, referenced, run_unavailable, majority_needed, unverified] }
                       message: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/blobs/{sha256}:
@@ -449,7 +451,8 @@ components:
         failure_domain: { type: string }
         alive: { type: boolean }
         mode: { $ref: "#/components/schemas/NodeMode" }
-        mode_version: { type: integer, description: Increases with each change of mode. }
+        mode_version: { type: integer, description: Increases by some amount with each drain or resume. }
+        fenced: { type: boolean, description: Its removal can no longer be cancelled. }
         solve_slots: { type: integer }
         free_disk_bytes: { type: integer }
         disk_full: { type: boolean, description: The node takes no work for lack of disk space. }

@@ -16,7 +16,7 @@ from urllib.parse import quote
 from parareal._certificates import CertificateChecker, check_problem
 from parareal._executable import Executable
 from parareal._transport import Transport
-from parareal.errors import RunFailedError
+from parareal.errors import RefusedError, RunFailedError
 from parareal.records import FINAL_STATES, AcceptedSlice, RunStatus
 
 if TYPE_CHECKING:
@@ -219,10 +219,18 @@ class Run:
 
     def cancel(self) -> RunStatus:
         """Returns the outcome, which is not "cancelled" if the run had already ended."""
+        # A delayed request for an unknown run could cancel one that is submitted later.
+        self.get_status()
         return RunStatus.parse_json(self._transport.request_json("POST", f"{self._target}/cancel"))
 
     def delete(self) -> None:
         """Cancels the run if it is active, and removes its data permanently."""
+        try:
+            self.get_status()  # As in `cancel`.
+        except RefusedError as error:
+            if str(error).endswith("was deleted"):
+                return
+            raise
         self._transport.request_json("DELETE", self._target)
 
     def _iterate_batches(

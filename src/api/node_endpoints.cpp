@@ -62,7 +62,34 @@ std::optional<DrainObstacle> find_drain_obstacle(const pb::ClusterStatus& cluste
 
 void check_drain(Service& service, const DrainQuery& query);
 
-void decide_drain(Service& service, DrainQuery query, const pb::ClientResponse& list,
+void send_drain_status(const DrainQuery& query, const std::optional<DrainObstacle>& obstacle,
+                       int64_t reference_count, int64_t unverified_count) {
+  json status{{"name", query.node_name},
+              {"safe_to_stop", !obstacle},
+              {"reference_count", reference_count},
+              {"unverified_count", unverified_count}};
+  if (obstacle) status["obstacle"] = {{"code", obstacle->code}, {"message", obstacle->message}};
+  query.respond(make_json_response(status));
+}
+
+void verify_copies(Service& service, const DrainQuery& query, uint64_t mode_version) {
+  const auto handle_answer = [&service, query, mode_version](const pb::ClientResponse& answer) {
+    if (const int64_t count = answer.departure().remaining_count(); count > 0) {
+      return send_drain_status(query, DrainObstacle{"unverified", answer.departure().obstacle()},
+                               /*reference_count=*/0, count);
+    }
+    if (query.confirmed_mode_version == mode_version) return send_drain_status(query, {}, 0, 0);
+    service.schedule(kDrainConfirmationDelay, [&service, query, mode_version] {
+      check_drain(service, {query.node_name, query.respond, mode_version});
+    });
+  };
+  pb::ClientRequest request;
+  request.mutable_check_drain()->set_node_name(query.node_name);
+  send_node_request(service.backend, request,
+                    forward_errors<pb::ClientResponse>(query.respond, handle_answer));
+}
+
+void decide_drain(Service& service, const DrainQuery& query, const pb::ClientResponse& list,
                   const pb::ClusterStatus& cluster) {
   const auto member =
       std::ranges::find(cluster.members(), query.node_name, &pb::MemberStatus::name);
@@ -71,16 +98,8 @@ void decide_drain(Service& service, DrainQuery query, const pb::ClientResponse& 
         make_error(ErrorCode::kNotFound, "node {:?} is unknown", query.node_name)));
   }
   const std::optional<DrainObstacle> obstacle = find_drain_obstacle(cluster, *member, list);
-  if (!obstacle && query.confirmed_mode_version != member->mode_version()) {
-    query.confirmed_mode_version = member->mode_version();
-    return service.schedule(kDrainConfirmationDelay,
-                            [&service, query] { check_drain(service, query); });
-  }
-  json status{{"name", query.node_name},
-              {"safe_to_stop", !obstacle},
-              {"reference_count", count_references(list)}};
-  if (obstacle) status["obstacle"] = {{"code", obstacle->code}, {"message", obstacle->message}};
-  query.respond(make_json_response(status));
+  if (!obstacle) return verify_copies(service, query, member->mode_version());
+  send_drain_status(query, obstacle, count_references(list), /*unverified_count=*/0);
 }
 
 // Reads the modes after the listing, which can take seconds.
@@ -98,6 +117,16 @@ void check_drain(Service& service, const DrainQuery& query) {
   request.mutable_list_runs()->set_referenced_node_name(query.node_name);
   send_node_request(service.backend, request,
                     forward_errors<pb::ClientResponse>(query.respond, handle_list));
+}
+
+void read_expected_versions(JsonReader& body, pb::ClientRequest::SetNodeMode& request) {
+  constexpr int64_t kMaxModeVersion = int64_t{1} << 53;
+  JsonReader versions = body.get_object("expected_mode_versions");
+  for (const std::string& name : versions.get_unread_keys()) {
+    auto& expected = *request.add_expected_versions();
+    expected.set_node_name(name);
+    expected.set_mode_version(versions.get_integer(name, 0, kMaxModeVersion));
+  }
 }
 
 }  // namespace
@@ -142,15 +171,14 @@ Result<void> set_node_mode(Service& service, const Request& request, const Respo
                                         [](const json& name) { return name.is_string(); }))) {
     reader.refuse_value("additional_node_names", "a list of strings");
   }
-  const bool are_nodes_lost = reader.get_boolean("permanently_lost", false);
+  pb::ClientRequest node_request;
+  read_expected_versions(reader, *node_request.mutable_set_node_mode());
   reader.refuse_unread_keys();
   RETURN_IF_ERROR(reader.get_result());
 
   const auto node_name = request.path_parameters.at("node_name").get<std::string>();
-  pb::ClientRequest node_request;
   node_request.mutable_set_node_mode()->set_node_name(node_name);
   node_request.mutable_set_node_mode()->set_mode(static_cast<pb::NodeMode>(mode));
-  node_request.mutable_set_node_mode()->set_are_nodes_lost(are_nodes_lost);
   for (const json& name : additional_names ? *additional_names : json::array()) {
     node_request.mutable_set_node_mode()->add_additional_node_names(name.get<std::string>());
   }

@@ -219,6 +219,7 @@ json format_cluster(const pb::ClusterStatus& cluster) {
          {"alive", member.is_alive()},
          {"mode", get_choice_name(kNodeModeNames, member.mode())},
          {"mode_version", member.mode_version()},
+         {"fenced", member.is_fenced()},
          {"solve_slots", member.solve_slot_count()},
          {"free_disk_bytes", member.free_disk_bytes()},
          {"disk_full", member.is_disk_full()},

@@ -4,6 +4,7 @@
 #include "common/run_id.h"
 #include "protocol/client/client_service.h"
 #include "protocol/client/copy_releaser.h"
+#include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
 #include "protocol/client/model_comparison.h"
 #include "protocol/gangs/slot_lease_table.h"
@@ -56,6 +57,7 @@ struct Node::Components {
         lister(context, neighbours, records),
         clients(context, gossip, blobs, exchange, copies, loads, lister) {
     serve_model_comparisons(context, exchange);
+    serve_mode_exchanges(context, records);
     gossip.add_payload({.write =
                             [this](pb::Heartbeat& heartbeat) {
                               *heartbeat.mutable_offer() = delegator.get_announced_offer();
@@ -94,6 +96,7 @@ struct Node::Components {
     slices.handle_tick();
     records.handle_tick();
     releaser.handle_tick();
+    departures.handle_tick();
     // After a pause, every user of a blob first gets the time to renew it.
     if (pause > Duration(0)) last_sweep_time = runtime.get_time();
     if (runtime.restart_if_elapsed(last_sweep_time, {2 * kRetryPeriod.count})) sweep();
@@ -170,6 +173,7 @@ struct Node::Components {
   RunLister lister;
   ClientService clients;
   CopyReleaser releaser{context, blobs};
+  DepartureService departures{context, blobs, records};
   Instant last_tick_time = context.runtime.get_time();
   Instant last_sweep_time = last_tick_time;
   Instant space_published_at = last_tick_time;

@@ -1,6 +1,7 @@
 #include "simulator/client_requests.h"
 
 #include "common/run_id.h"
+#include "protocol/client/mode_request.h"
 #include "protocol/node.h"
 
 namespace parareal::simulator {
@@ -55,7 +56,6 @@ pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode m
   pb::ClientRequest request;
   request.mutable_set_node_mode()->set_node_name(node_name);
   request.mutable_set_node_mode()->set_mode(mode);
-  request.mutable_set_node_mode()->set_are_nodes_lost(mode == pb::NODE_MODE_REMOVED);
   return request;
 }
 
@@ -63,6 +63,24 @@ pb::ClientRequest make_removal_request(const std::vector<std::string>& node_name
   pb::ClientRequest request = make_mode_request(node_names.at(0), pb::NODE_MODE_REMOVED);
   request.mutable_set_node_mode()->mutable_additional_node_names()->Add(node_names.begin() + 1,
                                                                         node_names.end());
+  return request;
+}
+
+pb::ClientRequest add_expected_versions(pb::ClientRequest request,
+                                        const pb::ClusterStatus& cluster) {
+  const NodeNames names = list_node_names(request.set_node_mode());
+  for (const pb::MemberStatus& member : cluster.members()) {
+    if (!names.contains(member.name())) continue;
+    auto& expected = *request.mutable_set_node_mode()->add_expected_versions();
+    expected.set_node_name(member.name());
+    expected.set_mode_version(member.mode_version());
+  }
+  return request;
+}
+
+pb::ClientRequest make_drain_check_request(const std::string& node_name) {
+  pb::ClientRequest request;
+  request.mutable_check_drain()->set_node_name(node_name);
   return request;
 }
 

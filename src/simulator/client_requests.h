@@ -19,6 +19,10 @@ pb::ClientRequest make_fetch_request(const std::string& run_id, const std::strin
 pb::ClientRequest make_cluster_request();
 pb::ClientRequest make_mode_request(const std::string& node_name, pb::NodeMode mode);
 pb::ClientRequest make_removal_request(const std::vector<std::string>& node_names);
+// Makes a mode request conditional on the versions that `cluster` shows.
+pb::ClientRequest add_expected_versions(pb::ClientRequest request,
+                                        const pb::ClusterStatus& cluster);
+pb::ClientRequest make_drain_check_request(const std::string& node_name);
 pb::ClientResponse make_unavailable_response(const std::string& message);
 
 // Returns an empty string for a request that names no run.

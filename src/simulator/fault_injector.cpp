@@ -7,6 +7,7 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/client/mode_request.h"
 #include "protocol/core/metadata_writer.h"
 #include "protocol/membership/catalog.h"
 #include "protocol/placement/record_group.h"
@@ -20,17 +21,20 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxOldMessageCount = 256;
 // With fewer, one lost disk is a lost majority of a run's holders.
 constexpr int kMinRedundantDomainCount = 3;
+// With a smaller compute_holder_margin, restarted holders cannot catch up.
+constexpr int kMinCatchUpMargin = 2;
 constexpr Duration kModeChangeTimeout = 300s;
 
-// Whether the nodes `absent_names` and the retired disks block the catch-up of a record's restarted
-// holders, as they can just after a growth or a data loss.
-bool has_blocked_record(SimulatedCluster& cluster, const std::set<std::string>& absent_names) {
+// The least excess of present over missing holders, among the records that `absent_names` hold. A
+// holder is missing if it is absent or its disk is retired.
+int compute_holder_margin(SimulatedCluster& cluster, const std::set<std::string>& absent_names) {
   std::set<uint64_t> retired_ids;
   std::map<std::string, pb::RunSummary> latest_summaries;
   for (SimulatedNode& node : cluster.get_nodes()) {
     const StoredState state = node.get_disk().get_stored_state();
     for (const pb::Member& member : load_messages<pb::Member>(state, "member/")) {
       retired_ids.insert(member.retired_disk_ids().begin(), member.retired_disk_ids().end());
+      if (member.mode() == pb::NODE_MODE_REMOVED) retired_ids.insert(member.process().disk_id());
     }
     for (const pb::RunSummary& summary : load_messages<pb::RunSummary>(state, "run/")) {
       pb::RunSummary& latest = latest_summaries[summary.run_id()];
@@ -38,13 +42,15 @@ bool has_blocked_record(SimulatedCluster& cluster, const std::set<std::string>& 
     }
   }
   const auto is_absent = [&](const auto& holder) { return absent_names.contains(holder.name()); };
-  return std::ranges::any_of(std::views::values(latest_summaries), [&](const pb::RunSummary& run) {
+  int margin = kMaxRecordHolderCount;
+  for (const auto& [run_id, run] : latest_summaries) {
+    if (run.is_deleted() || std::ranges::none_of(run.holders(), is_absent)) continue;
     const int64_t missing_count = std::ranges::count_if(run.holders(), [&](const auto& holder) {
       return is_absent(holder) || retired_ids.contains(holder.disk_id());
     });
-    return !run.is_deleted() && std::ranges::any_of(run.holders(), is_absent) &&
-           missing_count >= run.holders_size() / 2;
-  });
+    margin = std::min(margin, run.holders_size() - 2 * static_cast<int>(missing_count));
+  }
+  return margin;
 }
 
 // Whether a record's group may lack a quorum without `missing_count` members of the roster.
@@ -123,6 +129,7 @@ void FaultInjector::start(Duration max_fault_duration) {
   } while (excluded_names_.contains(intact_node_->get_name()));
   may_exceed_assumptions_ = random_.draw_boolean(0.08);
   data_loss_node_ = nullptr;
+  are_removals_concurrent_ = false;
   if (!enabled_faults_.empty()) schedule_fault(random_.draw_skewed_duration(8s, 4));
 }
 
@@ -142,25 +149,17 @@ void FaultInjector::stop() {
     start_node(node);
     node.scrub_blobs();
   }
-  // A node that was paused may still apply a request that a later one was meant to undo.
-  const auto has_earlier_request = [stopped_at = loop_.get_time()](const SimulatedNode& node) {
-    return node.get_oldest_request_time().value_or(Instant::max()) <= stopped_at;
-  };
-  const bool have_requests_ended = loop_.run_until(
-      [&] {
-        return intended_modes_.empty() ||
-               std::ranges::none_of(cluster_.get_nodes(), has_earlier_request);
-      },
-      kModeChangeTimeout);
-  loop_.require(have_requests_ended, "liveness: a node never answers a request");
+  // A lost or old disk may have been the only common member of two changes' majorities.
+  if (data_loss_node_ != nullptr) acknowledged_names_.clear();
   wait_for_modes();
 }
 
 bool FaultInjector::remove_destroyed_nodes() {
   bool has_removed = false;
   for (const std::string& name : destroyed_names_) {
-    has_removed |= !is_removed(name);
-    intended_modes_[name] = pb::NODE_MODE_REMOVED;
+    if (is_removed(name)) continue;
+    has_removed = true;
+    set_intended_mode(name, pb::NODE_MODE_REMOVED);
   }
   if (has_removed) wait_for_modes();
   return has_removed;
@@ -169,6 +168,7 @@ bool FaultInjector::remove_destroyed_nodes() {
 void FaultInjector::wait_for_modes() {
   cluster_.wait_until_clear([this] { return repeat_mode_changes(); }, kModeChangeTimeout);
   std::erase_if(intended_modes_, [this](const auto& entry) {
+    ++command_counts_[entry.first];
     return entry.second == pb::NODE_MODE_ACTIVE && excluded_names_.erase(entry.first) > 0;
   });
 }
@@ -178,7 +178,7 @@ bool FaultInjector::needs_operator() const {
   if (disconnected_node_ != nullptr) absent_names.insert(disconnected_node_->get_name());
   return cluster_.get_checker().is_record_loss_allowed() ||
          min_domain_count_ <= kMinRedundantDomainCount ||
-         has_blocked_record(cluster_, absent_names);
+         compute_holder_margin(cluster_, absent_names) < kMinCatchUpMargin;
 }
 
 void FaultInjector::schedule(Duration delay, Action action) {
@@ -253,7 +253,8 @@ int FaultInjector::count_active_domains(const SimulatedNode* ignored_node) const
 bool FaultInjector::reserve_data_loss(const SimulatedNode& node) {
   if (may_exceed_assumptions_ && &node == intact_node_) return false;
   const bool is_redundant = min_domain_count_ >= kMinRedundantDomainCount;
-  if (!is_redundant || (data_loss_node_ != nullptr && data_loss_node_ != &node)) {
+  if (!is_redundant || are_removals_concurrent_ ||
+      (data_loss_node_ != nullptr && data_loss_node_ != &node)) {
     if (!may_exceed_assumptions_) return false;
     loop_.log("FAULT exceeds the assumptions");
     cluster_.get_checker().allow_record_loss();
@@ -270,11 +271,38 @@ bool FaultInjector::reserve_exclusion(const SimulatedNode& node) {
   return excluded_names_.insert(node.get_name()).second;
 }
 
+void FaultInjector::set_intended_mode(const std::string& name, pb::NodeMode mode) {
+  intended_modes_[name] = mode;
+  acknowledged_names_.erase(name);
+  ++command_counts_[name];
+}
+
 void FaultInjector::set_node_mode(const SimulatedNode& node, pb::NodeMode mode) {
   loop_.log("FAULT sets {} to {}", node.get_name(), pb::NodeMode_Name(mode));
-  intended_modes_[node.get_name()] = mode;
-  cluster_.send_request(draw_node(), make_mode_request(node.get_name(), mode),
-                        [](const pb::ClientResponse& /*response*/) {});
+  set_intended_mode(node.get_name(), mode);
+  attempt_mode_change(node.get_name(), command_counts_[node.get_name()]);
+}
+
+void FaultInjector::attempt_mode_change(const std::string& name, int command_number) {
+  const auto handle_outcome = [this, name, command_number,
+                               stop_count = stop_count_](const pb::ClientResponse& response) {
+    if (command_number != command_counts_[name] || stop_count != stop_count_) return;
+    if (response.error_code() == 0) {
+      acknowledged_names_.insert(name);
+    } else {
+      schedule(1s, [this, name, command_number] { attempt_mode_change(name, command_number); });
+    }
+  };
+  SimulatedNode& node = draw_node();
+  cluster_.send_request(node, make_cluster_request(), [=, this, &node](const auto& response) {
+    if (command_number != command_counts_[name]) return;
+    const pb::ClientRequest request = add_expected_versions(
+        make_mode_request(name, intended_modes_.at(name)), response.cluster());
+    if (request.set_node_mode().expected_versions().empty()) {
+      return handle_outcome(make_unavailable_response("the node's version is unknown"));
+    }
+    cluster_.send_request(node, request, handle_outcome);
+  });
 }
 
 bool FaultInjector::is_removed(const std::string& name) const {
@@ -282,60 +310,76 @@ bool FaultInjector::is_removed(const std::string& name) const {
   return mode != intended_modes_.end() && mode->second == pb::NODE_MODE_REMOVED;
 }
 
-// The operator first reconnects or removes the absent nodes that leave no quorum. That follows from
-// the injected faults and never from an error, so that a wrong refusal is a liveness violation.
-std::vector<std::string> FaultInjector::choose_removals(const pb::ClusterStatus& cluster) {
-  const auto is_absent = [this](const std::string& name) {
-    return destroyed_names_.contains(name) || &cluster_.get_node(name) == disconnected_node_;
-  };
-  int margin = 0;
-  int absent_count = 0;  // Of the nodes that remain.
-  int leaving_count = 0;
-  bool has_live_leaving_node = false;
-  for (const pb::MemberStatus& member : cluster.members()) {
-    if (!is_removed(member.name())) margin += is_absent(member.name()) ? -1 : 1;
-    absent_count += !is_removed(member.name()) && is_absent(member.name());
-    if (!is_removed(member.name()) || member.mode() == pb::NODE_MODE_REMOVED) continue;
-    ++leaving_count;
-    has_live_leaving_node |= !is_absent(member.name());
-  }
-  // The removal of a live node needs a majority of the present roster.
-  if (has_live_leaving_node) margin -= leaving_count;
-  const bool is_blocked =
-      margin <= 0 ||
-      (has_live_leaving_node && absent_count > 0 &&
-       (needs_operator() || may_lack_group_quorum(cluster, absent_count + leaving_count)));
-  if (is_blocked && has_live_leaving_node) reconnect_node();
-  std::vector<std::string> names;
+// This follows from the injected faults and never from an error, so that a wrong refusal is a
+// liveness violation.
+void FaultInjector::restore_quorums(const pb::ClusterStatus& cluster) {
+  std::set<std::string> absent_names;
+  int member_count = 0;
+  int leaving_count = 0;  // Of the nodes that are not absent.
   for (const pb::MemberStatus& member : cluster.members()) {
     const std::string& name = member.name();
-    if (is_blocked && destroyed_names_.contains(name))
-      intended_modes_[name] = pb::NODE_MODE_REMOVED;
-    if (is_removed(name) && member.mode() != pb::NODE_MODE_REMOVED) names.push_back(name);
+    if (member.mode() == pb::NODE_MODE_REMOVED) continue;
+    ++member_count;
+    if (destroyed_names_.contains(name) || &cluster_.get_node(name) == disconnected_node_) {
+      absent_names.insert(name);
+    } else {
+      leaving_count += is_removed(name);
+    }
   }
-  return names;
+  if (absent_names.empty()) return;
+  const auto lacks_quorum = [&](int missing_count) {
+    return 2 * missing_count >= member_count || may_lack_group_quorum(cluster, missing_count);
+  };
+  const int absent_count = static_cast<int>(absent_names.size());
+  const int holder_margin = compute_holder_margin(cluster_, absent_names);
+  const HistoryChecker& checker = cluster_.get_checker();
+  const bool may_have_lost_data = std::ranges::any_of(
+      checker.get_runs(), [&](const auto& entry) { return checker.may_be_lost(entry.first); });
+  if (2 * absent_count >= member_count || holder_margin <= 0 || may_have_lost_data) {
+    // They cannot be removed, so new machines take their names.
+    reconnect_node();
+    for (const std::string& name : absent_names) {
+      if (destroyed_names_.erase(name) == 0) continue;
+      loop_.log("FAULT replaces the machine of {}", name);
+      if (!is_removed(name)) set_intended_mode(name, pb::NODE_MODE_REMOVED);
+      cluster_.get_node(name).start();
+    }
+  } else if (leaving_count > 0 &&
+             (holder_margin < kMinCatchUpMargin || lacks_quorum(absent_count + leaving_count))) {
+    reconnect_node();
+    for (const std::string& name : destroyed_names_) {
+      if (!is_removed(name)) set_intended_mode(name, pb::NODE_MODE_REMOVED);
+    }
+  }
 }
 
-bool FaultInjector::request_mode_change(SimulatedNode& node, const pb::ClientRequest& request) {
+void FaultInjector::request_mode_change(SimulatedNode& node, const pb::ClientRequest& request) {
   pb::ClientResponse response = cluster_.execute_request(node, request);
   // The command fails over to other nodes.
   if (is_retryable(response)) response = cluster_.execute_request(draw_node(), request);
-  return response.error_code() == 0;
+  if (response.error_code() == 0)
+    acknowledged_names_.merge(list_node_names(request.set_node_mode()));
 }
 
-// Two nodes may have both copies of a blob, so a joint removal that includes a live one may never
-// succeed. As `cluster remove` does, the operator then removes the lost nodes, or else one live
-// node.
-void FaultInjector::request_removals(SimulatedNode& node, const std::vector<std::string>& names) {
-  if (request_mode_change(node, make_removal_request(names))) return;
-  std::vector<std::string> first_names = names;
-  std::erase_if(first_names,
-                [this](const auto& name) { return cluster_.get_node(name).is_running(); });
-  if (first_names.empty()) first_names = {names.front()};
-  if (first_names != names) request_mode_change(node, make_removal_request(first_names));
+void FaultInjector::request_unacknowledged_changes(SimulatedNode& node,
+                                                   const pb::ClusterStatus& cluster) {
+  restore_quorums(cluster);
+  std::vector<std::string> removal_names;
+  for (const pb::MemberStatus& member : cluster.members()) {
+    const std::string& name = member.name();
+    if (!intended_modes_.contains(name) || acknowledged_names_.contains(name)) continue;
+    if (is_removed(name)) {
+      removal_names.push_back(name);
+    } else {
+      request_mode_change(
+          node, add_expected_versions(make_mode_request(name, intended_modes_.at(name)), cluster));
+    }
+  }
+  if (removal_names.empty()) return;
+  request_mode_change(node, add_expected_versions(make_removal_request(removal_names), cluster));
 }
 
-// Modes spread by gossip, and a change without a majority fails.
+// An acknowledged change is not repeated, so no delayed request may undo it.
 std::string FaultInjector::repeat_mode_changes() {
   if (intended_modes_.empty()) return "";
   for (SimulatedNode& node : cluster_.get_nodes()) {
@@ -347,14 +391,9 @@ std::string FaultInjector::repeat_mode_changes() {
       // A machine that was destroyed before it joined has no entry.
       if (member == members.end() ? response.error_code() == 0 && mode == pb::NODE_MODE_REMOVED &&
                                         !cluster_.get_node(name).is_running()
-                                  : member->mode() == mode)
+                                  : member->mode() == mode && acknowledged_names_.contains(name))
         continue;
-      const std::vector<std::string> removal_names = choose_removals(response.cluster());
-      if (removal_names.empty()) {
-        request_mode_change(node, make_mode_request(name, mode));
-      } else {
-        request_removals(node, removal_names);
-      }
+      request_unacknowledged_changes(node, response.cluster());
       return fmt::format("{} does not see {} as {}", node.get_name(), name,
                          pb::NodeMode_Name(mode));
     }

@@ -56,13 +56,17 @@ class FaultInjector {
   // Returns whether `node` may lose irreplaceable data now.
   bool reserve_data_loss(const SimulatedNode& node);
   bool reserve_exclusion(const SimulatedNode& node);
+  // Abandons the earlier command for the node, whose requests may still be executed.
+  void set_intended_mode(const std::string& name, pb::NodeMode mode);
   void set_node_mode(const SimulatedNode& node, pb::NodeMode mode);
+  // Repeats itself until the command is acknowledged or abandoned, or the faults stop.
+  void attempt_mode_change(const std::string& name, int command_number);
   bool is_removed(const std::string& name) const;
-  std::vector<std::string> choose_removals(const pb::ClusterStatus& cluster);
-  // Returns whether `node` or another one has acknowledged the request.
-  bool request_mode_change(SimulatedNode& node, const pb::ClientRequest& request);
-  void request_removals(SimulatedNode& node, const std::vector<std::string>& names);
-  // Repeats the first mode change that some node does not show, and returns its description.
+  // Reconnects, removes or replaces the absent nodes if the documented rules require that.
+  void restore_quorums(const pb::ClusterStatus& cluster);
+  void request_mode_change(SimulatedNode& node, const pb::ClientRequest& request);
+  void request_unacknowledged_changes(SimulatedNode& node, const pb::ClusterStatus& cluster);
+  // Repeats the mode changes if some node does not show one, and returns its description.
   std::string repeat_mode_changes();
   void wait_for_modes();
 
@@ -109,10 +113,14 @@ class FaultInjector {
   // It is never destroyed or removed, and keeps its disk when the faults exceed the assumptions.
   const SimulatedNode* intact_node_ = nullptr;
   const SimulatedNode* data_loss_node_ = nullptr;
+  // Any number of nodes may be removed in this period, instead of one losing data.
+  bool are_removals_concurrent_ = false;
   const SimulatedNode* disconnected_node_ = nullptr;
   std::set<std::string> excluded_names_;
   std::set<std::string> destroyed_names_;
   std::map<std::string, pb::NodeMode> intended_modes_;
+  std::map<std::string, int> command_counts_;  // By node name.
+  std::set<std::string> acknowledged_names_;   // Those whose intended mode was acknowledged.
   std::set<std::string> rolled_back_names_;
 };
 

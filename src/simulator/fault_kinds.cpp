@@ -245,7 +245,11 @@ void FaultInjector::drain_node() {
 
 void FaultInjector::remove_node() {
   SimulatedNode& node = draw_node();
-  if (&node == intact_node_ || !reserve_data_loss(node) || !reserve_exclusion(node)) return;
+  are_removals_concurrent_ |= data_loss_node_ == nullptr && random_.draw_boolean(0.5);
+  if (&node == intact_node_ || !(are_removals_concurrent_ || reserve_data_loss(node)) ||
+      !reserve_exclusion(node)) {
+    return;
+  }
   set_node_mode(node, pb::NODE_MODE_REMOVED);
 }
 

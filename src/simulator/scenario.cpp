@@ -76,6 +76,22 @@ void isolate_node(SimulatedCluster& cluster, int index) {
   }
 }
 
+void inject_removals(SimulatedCluster& cluster, SimulatedNode& node,
+                     const std::vector<std::string>& names) {
+  pb::Envelope rumor;
+  cluster.get_network().set_observer([&](const NetworkMessage& message) {
+    if (message.source_index == node.get_index()) rumor = parse_envelope(message);
+  });
+  cluster.get_loop().run_until([&] { return rumor.has_heartbeat(); }, kRunTimeout);
+  cluster.get_network().set_observer([](const NetworkMessage&) {});
+  for (const std::string& name : names) {
+    pb::Member& member = *rumor.mutable_rumors()->add_members();
+    member.set_name(name);
+    member.set_mode(pb::NODE_MODE_REMOVED);
+  }
+  node.receive_message(rumor.SerializeAsString());
+}
+
 void separate_nodes(SimulatedCluster& cluster, int first_side_count) {
   for (int first = 0; first < first_side_count; ++first) {
     for (int second = first_side_count; second < std::ssize(cluster.get_nodes()); ++second) {

@@ -56,6 +56,9 @@ pb::Envelope parse_envelope(const NetworkMessage& message);
 void query_every_node(SimulatedCluster& cluster);
 // Blocks all traffic from and to the node.
 void isolate_node(SimulatedCluster& cluster, int index);
+// Tells the node that `names` are removed, as an earlier release could decide without a majority.
+void inject_removals(SimulatedCluster& cluster, SimulatedNode& node,
+                     const std::vector<std::string>& names);
 // Blocks all traffic between the first `first_side_count` nodes and the others.
 void separate_nodes(SimulatedCluster& cluster, int first_side_count);
 

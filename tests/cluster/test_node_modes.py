@@ -2,20 +2,22 @@
 
 import re
 import resource
-import socket
+import signal
 
 import pytest
 from support import faults
-from support.harness import format_toml, is_process_running, poll_until, wait_until
+from support.harness import poll_until, wait_until
 from support.model_builders import compile_library
 from support.outdated_roster import grow_without_first_node
 from support.run_records import wait_until_idle
 from support.scenarios import (
     HEARTBEAT_INTERVAL_S,
     HEARTBEAT_OPTIONS,
+    TINY_JOB,
     complete_on_node,
     get_member,
     kill_nodes,
+    submit_to_node,
 )
 
 
@@ -71,42 +73,54 @@ def test_minority_cannot_remove_nodes_that_the_client_reaches(start_cluster):
     cluster.wait_until_connected()
 
 
-def test_removal_counts_answers_at_the_clients_own_urls(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    faults.install_link_proxies(cluster)
-    with socket.socket() as unused_socket:
-        unused_socket.bind(("127.0.0.1", 0))
-        for index in (1, 2):
-            cluster.kill_node(index)
-            cluster.configure_node(
-                index, api_url=f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
-            )
-            cluster.start_node(index)
-        cluster.wait_until_connected()
-        faults.isolate_nodes(cluster, 0)
-        cluster.wait_until_connected([0])
-        cluster.run("cluster", "remove", "node-1", "node-2", "--retry-timeout", 2, exit_code=3)
+def assert_removal_needs_recovery(cluster, node_index, *member_indexes):
+    names = [f"node-{index}" for index in member_indexes]
+    arguments = ["cluster", "remove", *names, "--retry-timeout", 1]
+    error = cluster.make_client(node_index).run(*arguments, exit_code=3).stderr
+    assert "`parareal cluster recover`" in error
+    for index in member_indexes:
+        assert get_member(cluster, index, node_index)["mode"] == "active"
 
 
-def test_survivor_of_removal_serves_runs_after_restart(start_cluster):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_survivor_of_a_lost_majority_needs_a_recovery(start_cluster, is_restarted):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 2)
+    wait_until_idle(cluster)
     kill_nodes(cluster, 0, 1)
-    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
-    cluster.wait_for_state(run_id, "complete", node_index=2)
-    cluster.stop_nodes()
-    cluster.start_node(2)
+    if is_restarted:
+        cluster.kill_node(2)
+        cluster.start_node(2)
+        assert get_member(cluster, 0, observer_index=2)["mode"] == "active"
+        assert cluster.send_request(2, "GET", "/v1/health").status == 503
+    assert_removal_needs_recovery(cluster, 2, 0, 1)
+    cluster.start_nodes()
     cluster.wait_for_state(run_id, "complete", node_index=2)
 
 
-def test_restarted_survivor_accepts_removal(start_cluster):
+def test_removal_during_partition_gives_no_second_outcome(start_cluster):
     cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    cluster.stop_nodes()
-    cluster.start_node(2)
-    assert get_member(cluster, 0, observer_index=2)["mode"] == "active"
-    assert cluster.send_request(2, "GET", "/v1/health").status == 503
-    cluster.make_client(2).run("cluster", "remove", "node-0", "node-1")
-    cluster.wait_until_connected([2])
+    faults.install_link_proxies(cluster)
+    run_id = submit_to_node(cluster, 0, TINY_JOB | {"cost": {"mode": "sleep", "step_cost_us": 5e4}})
+    faults.isolate_nodes(cluster, 0)
+    cluster.wait_until_connected([0])
+    cluster.wait_for_state(run_id, "complete", node_index=1)
+    for index in (1, 2):
+        cluster.signal_node(index, signal.SIGSTOP)  # The client does not reach them either.
+    assert_removal_needs_recovery(cluster, 0, 1, 2)
+    assert cluster.send_request(0, "POST", f"/v1/runs/{run_id}/cancel").status == 503
+    for index in (1, 2):
+        cluster.signal_node(index, signal.SIGCONT)
+    faults.restore_links(cluster)
+    cluster.wait_until_connected()
+    cluster.wait_for_state(run_id, "complete")
+
+
+def test_client_that_knows_only_a_node_with_outdated_roster_removes_no_node(start_cluster):
+    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
+    grow_without_first_node(cluster)
+    kill_nodes(cluster, 1, 2)
+    assert_removal_needs_recovery(cluster, 0, 1, 2)
 
 
 def test_old_disk_of_sole_survivor_waits_for_later_members(start_cluster):
@@ -201,23 +215,6 @@ def test_largest_domain_cannot_remove_the_other_domains(start_cluster, is_partit
     assert get_member(cluster, 3)["mode"] == "active"
 
 
-def test_node_that_refuses_the_token_does_not_count_as_lost(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    faults.install_link_proxies(cluster)
-    faults.isolate_nodes(cluster, 0)
-    (cluster.directory / "new_token").write_text(cluster.get_token()[::-1])
-    for index in (1, 2):
-        cluster.kill_node(index)
-        cluster.configure_node(index, token_file="../new_token")
-        cluster.start_node(index)
-    wait_until(
-        lambda: all(cluster.send_request(i, "GET", "/v1/cluster").status == 401 for i in (1, 2))
-    )
-    cluster.wait_until_connected([0])
-    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
-    assert "answers this client" in cluster.make_client(0).run(*arguments, exit_code=3).stderr
-
-
 def test_node_with_outdated_roster_acknowledges_no_removal(start_cluster):
     cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
     grow_without_first_node(cluster)
@@ -229,75 +226,17 @@ def test_node_with_outdated_roster_acknowledges_no_removal(start_cluster):
     assert get_member(cluster, 1)["mode"] == "active"
 
 
-def test_silent_url_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
-    grow_without_first_node(cluster)
-    kill_nodes(cluster, 1, 2, 3, 4, 5)
-    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
-    assert "roster may be outdated" in cluster.run(*arguments, exit_code=3).stderr
-    assert get_member(cluster, 1)["mode"] == "active"
-
-
-def test_error_response_outside_the_roster_prevents_removal_without_a_quorum(start_cluster):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    # Like a later member with another token, it answers with 401 and supplies no roster.
-    unknown_url = start_cluster(1, *HEARTBEAT_OPTIONS).nodes[0]["api_url"]
-    kill_nodes(cluster, 1, 2)
-    wait_until(lambda: not any(get_member(cluster, index)["alive"] for index in (1, 2)))
-    api_urls = [cluster.nodes[0]["api_url"], unknown_url]
-    config_path = cluster.directory / "extended_client.toml"
-    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": "token"}))
-
-    def run_removal():
-        options = ["--config", config_path, "--retry-timeout", 2]
-        return cluster.run("cluster", "remove", "node-1", "node-2", *options, exit_code=None)
-
-    # The client shuffles api_urls, and stops before the probe if its first response is the 401.
-    assert all(run_removal().returncode in (2, 3) for _ in range(6))
-    assert get_member(cluster, 1)["mode"] == "active"
-
-
-def test_lost_nodes_outside_api_urls_account_for_no_silent_url(start_cluster):
-    cluster = start_cluster(5, *HEARTBEAT_OPTIONS)
-    grow_without_first_node(cluster)
-    kill_nodes(cluster, 1, 2, 3, 4)
-    arguments = ["cluster", "remove", "node-1", "node-2", "--retry-timeout", 2]
-    process = cluster.make_client(0, 3, 4).run(*arguments, exit_code=3)
-    assert "roster may be outdated" in process.stderr
-
-
-@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"], ids=["reused_url", "new_url"])
-def test_removed_node_accounts_for_a_silent_url_only_in_a_local_cluster(
-    start_cluster, tmp_path, host
-):
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    cluster.run("cluster", "remove", "node-2")
-    wait_until(lambda: not is_process_running(cluster.nodes[2]["pid"]))
-    cluster.kill_node(1)
-    wait_until(lambda: not get_member(cluster, 1)["alive"])
-    api_urls = [node["api_url"] for node in cluster.nodes]
-    api_urls[2] = api_urls[2].replace("127.0.0.1", host)
-    config_path = tmp_path / "remote_client.toml"
-    token_path = str(cluster.directory / "token")
-    config_path.write_text(format_toml({"api_urls": api_urls, "token_file": token_path}))
-    arguments = ["cluster", "remove", "node-1"]
-    process = cluster.run(*arguments, "--config", config_path, "--retry-timeout", 2, exit_code=3)
-    assert f"it lacks {api_urls[2]}" in process.stderr
-    cluster.run(*arguments)
-
-
-def test_http_removal_without_a_quorum_requires_permanently_lost(start_cluster):
+def test_half_of_the_nodes_remove_no_node_over_http(start_cluster):
     cluster = start_cluster(4, *HEARTBEAT_OPTIONS)
     faults.install_link_proxies(cluster)
     faults.isolate_nodes(cluster, 0, 1)
     cluster.wait_until_connected([0, 1])
     for names in ([], ["node-3"]):
-        assert set_mode(cluster, 0, 2, "removed", additional_node_names=names).status == 503
-    wait_until(lambda: "permanently_lost" in str(set_mode(cluster, 0, 2, "removed")))
+        response = set_mode(cluster, 0, 2, "removed", additional_node_names=names)
+        assert response.status == 503
+        assert "`parareal cluster recover`" in response.body["error"]["message"]
+    assert set_mode(cluster, 0, 2, "removed", permanently_lost=True).status == 400
     assert get_member(cluster, 2)["mode"] == "active"
-    kill_nodes(cluster, 2, 3)
-    keys = {"additional_node_names": ["node-3"], "permanently_lost": True}
-    wait_until(lambda: set_mode(cluster, 0, 2, "removed", **keys).status == 200)
 
 
 @pytest.mark.parametrize("node_count", [3, 4, 5, 6])
@@ -311,23 +250,23 @@ def test_refused_removal_of_a_running_node_has_no_effect(start_cluster, node_cou
     error = cluster.make_client(0, 1).run(*arguments, "--retry-timeout", 1, exit_code=3).stderr
     assert get_member(cluster, 1)["mode"] == "active"
     assert "no mode was changed" in error
-    assert "may still take effect" not in error
+    assert "may be draining or removed" not in error
     cluster.wait_for_state(run_id, "complete")
     cluster.start_node(absent_indexes[0])
     cluster.make_client(0).run(*arguments)
 
 
-def test_failed_removal_says_whether_it_may_take_effect(start_cluster):
+def test_failed_removal_says_whether_it_had_an_effect(start_cluster):
     cluster = start_cluster(3)
     complete_on_node(cluster, 0)
     wait_until_idle(cluster)
-    # Node 1 answers until it has something to store, which is normally the removal. Every later
-    # attempt then fails before its write.
+    # Node 1 answers until it has something to store, which is normally the drain of node 2.
     resource.prlimit(cluster.nodes[1]["pid"], resource.RLIMIT_FSIZE, (0, 0))
     arguments = ["cluster", "remove", "node-2", "--retry-timeout", 1]
     error = cluster.make_client(0).run(*arguments, exit_code=3).stderr
     cluster.kill_node(1)
-    assert ("may still take effect" in error) == (get_member(cluster, 2)["mode"] == "removed")
+    expected_mode = "draining" if "may be draining or removed" in error else "active"
+    assert get_member(cluster, 2)["mode"] == expected_mode
 
 
 def test_quorum_removes_a_dead_node_over_http(start_cluster):

@@ -10,7 +10,6 @@ from support.scenarios import (
     assert_promise,
     complete_on_node,
     fill_disk_until_noticed,
-    kill_nodes,
     send_until_acknowledged,
     submit_to_node,
     upload_job_input,
@@ -70,7 +69,7 @@ def test_input_with_one_live_copy_is_degraded(start_cluster):
 
 
 def test_record_with_a_retired_holder_is_degraded(start_cluster):
-    """A record keeps two holders, so the removed one stays until another node joins."""
+    """A record keeps two holders, so the retired one stays until another node joins."""
     cluster = start_cluster(2, *HEARTBEAT_OPTIONS)
     run_id = complete_on_node(cluster, 0)
 
@@ -80,8 +79,8 @@ def test_record_with_a_retired_holder_is_degraded(start_cluster):
 
     wait_for_metric(0)
     assert "retired_holder_count" not in cluster.get_status(run_id)
-    kill_nodes(cluster, 1)
-    cluster.run("cluster", "remove", "node-1")
+    cluster.run("cluster", "drain", "node-1", "--no-wait")  # Its new disk then gets no record.
+    faults.replace_disks(cluster, 1)
     wait_for_metric(1)
     status = cluster.get_status(run_id)
     assert (status["record_holders"], status["retired_holder_count"]) == (["node-0"], 1)

@@ -2,9 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support import faults
-from support.harness import parse_node_indexes, poll_until, wait_until
-from support.node_losses import remove_second_domain
+from support.harness import parse_node_indexes, poll_until
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
     RECOVERY_TIMEOUT_S,
@@ -106,56 +106,77 @@ def test_concurrent_removals_on_two_nodes_fail_no_active_run(start_cluster):
     assert not find_failed_run(cluster, run_ids)
 
 
-def test_only_record_holder_is_not_removed(start_cluster):
-    cluster, run_id, holder_index = remove_second_domain(start_cluster)
-    name, other_index = f"node-{holder_index}", 1 - holder_index
-    client = cluster.make_client(other_index)
-    assert (
-        f"only record of run {run_id}" in client.run("cluster", "remove", name, exit_code=2).stderr
-    )
-    assert get_member(cluster, holder_index)["mode"] == "active"
-    assert cluster.get_status(run_id, other_index)["state"] == "complete"
-
-
-def test_only_record_holder_is_removed_by_http_only_as_a_lost_node(start_cluster):
-    cluster, run_id, holder_index = remove_second_domain(start_cluster)
-    other_index = 1 - holder_index
-
-    def request_removal(**keys):
-        path = f"/v1/nodes/node-{holder_index}/mode"
-        return cluster.send_request(other_index, "PUT", path, {"mode": "removed"} | keys).status
-
-    assert request_removal() == 409
-    assert request_removal(permanently_lost=True) == 503
-    assert cluster.get_status(run_id, other_index)["state"] == "complete"
-    cluster.kill_node(holder_index)
-    cluster.wait_until_connected([other_index])
-    assert request_removal() == 503
-    assert request_removal(permanently_lost=True) == 200
-
-
-def test_only_record_holder_is_removed_after_a_drain(start_cluster):
-    cluster, run_id, holder_index = remove_second_domain(start_cluster)
-    name, other_index = f"node-{holder_index}", 1 - holder_index
-    client = cluster.make_client(other_index)
-    client.run("cluster", "drain", name, "--no-wait")
-    wait_until(lambda: client.run("cluster", "remove", name, exit_code=None).returncode == 0)
-    cluster.kill_node(holder_index)  # It would exit by itself.
-    cluster.wait_for_state(run_id, "complete", node_index=other_index)
-
-
-def test_single_domain_removes_no_running_node_without_a_list(start_cluster):
-    cluster = start_cluster(6, *HEARTBEAT_OPTIONS)
-    faults.assign_failure_domains(cluster, "aaaaab")
+def complete_run_in_two_domains(cluster):
+    """Moves the last node to a second domain. Returns a run's ID and its other holder's index."""
+    faults.assign_failure_domains(cluster, "a" * (len(cluster.nodes) - 1) + "b")
     cluster.wait_until_connected()
     run_id = complete_on_node(cluster, 0)
-    cluster.make_client(0).run("cluster", "remove", "node-5")
-    cluster.kill_node(5)  # It would exit by itself.
-    wait_until(lambda: len(cluster.get_status(run_id).get("record_holders", ())) == 1)
-    (holder_index,) = parse_node_indexes(cluster.get_status(run_id)["record_holders"])
-    absent_index, other_index, *_ = (index for index in range(5) if index != holder_index)
-    cluster.kill_node(absent_index)
-    wait_until(lambda: cluster.send_request(other_index, "GET", "/v1/runs").status == 503)
-    arguments = ["cluster", "remove", f"node-{holder_index}", "--retry-timeout", 1]
-    assert "only record" in cluster.make_client(other_index).run(*arguments, exit_code=2).stderr
-    assert cluster.get_status(run_id, other_index)["state"] == "complete"
+    return run_id, min(parse_node_indexes(cluster.get_status(run_id)["record_holders"]))
+
+
+def test_no_removal_leaves_a_record_with_one_holder(start_cluster):
+    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
+    run_id, holder_index = complete_run_in_two_domains(cluster)
+    other_index = 1 - holder_index
+    client = cluster.make_client(other_index)
+    assert run_id in client.run("cluster", "remove", "node-2", exit_code=2).stderr
+    for index in (2, holder_index):
+        cluster.kill_node(index)
+        cluster.wait_until_connected([other for other in range(3) if other != index])
+        arguments = ["cluster", "remove", f"node-{index}", "--retry-timeout", 1]
+        assert run_id in client.run(*arguments, exit_code=3).stderr
+        assert get_member(cluster, index, other_index)["mode"] == "active"
+        cluster.start_node(index)
+        cluster.wait_until_connected()
+    client.run("cluster", "remove", f"node-{holder_index}")
+    cluster.kill_node(holder_index)  # It would exit by itself.
+    status = cluster.wait_for_state(run_id, "complete", node_index=other_index)
+    assert sorted(parse_node_indexes(status["record_holders"])) == [other_index, 2]
+    assert status["degraded_slice_count"] == 0
+
+
+class RatesWithPartitionAtRemoval(dict):
+    """Link rates that isolate `node_index` before it sends the removal of `member_index`."""
+
+    def __init__(self, cluster, node_index, member_index):
+        super().__init__({(node_index, node_index): 0})  # LinkProxies does not read an empty dict.
+        self.cluster = cluster
+        self.node_index = node_index
+        self.member_index = member_index
+        self.has_partitioned = False
+
+    def get(self, link, default=None):
+        if (
+            not self.has_partitioned
+            and link[0] == self.node_index
+            and get_member(self.cluster, self.member_index, self.node_index)["mode"] == "removed"
+        ):
+            faults.isolate_nodes(self.cluster, self.node_index)
+            self.has_partitioned = True
+        return super().get(link, default)
+
+
+@pytest.mark.parametrize("domains", ["aaaaab", "aaaabb"])
+def test_delayed_removal_loses_no_complete_run(start_cluster, domains):
+    cluster = start_cluster(6, "--solve-slots", 1, *HEARTBEAT_OPTIONS)
+    faults.install_link_proxies(cluster)
+    faults.assign_failure_domains(cluster, domains)
+    cluster.wait_until_connected()
+    run_id = complete_on_node(cluster, 0)
+    holder_index, *_, last_index = sorted(
+        parse_node_indexes(cluster.get_status(run_id)["record_holders"])
+    )
+    first_index, second_index, *_ = (index for index in range(4) if index != holder_index)
+    rates = RatesWithPartitionAtRemoval(cluster, first_index, last_index)
+    cluster.link_proxies.rates_bytes_s = rates
+    arguments = ["cluster", "remove", "--retry-timeout"]
+    cluster.make_client(first_index).run(*arguments, 2, f"node-{last_index}", exit_code=None)
+    assert rates.has_partitioned == (domains == "aaaabb")
+    cluster.make_client(second_index).run(*arguments, 5, f"node-{holder_index}", exit_code=None)
+    faults.restore_links(cluster)
+
+    def has_failed():
+        return cluster.get_status(run_id, second_index).get("state") == "failed"
+
+    assert not poll_until(has_failed, RECOVERY_TIMEOUT_S)
+    assert cluster.make_client(second_index).read_json("verify", run_id)["verified"]

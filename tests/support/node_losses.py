@@ -1,26 +1,10 @@
-"""Removals and crashes of nodes that several tests start from."""
+"""Crashes of nodes that several tests start from."""
 
-from support import faults
-from support.harness import parse_node_indexes, wait_until
 from support.model_builders import SLAB_JOB, compile_slab_plugin
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
-    complete_on_node,
     submit_to_node,
 )
-
-
-def remove_second_domain(start_cluster):
-    """Returns a cluster of nodes 0 and 1, a complete run, and the index of its only holder."""
-    cluster = start_cluster(3, *HEARTBEAT_OPTIONS)
-    faults.assign_failure_domains(cluster, "aab")
-    cluster.wait_until_connected()
-    run_id = complete_on_node(cluster, 0)
-    cluster.make_client(0).run("cluster", "remove", "node-2")
-    cluster.kill_node(2)  # It would exit by itself.
-    wait_until(lambda: len(cluster.get_status(run_id).get("record_holders", ())) == 1)
-    (holder_index,) = parse_node_indexes(cluster.get_status(run_id)["record_holders"])
-    return cluster, run_id, holder_index
 
 
 def list_steps_solved_after_crash(

@@ -121,6 +121,8 @@ Result<std::vector<double>> RemoteRun::download_blob(
 }
 
 Result<nlohmann::json> RemoteRun::cancel() const {
+  // A delayed request for an unknown run could cancel one that is submitted later.
+  RETURN_IF_ERROR(get_status());
   return client_->call("POST", get_target() + "/cancel");
 }
 

@@ -105,6 +105,7 @@ void BlobTable::pin(const std::string& run_id, const Digest& digest, uint64_t su
   pins_by_run_id_[run_id].insert(digest);
   unpinned_digests_.erase(digest);
   blobs_.at(digest).expiry_time = kDistantPast;
+  if (pin_listener_) pin_listener_(run_id);
   consume_upload(run_id, digest);  // A plan uploads the inputs to several nodes.
   if (recovered_digests_.erase(digest) > 0) recovery_progress_time_ = context_.runtime.get_time();
   pb::StoredPin pin;
@@ -159,9 +160,14 @@ std::vector<std::string> BlobTable::list_pinning_run_ids() const {
   return {run_ids.begin(), run_ids.end()};
 }
 
+std::set<Digest> BlobTable::list_pinned_digests(const std::string& run_id) const {
+  const auto pins = pins_by_run_id_.find(run_id);
+  return pins == pins_by_run_id_.end() ? std::set<Digest>() : pins->second;
+}
+
 bool BlobTable::confirm_pin(const std::string& run_id, const Digest& digest) {
   erase_unconfirmed_pin(run_id, digest);
-  return is_pinned(run_id, digest);
+  return is_pinned(run_id, digest) && !context_.membership.get_self().is_fenced();
 }
 
 void BlobTable::revoke_confirmations() {

@@ -51,7 +51,14 @@ class BlobTable {
   bool is_unconfirmed(const std::string& run_id, const Digest& digest) const;
   bool has_unconfirmed_pins(const std::string& run_id) const;
   std::vector<std::string> list_pinning_run_ids() const;
-  // Returns is_pinned. Call it in the event that reports the copy to another node.
+  // Includes the unreadable blobs.
+  std::set<Digest> list_pinned_digests(const std::string& run_id) const;
+  // `listener` is called after each new pin.
+  void set_pin_listener(std::function<void(const std::string& run_id)> listener) {
+    pin_listener_ = std::move(listener);
+  }
+  // Returns whether the blob is pinned and this node is not fenced. Call it in the event that
+  // reports the copy to another node.
   bool confirm_pin(const std::string& run_id, const Digest& digest);
   // Renews the boot ID, which makes every pin unconfirmed.
   void revoke_confirmations();
@@ -118,6 +125,7 @@ class BlobTable {
   // The name and mode version of each drain that has been seen.
   std::set<std::pair<std::string, uint64_t>> drains_;
   Instant drain_seen_at_ = kDistantPast;
+  std::function<void(const std::string& run_id)> pin_listener_;
   uint64_t last_sync_id_ = 0;
   bool has_lost_pin_ = false;
 };

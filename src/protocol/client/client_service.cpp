@@ -6,8 +6,8 @@
 
 #include "common/run_id.h"
 #include "protocol/client/blob_gathering.h"
+#include "protocol/client/departure_service.h"
 #include "protocol/client/input_distribution.h"
-#include "protocol/client/mode_change.h"
 #include "protocol/client/model_comparison.h"
 #include "protocol/client/pending_blob.h"
 #include "protocol/client/submission.h"
@@ -63,7 +63,6 @@ ClientService::ClientService(NodeContext& context, const Gossip& gossip, BlobTab
       copies_(copies),
       loads_(loads),
       lister_(lister) {
-  serve_mode_exchanges(context);
   serve_blob_searches(context, blobs);
   context.messenger.set_run_handler(
       pb::Envelope::kStartRunRequest,
@@ -112,7 +111,9 @@ void ClientService::handle_request(const pb::ClientRequest& request, ResponseHan
     case pb::ClientRequest::kGetCluster:
       return handler(describe_cluster());
     case pb::ClientRequest::kSetNodeMode:
-      return change_node_modes(context_, request.set_node_mode(), std::move(handler));
+      return modes_.change_modes(request.set_node_mode(), std::move(handler));
+    case pb::ClientRequest::kCheckDrain:
+      return check_drain(context_, request.check_drain().node_name(), handler);
     default:
       return handler(make_error_response({ErrorCode::kInvalidArgument, "the request is empty"}));
   }
@@ -319,6 +320,7 @@ pb::ClientResponse ClientService::describe_cluster() {
     status.set_is_alive(context_.membership.is_alive(name));
     status.set_mode(member.mode());
     status.set_mode_version(member.mode_version());
+    status.set_is_fenced(member.is_fenced());
     status.set_solve_slot_count(member.process().solve_slot_count());
     status.set_free_disk_bytes(sample.free_disk_bytes());
     *status.mutable_models() = member.process().models();

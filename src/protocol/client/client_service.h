@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/client/mode_change.h"
 #include "protocol/client/run_listing.h"
 #include "protocol/client/run_reservations.h"
 #include "protocol/gossip/gossip.h"
@@ -39,6 +40,7 @@ class ClientService {
   const LoadTable& loads_;
   RunLister& lister_;
   RunReservations reservations_{context_};
+  ModeChanger modes_{context_};
   std::set<std::string> start_request_run_ids_;
 };
 

@@ -159,9 +159,9 @@ void CopyReleaser::handle_verification(const Digest& digest, const pb::NodeRefer
                                        const pb::Envelope* reply) {
   const Membership& membership = context_.membership;
   Verification& verification = check_->verifications.at(digest);
-  verification.has_failed |= !reply || !reply->copy_result().is_stored() ||
-                             !is_same_disk(reply->sender(), copy) ||
-                             reply->sender().boot_id() != copy.boot_id();
+  verification.has_failed |=
+      !reply || !reply->copy_result().is_stored() || reply->copy_result().is_sender_draining() ||
+      !is_same_disk(reply->sender(), copy) || reply->sender().boot_id() != copy.boot_id();
   if (--verification.pending_count > 0) return;
   // After a pause, replies can be handled long after their timeout.
   const bool is_verified =

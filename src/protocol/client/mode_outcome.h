@@ -8,8 +8,9 @@ namespace parareal {
 inline constexpr std::string_view kUnchangedModePrefix = "no mode was changed by this request: ";
 // The answering node has set the mode, and gossip will spread it.
 inline constexpr std::string_view kUncertainModePrefix = "the change may still take effect: ";
-// Precedes the names of the nodes whose absence prevents the removal of a live node.
-inline constexpr std::string_view kAbsentNodesAdvice =
-    "First restart or reconnect these nodes or, only if they are permanently lost, remove them: ";
+// Precedes DepartureStatus.remaining_count. A repeated request to the same node continues the
+// check.
+inline constexpr std::string_view kPendingRemovalPrefix = "the removal awaits ";
+inline constexpr std::string_view kVersionMismatchPrefix = "expected_mode_versions is outdated: ";
 
 }  // namespace parareal

@@ -5,120 +5,105 @@
 #include <algorithm>
 #include <vector>
 
-#include "protocol/client/mode_outcome.h"
+#include "protocol/client/departure.h"
+#include "protocol/client/request_router.h"
 
 namespace parareal {
 namespace {
 
-// The disks of a group that are not retired, as a removal divides them.
-struct GroupSplit {
-  std::vector<std::string> leaving_names;
-  bool has_live_leaving_node = false;
-  int remaining_count = 0;
-  std::vector<std::string> absent_names;  // Of the remaining ones.
-
-  void add_node(const Membership& membership, const pb::NodeReference& node, bool is_leaving) {
-    if (membership.is_retired(node)) return;
-    if (is_leaving) {
-      leaving_names.push_back(node.name());
-      has_live_leaving_node |= membership.is_alive(node);
-    } else {
-      ++remaining_count;
-      if (!membership.is_alive(node)) absent_names.push_back(node.name());
-    }
-  }
-};
-
-Error make_absence_error(const GroupSplit& group, const std::string& subject) {
-  return make_error(ErrorCode::kUnavailable, "without {}, {} would lack a quorum. {}{}",
-                    fmt::join(group.leaving_names, ", "), subject, kAbsentNodesAdvice,
-                    fmt::join(group.absent_names, " "));
-}
-
-// Whether a record that only `holder_names` have may get another holder without an operator.
-bool may_gain_holder(const Membership& membership, const std::vector<std::string>& holder_names) {
-  std::set<std::string> holder_domains;
-  for (const std::string& name : holder_names) {
-    if (membership.find(name)->mode() == pb::NODE_MODE_DRAINING) return true;
-    holder_domains.insert(membership.get_failure_domain(name));
-  }
-  return std::ranges::any_of(membership.get_roster(), [&](const pb::Member* member) {
-    return member->mode() == pb::NODE_MODE_ACTIVE &&
-           !holder_domains.contains(member->process().failure_domain());
-  });
-}
-
-Result<void> check_record(const Membership& membership, const pb::RunSummary& summary,
-                          const std::set<std::string>& leaving_names, bool are_nodes_lost) {
-  GroupSplit holders;
-  for (const pb::NodeReference& holder : summary.holders()) {
-    holders.add_node(membership, holder, leaving_names.contains(holder.name()));
-  }
-  if (holders.remaining_count == 0 && !holders.leaving_names.empty() &&
-      (holders.has_live_leaving_node || !are_nodes_lost)) {
-    if (holders.has_live_leaving_node && may_gain_holder(membership, holders.leaving_names)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the only record of run {} is on {}. Repeat the removal once it is "
-                        "copied. That needs disk space, and may need absent nodes to be restarted "
-                        "or, if they are permanently lost, removed",
-                        summary.run_id(), fmt::join(holders.leaving_names, ", "));
-    }
-    // A node that was just lost soon counts as dead.
-    return make_error(
-        are_nodes_lost ? ErrorCode::kUnavailable : ErrorCode::kConflict,
-        "the only record of run {} is on {}. {}", summary.run_id(),
-        fmt::join(holders.leaving_names, ", "),
-        holders.has_live_leaving_node
-            ? "Drain it first, which needs active nodes in two failure domains"
-            : "Restart and drain a holder, or lose the run with permanently_lost=true");
-  }
-  if (!holders.has_live_leaving_node) return {};
-  const int64_t live_count = holders.remaining_count - std::ssize(holders.absent_names);
-  if (!holders.absent_names.empty() && 2 * live_count <= summary.holders_size()) {
-    return make_absence_error(holders, "run " + summary.run_id());
-  }
-  // The run would meet the condition of may_have_lost_outcome.
-  if (summary.state() == pb::RUN_STATE_RUNNING &&
-      2 * holders.remaining_count < summary.holders_size()) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "without {}, the active run {} would keep only {} of its {} holders, and fail. "
-        "Remove one node at a time, once the earlier ones are replaced",
-        fmt::join(holders.leaving_names, ", "), summary.run_id(), holders.remaining_count,
-        summary.holders_size());
-  }
-  return {};
-}
-
-// Without a quorum of the settled roster, no run is created and no later roster settles. If the
-// absent nodes have already broken that quorum, the removal is not the cause.
-Result<void> check_roster(const NodeContext& context, const std::set<std::string>& leaving_names) {
-  const std::vector<Quorum::Voter> voters = context.settled_roster.get_voters();
-  Quorum present_quorum = context.settled_roster.make_quorum(voters);
-  Quorum remaining_quorum = present_quorum;
-  GroupSplit members;
-  for (const Quorum::Voter& voter : voters) {
-    const bool is_leaving = leaving_names.contains(voter.node.name());
-    members.add_node(context.membership, voter.node, is_leaving);
-    if (!context.membership.is_alive(voter.node)) continue;
-    present_quorum.add_answer(voter.node, /*is_caught_up=*/true);
-    if (!is_leaving) remaining_quorum.add_answer(voter.node, /*is_caught_up=*/true);
-  }
-  if (members.absent_names.empty() || !present_quorum.is_met() || remaining_quorum.is_met()) {
-    return {};
-  }
-  return make_absence_error(members, "submissions");
+Quorum make_quorum(const NodeContext& context, const std::vector<pb::NodeReference>& nodes) {
+  Quorum quorum = context.settled_roster.make_quorum(context.settled_roster.get_voters());
+  for (const pb::NodeReference& node : nodes) quorum.add_answer(node, /*is_caught_up=*/true);
+  return quorum;
 }
 
 }  // namespace
 
-Result<void> check_removal(NodeContext& context, const std::set<std::string>& leaving_names,
-                           bool are_nodes_lost) {
-  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
-    if (summary.is_deleted()) continue;
-    RETURN_IF_ERROR(check_record(context.membership, summary, leaving_names, are_nodes_lost));
+Result<void> check_silent_removal_quorum(const NodeContext& context, const NodeNames& leaving_names,
+                                         const ModeAnswers& answers) {
+  if (make_quorum(context, answers.nodes).covers_creations()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} cannot be removed, since the nodes that do not answer could create runs by "
+                    "themselves; expected a majority of every run's record holders. {}",
+                    fmt::join(leaving_names, ", "), kRecoveryAdvice);
+}
+
+Result<void> check_holder_majorities(NodeContext& context, const NodeNames& leaving_names,
+                                     const ModeAnswers& answers) {
+  const Membership& membership = context.membership;
+  std::set<std::string> run_ids;
+  const auto check_run = [&](const pb::RunSummary& summary) {
+    if (!has_leaving_holder(membership, summary, leaving_names)) return;
+    const int64_t live_count = std::ranges::count_if(summary.holders(), [&](const auto& holder) {
+      return membership.is_alive(holder) && !leaving_names.contains(holder.name());
+    });
+    if (2 * live_count <= summary.holders_size()) run_ids.insert(summary.run_id());
+  };
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries())
+    check_run(summary);
+  for (const pb::RunSummary& summary : answers.unpublished_runs) {
+    if (!context.catalog.find(summary.run_id())) check_run(summary);
   }
-  return check_roster(context, leaving_names);
+  if (run_ids.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "{} cannot be removed, since too few record holders of {} are alive; expected a "
+      "majority. {}",
+      fmt::join(leaving_names, ", "), format_run_ids(run_ids), kRecoveryAdvice);
+}
+
+Result<void> check_running_removal_quorum(const NodeContext& context,
+                                          const NodeNames& leaving_names,
+                                          const ModeAnswers& answers) {
+  NodeNames absent_names;
+  for (const pb::Member* member : context.membership.get_roster()) {
+    absent_names.insert(member->name());
+  }
+  std::vector<pb::NodeReference> remaining_nodes;
+  for (const pb::NodeReference& node : answers.nodes) {
+    absent_names.erase(node.name());
+    if (!leaving_names.contains(node.name()) &&
+        context.membership.find(node.name())->mode() == pb::NODE_MODE_ACTIVE) {
+      remaining_nodes.push_back(node);
+    }
+  }
+  for (const std::string& name : leaving_names) {
+    if (!absent_names.contains(name)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "node {} did not answer, and does not count as dead yet; repeat the request",
+                      name);
+  }
+  if (remaining_nodes.size() > absent_names.size() &&
+      (absent_names.empty() || make_quorum(context, remaining_nodes).is_met())) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "without {}, the active nodes would lack a quorum. {}",
+                    fmt::join(leaving_names, ", "),
+                    absent_names.empty()
+                        ? "First resume a node"
+                        : fmt::format("First restart or reconnect these nodes or, if they are "
+                                      "permanently lost, remove them: {}",
+                                      fmt::join(absent_names, " ")));
+}
+
+Result<void> check_remaining_domains(NodeContext& context, const NodeNames& leaving_names) {
+  std::set<std::string_view> domains;
+  for (const pb::Member* member : context.membership.get_roster()) {
+    if (member->mode() == pb::NODE_MODE_ACTIVE && !leaving_names.contains(member->name())) {
+      domains.insert(member->process().failure_domain());
+    }
+  }
+  if (domains.size() >= kRequiredCopyCount) return {};
+  std::set<std::string> run_ids;
+  for (const auto& [run_id, summary] : context.catalog.get_table().get_entries()) {
+    if (has_leaving_holder(context.membership, summary, leaving_names)) run_ids.insert(run_id);
+  }
+  if (run_ids.empty()) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "without {}, the active nodes would be in {} failure domains; expected {} for "
+      "the copies of {}. Add or resume a node in another domain, or delete these runs",
+      fmt::join(leaving_names, ", "), domains.size(), kRequiredCopyCount, format_run_ids(run_ids));
 }
 
 }  // namespace parareal

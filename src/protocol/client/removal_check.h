@@ -1,18 +1,22 @@
-// Refuses a removal that would lose a run, fail an active one, or take away a quorum. A removal
-// retires a disk at once, but it counts among a record's holders until the others have replaced it.
+// The quorums that a removal needs. A DepartureCheck covers the data.
 #pragma once
 
-#include <set>
-#include <string>
-
-#include "common/result.h"
-#include "protocol/context/node_context.h"
+#include "protocol/client/mode_round.h"
 
 namespace parareal {
 
-// Uses only this node's catalog and view. With `are_nodes_lost`, it accepts every removal of nodes
-// that count as dead. Fails with kConflict if a retry does not help, and else with kUnavailable.
-Result<void> check_removal(NodeContext& context, const std::set<std::string>& leaving_names,
-                           bool are_nodes_lost);
+// Silent nodes may only be cut off. The answers must therefore include a voter of every creation,
+// and the live nodes a majority of each record's holders, with the silent ones counted among them.
+Result<void> check_silent_removal_quorum(const NodeContext& context, const NodeNames& leaving_names,
+                                         const ModeAnswers& answers);
+Result<void> check_holder_majorities(NodeContext& context, const NodeNames& leaving_names,
+                                     const ModeAnswers& answers);
+
+// Running nodes must answer. If another node does not, the active ones must be a quorum without it.
+Result<void> check_running_removal_quorum(const NodeContext& context,
+                                          const NodeNames& leaving_names,
+                                          const ModeAnswers& answers);
+// Fails with kConflict if the nodes hold records, and fewer than two failure domains would remain.
+Result<void> check_remaining_domains(NodeContext& context, const NodeNames& leaving_names);
 
 }  // namespace parareal

@@ -205,12 +205,18 @@ pb::ClientResponse make_unavailable_response(const Membership& membership,
     }
   }
   std::ranges::sort(down_names);
-  const std::string remedy =
-      down_names.empty() ? "none is known to be down, so try again"
-                         : fmt::format(
-                               "restart the {} that are down or, if they are permanently lost, run "
-                               "`parareal cluster remove {}`",
-                               down_names.size(), fmt::join(down_names, " "));
+  const int64_t live_count = std::ranges::count_if(
+      summary.holders(), [&](const auto& holder) { return membership.is_alive(holder); });
+  std::string remedy = "none is known to be down, so try again";
+  if (!down_names.empty()) {
+    remedy =
+        2 * live_count > summary.holders_size()
+            ? fmt::format(
+                  "restart the {} that are down or, if they are permanently lost, run "
+                  "`parareal cluster remove {}`",
+                  down_names.size(), fmt::join(down_names, " "))
+            : fmt::format("these are down: {}. {}", fmt::join(down_names, " "), kRecoveryAdvice);
+  }
   return make_error_response(
       make_error(ErrorCode::kUnavailable,
                  "run_id={} is unavailable: too few of its {} record holders answered; {}",

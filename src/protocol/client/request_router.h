@@ -11,6 +11,11 @@ namespace parareal {
 
 using ResponseHandler = std::function<void(pb::ClientResponse response)>;
 
+// For errors that absent nodes cause, if there are too many to remove them.
+inline constexpr std::string_view kRecoveryAdvice =
+    "Restart or reconnect the absent nodes or, if they are permanently lost, stop the others and "
+    "run `parareal cluster recover`";
+
 // The error for a run of whose holders too few answer. It names them.
 pb::ClientResponse make_unavailable_response(const Membership& membership,
                                              const pb::RunSummary& summary);

@@ -45,7 +45,8 @@ uint64_t hash_member_starts(const pb::Member& member) {
 }
 
 auto get_mode_order(const pb::Member& member) {
-  return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode());
+  return std::tuple(member.mode() == pb::NODE_MODE_REMOVED, member.mode_version(), member.mode(),
+                    member.is_fenced());
 }
 
 bool accepts_data(const pb::Member& member) {
@@ -73,7 +74,10 @@ pb::Member merge_members(const pb::Member& first, const pb::Member& second) {
   if (get_mode_order(second) > get_mode_order(first)) {
     merged.set_mode(second.mode());
     merged.set_mode_version(second.mode_version());
+    merged.set_is_fenced(second.is_fenced());
   }
+  merged.set_promised_mode_version(
+      std::max(first.promised_mode_version(), second.promised_mode_version()));
   for (const uint64_t id : second.known_disk_ids()) insert_id(*merged.mutable_known_disk_ids(), id);
   for (const uint64_t id : second.retired_disk_ids()) {
     insert_id(*merged.mutable_retired_disk_ids(), id);

@@ -149,7 +149,7 @@ bool InputReplicator::is_blocked_by_full_holder() const {
   for (const pb::NodeReference& holder : state_.get_summary().holders()) {
     if (!context_.membership.needs_replacement(holder)) add_holder(retained, holder);
   }
-  return needs_new_copies(retained);
+  return needs_new_copies(retained) || needs_new_domain(retained);
 }
 
 bool InputReplicator::needs_new_copies(const pb::RunSummary& next) const {

@@ -18,8 +18,14 @@ constexpr size_t kMinRedundantDomainCount = 3;
 // A record grows beyond the group that created it if it can still lose any two failure domains.
 constexpr GroupLimits kRecordLimits{.max_lost_domain_count = 2};
 
+void move_full_nodes_last(Members& members, const pb::Job& job) {
+  std::ranges::stable_partition(
+      members, [&](const pb::Member* member) { return !is_full_for_inputs(*member, job); });
+}
+
 // The holders that may stay, and then the nodes that may be added.
-Members list_candidates(const pb::RunSummary& summary, const Membership& membership) {
+Members list_candidates(const pb::Register& value, const Membership& membership) {
+  const pb::RunSummary& summary = value.summary();
   Members others;
   std::set<std::string_view> usable_domains;
   for (const std::string& name : rank_eligible_nodes(membership, summary.run_id(), {})) {
@@ -41,6 +47,8 @@ Members list_candidates(const pb::RunSummary& summary, const Membership& members
       std::erase(others, member);
     }
   }
+  // A group that shrinks keeps the holders that can store the inputs.
+  move_full_nodes_last(candidates, value.definition().job());
   candidates.insert(candidates.end(), others.begin(), others.end());
   return candidates;
 }
@@ -63,12 +71,8 @@ Members list_surviving_holders(const pb::RunSummary& summary, const Membership& 
 Members choose_target_group(const pb::Register& value, const Membership& membership,
                             bool avoids_full_disks) {
   const pb::RunSummary& summary = value.summary();
-  Members candidates = list_candidates(summary, membership);
-  if (avoids_full_disks) {
-    std::ranges::stable_partition(candidates, [&](const pb::Member* member) {
-      return !is_full_for_inputs(*member, value.definition().job());
-    });
-  }
+  Members candidates = list_candidates(value, membership);
+  if (avoids_full_disks) move_full_nodes_last(candidates, value.definition().job());
   const auto append_holders = [&](const auto& predicate) {
     for (const pb::Member* member : list_surviving_holders(summary, membership)) {
       if (predicate(*member) && std::ranges::count(candidates, member) == 0) {

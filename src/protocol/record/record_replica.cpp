@@ -423,20 +423,28 @@ bool RecordReplica::apply_due_change(pb::Register& value, int64_t wall_time_ms) 
 bool RecordReplica::change_holders(pb::Register& value) const {
   if (!reconfigure_replicas(value, context_.membership, inputs_.is_blocked_by_full_holder()))
     return false;
-  if (inputs_.allows_holder_change(value.summary()) && can_serve_record(value.summary()))
-    return true;
+  const bool is_allowed =
+      inputs_.allows_holder_change(value.summary()) && can_serve_record(value.summary());
+  if (is_allowed && !needs_leaving_replica(value.summary())) return true;
   const bool needs_new_copies = inputs_.needs_new_copies(value.summary());
   if (value.summary().holders_size() != state_.get_summary().holders_size() ||
-      (!needs_new_copies && !inputs_.needs_new_domain(value.summary()))) {
+      (!is_allowed && !needs_new_copies && !inputs_.needs_new_domain(value.summary()))) {
     return false;
   }
-  // Only holders copy the inputs, so the new one joins before the one that it replaces leaves.
+  // Only holders copy the record, so the new one joins before the one that it replaces leaves.
   const pb::RunSummary next = std::exchange(*value.mutable_summary(), state_.get_summary());
   for (const pb::NodeReference& holder : next.holders())
     add_holder(*value.mutable_summary(), holder);
-  if (!needs_new_copies) return can_serve_record(value.summary());
+  if (!is_allowed && !needs_new_copies) return can_serve_record(value.summary());
   // The missing copy justifies a majority that depends on the new holder.
   return 2 * sync_.count_responsive_holders(value.summary()) >= value.summary().holders_size();
+}
+
+bool RecordReplica::needs_leaving_replica(const pb::RunSummary& next) const {
+  return 2 * sync_.count_responsive_holders(next) <= next.holders_size() &&
+         std::ranges::any_of(state_.get_summary().holders(), [&](const auto& holder) {
+           return !is_holder(next, holder) && context_.membership.is_alive(holder);
+         });
 }
 
 bool RecordReplica::can_serve_record(const pb::RunSummary& next) const {

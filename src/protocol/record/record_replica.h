@@ -76,6 +76,9 @@ class RecordReplica {
   // Applies the first change that is due without any request.
   bool apply_due_change(pb::Register& value, int64_t wall_time_ms) const;
   bool change_holders(pb::Register& value) const;
+  // Whether `next` omits a live holder before a majority of `next` has the whole record. That
+  // holder would erase its replica, and the loss of one more disk could then lose certificates.
+  bool needs_leaving_replica(const pb::RunSummary& next) const;
   // Whether enough of the holders of `next` have just answered for it to replace the summary.
   bool can_serve_record(const pb::RunSummary& next) const;
   std::optional<pb::Failure> find_failure() const;

@@ -36,7 +36,7 @@ RecordService::RecordService(NodeContext& context, BlobTable& blobs, RunDirector
   const auto set_handler = [&](pb::Envelope::BodyCase body_case, auto method) {
     context.messenger.set_run_handler(body_case, [this, method](const pb::Envelope& message) {
       // Until the catalog is merged, a run may exist or be deleted without this node knowing.
-      if (context_.is_ready) {
+      if (context_.is_ready && !is_fenced_for(message.run_id())) {
         (this->*method)(message);
       } else {
         context_.messenger.reply(Caller(message), {});
@@ -77,6 +77,13 @@ std::vector<pb::RunSummary> RecordService::get_unpublished_runs() const {
     }
   }
   return runs;
+}
+
+std::string RecordService::find_held_run_id() const {
+  for (const auto& [run_id, replica] : replicas_) {
+    if (is_created(replica->get_state().get_summary()) && !replica->has_expired()) return run_id;
+  }
+  return "";
 }
 
 void RecordService::recover_votes(const pb::RunSummary& summary) {
@@ -177,6 +184,12 @@ void RecordService::fetch_register(const std::string& run_id) {
 RecordReplica* RecordService::find_replica(const std::string& run_id) {
   const auto replica = replicas_.find(run_id);
   return replica == replicas_.end() ? nullptr : replica->second.get();
+}
+
+bool RecordService::is_fenced_for(const std::string& run_id) {
+  const RecordReplica* replica = find_replica(run_id);
+  return context_.membership.get_self().is_fenced() && !context_.catalog.find(run_id) &&
+         !(replica && is_created(replica->get_state().get_summary()));
 }
 
 RecordReplica* RecordService::open_replica(const std::string& run_id, const pb::Register& decided) {

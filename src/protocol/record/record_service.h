@@ -20,6 +20,8 @@ class RecordService {
   // The runs that the catalog lacks, and of which this node holds a record or has accepted the
   // creation. The latter have version 0.
   std::vector<pb::RunSummary> get_unpublished_runs() const;
+  // Returns a run of whose record this node is a holder, or an empty string.
+  std::string find_held_run_id() const;
   bool has_unpublished_blobs() const { return blobs_.has_unpublished_pins(); }
   // Refuses votes on the undecided creation of `summary` until the other holders' are merged. Does
   // nothing if this node has no replica of it and is none of its holders.
@@ -28,6 +30,9 @@ class RecordService {
 
  private:
   RecordReplica* find_replica(const std::string& run_id);
+  // Whether this node is fenced, and the run is new. A record that exists may need this node to
+  // move.
+  bool is_fenced_for(const std::string& run_id);
   // Creates the replica from `decided` if this node has none and should have one.
   RecordReplica* open_replica(const std::string& run_id, const pb::Register& decided);
   // Erases the replica if it has expired, and returns whether it had.

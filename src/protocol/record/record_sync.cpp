@@ -82,7 +82,8 @@ int64_t RecordSync::estimate_majority_time_ms() const {
 
 int RecordSync::count_responsive_holders(const pb::RunSummary& summary) const {
   return count_holders(summary, true, [&](const Peer& peer) {
-    return !context_.runtime.has_elapsed(peer.called_at, kQuorumTimeout);
+    return peer.saved_count >= confirmed_count_ &&
+           !context_.runtime.has_elapsed(peer.called_at, kQuorumTimeout);
   });
 }
 

@@ -49,8 +49,8 @@ class RecordSync {
   // latest replies. It is 0 if too few have ever answered.
   int64_t estimate_majority_time_ms() const;
 
-  // Counts the holders of `summary` that have caught up at this version, and have answered within
-  // kQuorumTimeout.
+  // Counts the holders of `summary` that have caught up at this version, have every confirmed
+  // slice, and have answered within kQuorumTimeout.
   int count_responsive_holders(const pb::RunSummary& summary) const;
 
   // The ascending indexes of the job's inputs that this node has not stored.

@@ -248,6 +248,8 @@ void BlobRestorer::handle_copy_request(const pb::Envelope& message) {
     pb::Envelope reply;
     // The blob may have been lost while its pin was written.
     reply.mutable_copy_result()->set_is_stored(is_present && blobs_.confirm_pin(run_id, digest));
+    reply.mutable_copy_result()->set_is_sender_draining(context_.membership.get_self().mode() !=
+                                                        pb::NODE_MODE_ACTIVE);
     context_.messenger.reply(caller, std::move(reply));
   };
   make_copy(message.run_id(), message.copy_request(), /*must_persist=*/true, send_result);

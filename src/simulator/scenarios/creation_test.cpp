@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
 #include "common/run_id.h"
 #include "protocol/wire.pb.h"
 #include "simulator/scenario.h"
@@ -229,6 +230,14 @@ TEST(CreationTest, RemovalEndsTheRefusalOfSubmissionsAfterEveryNodeRestarts) {
   for (int index = 0; index < kLostNodeCount; ++index) {
     lost_names[index] = scenario.get_node(index).get_name();
   }
+  SimulatedNode& remover = scenario.get_node(kLostNodeCount);
+  EXPECT_TRUE(is_retryable(cluster.execute_request(remover, make_removal_request(lost_names))));
+  // Half of a group can create no run, so that many can be removed.
+  for (; lost_names.size() > kMaxRecordHolderCount / 2; lost_names.pop_back()) {
+    cluster.get_node(lost_names.back()).start();
+  }
+  scenario.get_loop().run_for(20s);
+  EXPECT_LT(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
   cluster.execute_request(make_removal_request(lost_names));
   scenario.get_loop().run_for(10s);
   EXPECT_EQ(submit_hidden_runs_again(scenario, kLostNodeCount), kHiddenRunCount);
@@ -322,8 +331,11 @@ TEST(CreationTest, RunThatWasCreatedTwiceStillEnds) {
   Scenario scenario({.node_count = 3, .solve_duration = 20s});
   scenario.get_cluster().get_checker().allow_record_loss();
   hide_runs_from_new_nodes(scenario);
-  // The operator wrongly declares a majority of the holders lost, while they are only cut off.
-  scenario.get_cluster().execute_request(make_removal_request({"n0", "n1"}));
+  // These holders are only cut off. They are a minority of the roster, but not of the settled one.
+  const std::vector<std::string> names{"n0", "n1"};
+  EXPECT_TRUE(is_retryable(
+      scenario.get_cluster().execute_request(scenario.get_node(3), make_removal_request(names))));
+  inject_removals(scenario.get_cluster(), scenario.get_node(3), names);
   scenario.get_loop().run_for(5s);
   ASSERT_EQ(submit_hidden_runs_again(scenario), kHiddenRunCount);
   for (const int index : {0, 1}) scenario.get_node(index).start();
@@ -366,11 +378,9 @@ TEST(CreationTest, RemovalDuringAPartitionDoesNotLetBothSidesCreateARun) {
     for (int index = 2; index < first_side_count; ++index) {
       names.push_back(scenario.get_node(index).get_name());
     }
-    cluster.wait_until_clear(
-        [&] {
-          return cluster.execute_request(remover, make_removal_request(names)).error_message();
-        },
-        1min);
+    scenario.get_loop().run_for(20s);
+    EXPECT_TRUE(is_retryable(cluster.execute_request(remover, make_removal_request(names))));
+    inject_removals(cluster, remover, names);
     scenario.get_loop().run_for(5min);
     for (int index = 0; index < 10; ++index) {
       const pb::ClientRequest request =

@@ -1,4 +1,5 @@
 // Submissions whose inputs take longer to copy than any single timeout.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "common/input_parts.h"
@@ -100,7 +101,13 @@ class NearlyFullHolderTest : public testing::Test {
     run_for_minute();
   }
   void run_for_minute() { cluster_.get_loop().run_for(std::chrono::minutes(1)); }
-  void expect_drain_to_end() { EXPECT_EQ(drain_node("n1"), 0); }
+  void expect_drain_to_end() {
+    EXPECT_EQ(drain_node("n1"), 0);
+    EXPECT_EQ(find_drain_obstacle("n1"), "");
+  }
+  std::string find_drain_obstacle(const std::string& name) {
+    return cluster_.execute_request(make_drain_check_request(name)).departure().obstacle();
+  }
   // Returns the node's reference count after a minute.
   int drain_node(const std::string& name) {
     cluster_.execute_request(make_mode_request(name, pb::NODE_MODE_DRAINING));
@@ -338,10 +345,14 @@ TEST_F(NearlyFullDomainTest, DrainEndsOnlyOnceAnAddedNodeHasTheInput) {
   EXPECT_TRUE(has_input(added_node));
 }
 
-TEST_F(NearlyFullDomainTest, RemovedHolderIsReleased) {
+TEST_F(NearlyFullDomainTest, HolderOfTheSecondDomainIsRemovedAndReleasedOnlyOnceItIsLost) {
   drain_node("n1");
-  EXPECT_EQ(cluster_.execute_request(make_removal_request({"n1"})).error_message(), "");
-  expect_drain_to_end();
+  const pb::ClientRequest removal = make_removal_request({"n1"});
+  EXPECT_THAT(cluster_.execute_request(cluster_.get_node("n0"), removal).error_message(),
+              testing::HasSubstr(compute_run_id("large")));
+  cluster_.get_node("n1").crash(CrashKind::kPowerLoss);
+  EXPECT_EQ(cluster_.execute_request(removal).error_message(), "");
+  EXPECT_EQ(drain_node("n1"), 0);
 }
 
 TEST_F(NearlyFullDomainTest, DeadHolderIsReplacedWhileADrainIsBlocked) {
@@ -362,12 +373,24 @@ TEST_F(NearlyFullDomainTest, LostInputBlocksNoDrain) {
   expect_drain_to_end();
 }
 
-// Known issue loss-36.
-TEST_F(NearlyFullDomainTest, DISABLED_DrainOfAStoppedHolderAwaitsASecondDomain) {
+TEST_F(NearlyFullDomainTest, DrainOfAStoppedHolderAwaitsASecondDomain) {
   cluster_.get_node("n1").crash(CrashKind::kProcess);
   run_for_minute();
-  EXPECT_TRUE(drain_node("n1") > 0 || count_degraded_inputs() == 0)
-      << "the drain ended with the input in one failure domain";
+  drain_node("n1");
+  for (const char* name : {"n1", "n4"}) {  // The second has a copy, but no record.
+    EXPECT_THAT(find_drain_obstacle(name), testing::HasSubstr(compute_run_id("large")));
+  }
+  SimulatedNode& added_node = cluster_.add_node({.failure_domain = "n1"});
+  run_for_minute();
+  for (const char* name : {"n1", "n4"}) EXPECT_EQ(find_drain_obstacle(name), "");
+  EXPECT_TRUE(has_input(added_node));
+}
+
+TEST_F(NearlyFullDomainTest, SpareNodeReplacesAFullHolderThatBlocksADrain) {
+  cluster_.add_node({.failure_domain = "n2"});
+  run_for_minute();
+  expect_drain_to_end();
+  EXPECT_EQ(count_degraded_inputs(), 0);
 }
 
 }  // namespace

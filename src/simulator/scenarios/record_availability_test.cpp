@@ -25,6 +25,13 @@ std::string lose_last_nodes(Scenario& scenario, int lost_count) {
       .error_message();
 }
 
+void expect_refused_removal(Scenario& scenario, const std::vector<std::string>& names) {
+  EXPECT_THAT(scenario.get_cluster()
+                  .execute_request(scenario.get_node(0), make_removal_request(names))
+                  .error_message(),
+              testing::HasSubstr("`parareal cluster recover`"));
+}
+
 TEST(RecordAvailabilityTest, NightEndsAfterTheLossOfAnySevenMachines) {
   for (const int domain_count : {3, 4, 16, 28}) {
     const LossNightOptions options{
@@ -50,31 +57,36 @@ TEST(RecordAvailabilityTest, ComputationFinishesWithoutAMajorityAndTheErrorGives
                        .problem = {.step_count = 4000, .slice_count = 40, .tolerance = tolerance}});
     SimulatedCluster& cluster = scenario.get_cluster();
     EXPECT_THAT(lose_last_nodes(scenario, 4),
-                testing::HasSubstr("`parareal cluster remove n4 n5 n6 n7`"));
+                testing::ContainsRegex(": n4 n5 n6 n7.*`parareal cluster recover`"));
 
     // Only the lost copies of the first slices are computed again.
     cluster.set_task_observer(
         [](const TaskStart& start) { EXPECT_LT(start.task.slice_index(), 10); });
-    for (const char* name : {"n4", "n5", "n6", "n7"}) {
-      cluster.execute_request(make_mode_request(name, pb::NODE_MODE_REMOVED));
-    }
+    const std::vector<std::string> names{"n4", "n5", "n6", "n7"};
+    expect_refused_removal(scenario, names);
+    inject_removals(cluster, scenario.get_node(0), names);
     scenario.wait_until_complete();
     EXPECT_EQ(scenario.get_violation(), "");
   }
 }
 
-TEST(RecordAvailabilityTest, RemovalOfMostHoldersFailsTheRunAndKeepsItsSavedSlices) {
+TEST(RecordAvailabilityTest, ReplacementOfMostHoldersFailsTheRunAndKeepsItsSavedSlices) {
   for (const double tolerance : {0.0, 1e-3}) {
     Scenario scenario({.node_count = 8,
                        .problem = {.step_count = 4000, .slice_count = 40, .tolerance = tolerance}});
     SimulatedCluster& cluster = scenario.get_cluster();
     EXPECT_THAT(lose_last_nodes(scenario, 5),
-                testing::HasSubstr("`parareal cluster remove n3 n4 n5 n6 n7`"));
+                testing::ContainsRegex(": n3 n4 n5 n6 n7.*`parareal cluster recover`"));
     const int saved_count =
         cluster.get_checker().get_runs().at(scenario.get_run_id()).knowledge.accepted_count;
 
     cluster.get_checker().allow_record_loss();
-    cluster.execute_request(make_removal_request({"n3", "n4", "n5", "n6", "n7"}));
+    const std::vector<std::string> names{"n3", "n4", "n5", "n6", "n7"};
+    expect_refused_removal(scenario, names);
+    for (const std::string& name : names) {
+      cluster.get_node(name).get_disk().restore_image({});
+      cluster.get_node(name).start();
+    }
     const pb::RunStatus run = scenario.get_status();
     EXPECT_EQ(run.failure().code(), "record_lost");
     EXPECT_GE(run.accepted_count(), saved_count);

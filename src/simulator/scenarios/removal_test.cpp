@@ -1,7 +1,8 @@
-// The check that precedes the removal of a node.
+// Drains and removals of nodes, and the order of mode changes.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/run_id.h"
 #include "protocol/client/mode_outcome.h"
 #include "simulator/scenario.h"
 
@@ -9,7 +10,9 @@ namespace parareal::simulator {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::StartsWith;
 
 // Returns the error message of node 0.
 std::string remove_nodes(Scenario& scenario, const std::vector<std::string>& names) {
@@ -18,38 +21,28 @@ std::string remove_nodes(Scenario& scenario, const std::vector<std::string>& nam
       .error_message();
 }
 
-TEST(RemovalTest, ThirdOfFiveHoldersIsRemovedOnlyOnceTheOthersAreReplaced) {
-  Scenario scenario({.solve_duration = 60s});
-  scenario.submit_job();
-  ASSERT_EQ(remove_nodes(scenario, {"n1", "n2"}), "");
-  EXPECT_THAT(remove_nodes(scenario, {"n3"}), HasSubstr("only 2 of its 5 holders"));
-  scenario.get_cluster().wait_until_clear([&] { return remove_nodes(scenario, {"n3"}); }, 30s);
-  scenario.wait_until_complete();
+// Also ends the filter of messages.
+void wait_until_removed(Scenario& scenario, const std::vector<std::string>& names) {
+  scenario.get_cluster().get_network().set_filter([](const NetworkMessage&) { return true; });
+  scenario.get_cluster().wait_until_clear([&] { return remove_nodes(scenario, names); }, 2min);
   EXPECT_EQ(scenario.get_violation(), "");
+  scenario.get_loop().run_for(5s);
+  for (const std::string& name : names) {
+    EXPECT_FALSE(scenario.get_cluster().get_node(name).is_running());
+  }
 }
 
-TEST(RemovalTest, NodeThatMissedASubmissionKeepsItsHolders) {
-  Scenario scenario({.solve_duration = 60s});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  isolate_node(cluster, 0);
-  cluster.execute_request(scenario.get_node(1), make_submit_request("missed", scenario.get_job()));
-  scenario.get_loop().run_for(100ms);
-  cluster.get_network().unblock_all();
-  EXPECT_THAT(remove_nodes(scenario, {"n1", "n2", "n3"}), HasSubstr("only 2 of its 5 holders"));
-  EXPECT_EQ(scenario.get_violation(), "");
+pb::ClusterStatus get_cluster_status(Scenario& scenario, int observer_index) {
+  return scenario.get_cluster()
+      .execute_request(scenario.get_node(observer_index), make_cluster_request())
+      .cluster();
 }
 
-TEST(RemovalTest, LiveNodeIsRemovedOnlyAfterTheLostOnesThatWouldBlockSubmissions) {
-  Scenario scenario({.node_count = 7});
-  for (const int index : {5, 6}) scenario.get_node(index).crash(CrashKind::kPowerLoss);
+void stop_nodes(Scenario& scenario, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    scenario.get_cluster().get_node(name).crash(CrashKind::kProcess);
+  }
   scenario.get_loop().run_for(20s);
-  EXPECT_THAT(remove_nodes(scenario, {"n1"}), testing::EndsWith(": n5 n6"));
-  ASSERT_EQ(remove_nodes(scenario, {"n5", "n6"}), "");
-  scenario.get_cluster().wait_until_clear([&] { return remove_nodes(scenario, {"n1"}); }, 30s);
-  scenario.get_loop().run_for(10s);
-  scenario.submit_job();
-  scenario.wait_until_complete();
-  EXPECT_EQ(scenario.get_violation(), "");
 }
 
 // Returns once the run is complete, and its unsaved blobs have expired.
@@ -64,10 +57,22 @@ void block_transfers(Scenario& scenario) {
       [](const NetworkMessage& message) { return !parse_envelope(message).has_blob_request(); });
 }
 
-void remove_after_transfers(Scenario& scenario, const std::string& name) {
+// Isolates node 0 as it sends an entry that satisfies `predicate`, which only it then has.
+void isolate_before_write(Scenario& scenario,
+                          const std::function<bool(const pb::Member&)>& predicate) {
+  SimulatedCluster& cluster = scenario.get_cluster();
+  cluster.get_network().set_filter(
+      [predicate, is_isolated = false](const NetworkMessage& message) mutable {
+        is_isolated |=
+            message.source_index == 0 &&
+            std::ranges::any_of(parse_envelope(message).mode_exchange().members(), predicate);
+        return !is_isolated || (message.source_index != 0 && message.destination_index != 0);
+      });
+}
+
+void end_isolation(Scenario& scenario) {
   scenario.get_cluster().get_network().set_filter([](const NetworkMessage&) { return true; });
-  scenario.get_cluster().wait_until_clear([&] { return remove_nodes(scenario, {name}); }, 2min);
-  EXPECT_EQ(scenario.get_violation(), "");
+  scenario.get_loop().run_for(30s);
 }
 
 const Digest& get_input_digest(const Scenario& scenario) {
@@ -77,10 +82,127 @@ const Digest& get_input_digest(const Scenario& scenario) {
 void corrupt_input(Scenario& scenario, SimulatedNode& node) {
   if (!node.get_disk().has_durable_blob(get_input_digest(scenario))) return;
   node.get_disk().corrupt_blob(get_input_digest(scenario));
-  node.scrub_blobs();
 }
 
-TEST(RemovalTest, LastHolderWithAnInputIsRemovedOnlyOnceThatIsCopied) {
+int count_running_copies(Scenario& scenario, const Digest& digest) {
+  return std::ranges::count_if(scenario.get_cluster().get_nodes(), [&](SimulatedNode& node) {
+    return node.is_running() && node.get_disk().has_durable_blob(digest);
+  });
+}
+
+struct SavedOutput {
+  Digest digest;
+  std::vector<std::string> names;  // Of its two copies.
+};
+
+// Stores a run, and returns an output of which node 0 has no copy.
+SavedOutput store_output(Scenario& scenario) {
+  store_run(scenario);
+  const pb::RunStatus status = scenario.get_status();
+  for (const pb::SavedSlice& slice : status.slices()) {
+    const Digest& digest = slice.certificate().output().digest();
+    if (count_running_copies(scenario, digest) == 2 &&
+        !scenario.get_node(0).get_disk().has_durable_blob(digest)) {
+      return {digest, {slice.output_copies(0).name(), slice.output_copies(1).name()}};
+    }
+  }
+  CHECK(false, "node 0 has every output");
+}
+
+TEST(RemovalTest, MostNodesAreRemovedTogetherWhileARunIsActive) {
+  Scenario scenario({.solve_duration = 60s});
+  scenario.submit_job();
+  scenario.wait_until_accepted(2);
+  wait_until_removed(scenario, {"n1", "n2", "n3"});
+  EXPECT_EQ(scenario.wait_until_complete().retired_holder_count(), 0);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RemovalTest, NodeThatMissedASubmissionLosesNoHolders) {
+  Scenario scenario({.solve_duration = 60s});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  isolate_node(cluster, 0);
+  cluster.execute_request(scenario.get_node(1),
+                          make_submit_request("scenario", scenario.get_job()));
+  scenario.get_loop().run_for(100ms);
+  cluster.get_network().unblock_all();
+  wait_until_removed(scenario, {"n1", "n2", "n3"});
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RemovalTest, NodeIsRemovedDuringContinuousSubmissions) {
+  Scenario scenario({.has_input = true, .solve_duration = 10ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (int index = 0; index < 200; ++index) {
+    scenario.get_loop().schedule(index * 200ms, [&, index] {
+      cluster.retry_request(make_submit_request(std::to_string(index), scenario.get_job()),
+                            [](const pb::ClientResponse&) {});
+    });
+  }
+  scenario.get_loop().run_for(2s);
+  cluster.wait_until_clear([&] { return remove_nodes(scenario, {"n1"}); }, 30s);
+  scenario.get_loop().run_for(1min);
+  wait_for_outcomes(cluster, /*timeout_scale=*/1);
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RemovalTest, LiveNodeIsRemovedOnlyAfterTheLostOnesThatWouldBlockSubmissions) {
+  Scenario scenario({.node_count = 7});
+  stop_nodes(scenario, {"n5", "n6"});
+  EXPECT_THAT(remove_nodes(scenario, {"n1"}), testing::EndsWith(": n5 n6"));
+  wait_until_removed(scenario, {"n1", "n5", "n6"});
+  scenario.submit_job();
+  scenario.wait_until_complete();
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RemovalTest, HalfOfTheRosterRemovesNoNode) {
+  Scenario scenario({.node_count = 4});
+  separate_nodes(scenario.get_cluster(), 2);
+  scenario.get_loop().run_for(20s);
+  for (const auto& names : std::vector<std::vector<std::string>>{{"n2"}, {"n2", "n3"}}) {
+    EXPECT_THAT(remove_nodes(scenario, names),
+                AllOf(StartsWith(kUnchangedModePrefix), HasSubstr("cluster recover")));
+  }
+}
+
+TEST(RemovalTest, MajorityOfTheRosterDoesNotRemoveHalfOfARecordsHolders) {
+  Scenario scenario({.node_count = 2});
+  scenario.get_cluster().add_node({.failure_domain = "n0"});
+  store_run(scenario);
+  stop_nodes(scenario, {"n1"});
+  EXPECT_THAT(remove_nodes(scenario, {"n1"}),
+              AllOf(StartsWith(kUnchangedModePrefix), HasSubstr(scenario.get_run_id()),
+                    HasSubstr("cluster recover")));
+}
+
+TEST(RemovalTest, LargestDomainDoesNotRemoveNodesThatCanCreateRuns) {
+  Scenario scenario({.node_count = 1});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  for (const char* domain : {"n0", "n0", "b", "c"}) cluster.add_node({.failure_domain = domain});
+  scenario.get_loop().run_for(20s);
+  separate_nodes(cluster, 3);
+  scenario.get_loop().run_for(20s);
+  store_run(scenario);
+  EXPECT_THAT(remove_nodes(scenario, {"n3", "n4"}), HasSubstr("cluster recover"));
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
+TEST(RemovalTest, SecondFailureDomainIsRemovedOnlyOnceAnotherHasJoined) {
+  Scenario scenario({.node_count = 2});
+  store_run(scenario);
+  const pb::ClientResponse refusal =
+      scenario.get_cluster().execute_request(make_removal_request({"n1"}));
+  EXPECT_TRUE(has_error(refusal, ErrorCode::kConflict));
+  EXPECT_THAT(refusal.error_message(), HasSubstr(scenario.get_run_id()));
+  EXPECT_EQ(get_cluster_status(scenario, 0).members(1).mode(), pb::NODE_MODE_ACTIVE);
+  scenario.get_cluster().add_node();
+  wait_until_removed(scenario, {"n1"});
+  EXPECT_EQ(scenario.wait_until_complete().degraded_slice_count(), 0);
+}
+
+TEST(RemovalTest, LastHoldersWithAnInputAreRemovedOnlyOnceThatIsCopied) {
   Scenario scenario({.node_count = 3, .has_input = true, .solve_duration = 1h});
   scenario.submit_job();
   scenario.get_loop().run_for(10s);
@@ -88,135 +210,151 @@ TEST(RemovalTest, LastHolderWithAnInputIsRemovedOnlyOnceThatIsCopied) {
   corrupt_input(scenario, scenario.get_node(0));
   for (int count = 0; count < 2; ++count) scenario.get_cluster().add_node();
   scenario.get_loop().run_for(20s);
-  EXPECT_THAT(remove_nodes(scenario, {"n1", "n2"}), HasSubstr("model.inputs."));
-  ASSERT_EQ(remove_nodes(scenario, {"n1"}), "");
-  EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr(scenario.get_run_id()));
-  scenario.get_loop().run_for(20s);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(remove_nodes(scenario, {"n1", "n2"}), HasSubstr(scenario.get_run_id()));
+  }
   EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr("model.inputs."));
-  remove_after_transfers(scenario, "n2");
-  scenario.get_loop().run_for(1min);
-  EXPECT_TRUE(scenario.get_node(0).get_disk().has_durable_blob(get_input_digest(scenario)));
+  wait_until_removed(scenario, {"n1", "n2"});
+  EXPECT_GE(count_running_copies(scenario, get_input_digest(scenario)), 2);
 }
 
-TEST(RemovalTest, FormerHolderWithTheLastCopyOfAnInputIsRemovedOnlyOnceThatIsCopied) {
+TEST(RemovalTest, FormerHolderWithTheLastIntactInputIsRemovedOnlyOnceThatIsCopied) {
   Scenario scenario({.has_input = true});
+  SimulatedCluster& cluster = scenario.get_cluster();
   store_run(scenario);
-  scenario.get_cluster().execute_request(make_mode_request("n4", pb::NODE_MODE_DRAINING));
+  cluster.execute_request(make_mode_request("n4", pb::NODE_MODE_DRAINING));
   scenario.get_loop().run_for(1min);
-  ASSERT_THAT(scenario.get_status().record_holder_names(), testing::Not(testing::Contains("n4")));
+  ASSERT_EQ(cluster.execute_request(make_drain_check_request("n4")).departure().obstacle(), "");
   block_transfers(scenario);
   for (int index = 0; index < 4; ++index) corrupt_input(scenario, scenario.get_node(index));
-  scenario.get_loop().run_for(5s);
-  EXPECT_THAT(remove_nodes(scenario, {"n4"}), HasSubstr("model.inputs."));
-  remove_after_transfers(scenario, "n4");
+  EXPECT_THAT(remove_nodes(scenario, {"n4"}), HasSubstr(scenario.get_run_id()));
+  wait_until_removed(scenario, {"n4"});
+  EXPECT_GE(count_running_copies(scenario, get_input_digest(scenario)), 2);
 }
 
-TEST(RemovalTest, LastNodeWithASavedBlobIsRemovedOnlyOnceThatIsCopied) {
+TEST(RemovalTest, NodeWithTheLastIntactOutputIsRemovedOnlyOnceThatIsCopied) {
   Scenario scenario({.problem = {.step_count = 4000, .slice_count = 40}});
-  store_run(scenario);
+  const SavedOutput output = store_output(scenario);
+  scenario.get_cluster().set_task_observer([](const TaskStart&) { ADD_FAILURE(); });
   block_transfers(scenario);
-  const pb::RunStatus status = scenario.get_status();
-  const auto slice = std::ranges::find_if(status.slices(), [](const pb::SavedSlice& candidate) {
-    return std::ranges::count(candidate.output_copies(), "n0", &pb::NodeReference::name) == 0;
-  });
-  ASSERT_NE(slice, status.slices().end());
-  const std::vector names{slice->output_copies(0).name(), slice->output_copies(1).name()};
-  EXPECT_THAT(remove_nodes(scenario, names), HasSubstr("an array of slice"));
-  ASSERT_EQ(remove_nodes(scenario, {names[0]}), "");
-  const std::string refusal = remove_nodes(scenario, {names[1]});
-  EXPECT_THAT(refusal, HasSubstr("an array of slice"));
-  EXPECT_THAT(refusal, HasSubstr("--retry-timeout"));
-  EXPECT_THAT(refusal, testing::Not(HasSubstr("delete")));
-  remove_after_transfers(scenario, names[1]);
+  scenario.get_cluster().get_node(output.names[0]).get_disk().corrupt_blob(output.digest);
+  EXPECT_THAT(remove_nodes(scenario, {output.names[1]}),
+              AllOf(StartsWith(kPendingRemovalPrefix), HasSubstr(scenario.get_run_id())));
+  wait_until_removed(scenario, {output.names[1]});
+  EXPECT_GE(count_running_copies(scenario, output.digest), 2);
 }
 
-TEST(RemovalTest, HolderThatMissedARunIsLeftAloneOnlyOnceItHasTheRecord) {
+TEST(RemovalTest, SilentNodeWithTheLastIntactCopyIsNotRemoved) {
+  Scenario scenario({.has_input = true});
+  store_run(scenario);
+  stop_nodes(scenario, {"n4"});
+  for (int index = 0; index < 4; ++index) corrupt_input(scenario, scenario.get_node(index));
+  for (int count = 0; count < 5; ++count) ASSERT_NE(remove_nodes(scenario, {"n4"}), "");
+  EXPECT_THAT(remove_nodes(scenario, {"n4"}),
+              AllOf(HasSubstr("last copy"), HasSubstr(scenario.get_run_id())));
+  EXPECT_EQ(get_cluster_status(scenario, 0).members(4).mode(), pb::NODE_MODE_ACTIVE);
+  scenario.get_cluster().execute_request(make_delete_request(scenario.get_run_id()));
+  wait_until_removed(scenario, {"n4"});
+}
+
+TEST(RemovalTest, LostNodesWithBothCopiesAreRemovedOnceTheOutputIsRecomputed) {
+  Scenario scenario({.node_count = 7, .solve_duration = 30s});
+  const SavedOutput output = store_output(scenario);
+  stop_nodes(scenario, output.names);
+  EXPECT_THAT(remove_nodes(scenario, output.names), HasSubstr("last copy"));
+  EXPECT_EQ(
+      scenario.get_cluster().execute_request(make_removal_request(output.names)).error_message(),
+      "");
+  EXPECT_GE(count_running_copies(scenario, output.digest), 1);
+}
+
+TEST(RemovalTest, HolderThatMissedARunReplacesAnotherOnlyOnceItHasTheRecord) {
   Scenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.get_cluster();
-  scenario.get_node(0).crash(CrashKind::kProcess);
-  scenario.get_loop().run_for(20s);
+  stop_nodes(scenario, {"n0"});
   store_run(scenario);
   cluster.get_network().set_filter([](const NetworkMessage& message) {
     return message.destination_index != 0 || !parse_envelope(message).has_record_sync();
   });
   scenario.get_node(0).start();
   cluster.wait_until_formed();
-  ASSERT_EQ(cluster.execute_request(make_removal_request({"n1"})).error_message(), "");
-  EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr(scenario.get_run_id()));
-  remove_after_transfers(scenario, "n2");
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_THAT(remove_nodes(scenario, {"n2"}), HasSubstr(scenario.get_run_id()));
+  }
+  wait_until_removed(scenario, {"n2"});
   EXPECT_EQ(scenario.wait_until_complete().state(), pb::RUN_STATE_COMPLETE);
 }
 
-TEST(RemovalTest, RefusalOfTheOnlyHolderIsRetryableDuringARepair) {
-  Scenario scenario({.node_count = 2});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  store_run(scenario);
-  ASSERT_EQ(remove_nodes(scenario, {"n1"}), "");
-  SimulatedNode& node =
-      cluster.add_node({.failure_domain = scenario.get_node(0).get_config().failure_domain});
-  scenario.get_loop().run_for(20s);
-  pb::ClientRequest request = make_removal_request({"n0"});
-  request.mutable_set_node_mode()->set_are_nodes_lost(false);
-  EXPECT_TRUE(has_error(cluster.execute_request(node, request), ErrorCode::kConflict));
-  cluster.get_network().set_filter(
-      [](const NetworkMessage& message) { return parse_envelope(message).run_id().empty(); });
-  cluster.add_node();
-  scenario.get_loop().run_for(5s);
-  const pb::ClientResponse response = cluster.execute_request(node, request);
-  EXPECT_THAT(response.error_message(), HasSubstr("only record"));
-  EXPECT_TRUE(is_retryable(response));
-  cluster.get_network().set_filter([](const NetworkMessage&) { return true; });
-  EXPECT_EQ(cluster.execute_request(request).error_message(), "");
-}
-
-TEST(RemovalTest, ConcurrentRemovalsOnDifferentNodesKeepACopyOfEachBlob) {
+TEST(RemovalTest, ConcurrentRemovalsOnDifferentNodesKeepTwoCopiesOfEachBlob) {
   Scenario scenario({.node_count = 7});
   SimulatedCluster& cluster = scenario.get_cluster();
-  store_run(scenario);
-  const pb::SavedSlice slice = scenario.get_status().slices(0);
-  const std::vector names{slice.output_copies(0).name(), slice.output_copies(1).name()};
-  // Only gossip spreads a removal, so both checks end before either node learns of the other's.
-  cluster.get_network().set_filter([](const NetworkMessage& message) {
-    return std::ranges::count(parse_envelope(message).mode_exchange().members(),
-                              pb::NODE_MODE_REMOVED, &pb::Member::mode) == 0;
-  });
-  size_t request_count = 0;
-  int change_count = 0;
-  const auto count_change = [&](const pb::ClientResponse& response) {
-    change_count += !response.error_message().starts_with(kUnchangedModePrefix);
-  };
-  for (SimulatedNode& node : cluster.get_nodes()) {
-    if (request_count == names.size() || std::ranges::count(names, node.get_name()) > 0) continue;
-    cluster.send_request(node, make_removal_request({names[request_count++]}), count_change);
+  const SavedOutput output = store_output(scenario);
+  cluster.set_task_observer([](const TaskStart&) { ADD_FAILURE(); });
+  int removed_count = 0;
+  for (const std::string& name : output.names) {
+    cluster.retry_request(make_removal_request({name}), [&](const pb::ClientResponse& response) {
+      cluster.get_node(name).crash(CrashKind::kPowerLoss);
+      EXPECT_GE(count_running_copies(scenario, output.digest), 2);
+      removed_count += response.error_code() == 0;
+    });
   }
-  scenario.get_loop().run_for(20s);
-  ASSERT_LE(change_count, 1);
-  for (const std::string& name : names) remove_after_transfers(scenario, name);
+  scenario.get_loop().run_for(1min);
+  EXPECT_EQ(removed_count, 2);
+  EXPECT_EQ(scenario.get_violation(), "");
 }
 
-// The voters' first leases start at different times, so they never expire together.
-TEST(RemovalTest, RetriesOfOneRemovalDoNotExcludeEachOther) {
+TEST(RemovalTest, CopyOnANodeThatHasJustBeenDrainedDoesNotCount) {
   Scenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.get_cluster();
+  store_run(scenario);
+  cluster.execute_request(make_mode_request("n2", pb::NODE_MODE_DRAINING));
+  scenario.get_loop().run_for(1min);
+  // Only the replies to its CopyRequests inform n2 of the second drain.
   cluster.get_network().set_filter([](const NetworkMessage& message) {
     const pb::Envelope envelope = parse_envelope(message);
-    return message.destination_index != 1 || !envelope.has_mode_exchange() ||
-           !envelope.mode_exchange().members().empty();
+    return message.destination_index != 2 ||
+           !(envelope.has_rumors() || envelope.has_mode_exchange());
   });
-  ASSERT_THAT(remove_nodes(scenario, {"n2"}), testing::StartsWith(kUnchangedModePrefix));
-  cluster.get_network().set_filter([](const NetworkMessage&) { return true; });
-  scenario.get_loop().run_for(100ms);
-  EXPECT_EQ(remove_nodes(scenario, {"n2"}), "");
+  cluster.execute_request(scenario.get_node(0), make_mode_request("n1", pb::NODE_MODE_DRAINING));
+  EXPECT_THAT(cluster.execute_request(make_drain_check_request("n2")).departure().obstacle(),
+              HasSubstr("two failure domains"));
 }
 
-TEST(RemovalTest, LostInputPreventsNoRemoval) {
+TEST(RemovalTest, FencedNodeTakesNothingNewAndCannotBeResumed) {
+  for (const bool is_silent : {false, true}) {
+    Scenario scenario({.has_input = true});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    if (is_silent) stop_nodes(scenario, {"n4"});
+    isolate_before_write(
+        scenario, [](const pb::Member& member) { return member.mode() == pb::NODE_MODE_REMOVED; });
+    ASSERT_THAT(remove_nodes(scenario, {"n4"}), StartsWith(kUncertainModePrefix));
+    stop_nodes(scenario, {"n4"});
+    scenario.get_node(4).start();
+    scenario.get_loop().run_for(20s);
+    EXPECT_TRUE(has_error(cluster.execute_request(scenario.get_node(1),
+                                                  make_mode_request("n4", pb::NODE_MODE_ACTIVE)),
+                          ErrorCode::kConflict));
+    cluster.get_network().set_observer([](const NetworkMessage& message) {
+      const pb::Envelope envelope = parse_envelope(message);
+      const bool is_acceptance =
+          envelope.vote().is_granted() &&
+          envelope.vote().acceptor().accepted_value().summary().version() == 1;
+      EXPECT_FALSE(message.source_index == 4 &&
+                   (envelope.copy_result().is_stored() || is_acceptance));
+    });
+    store_run(scenario);
+    end_isolation(scenario);
+    EXPECT_FALSE(scenario.get_node(4).is_running());
+    EXPECT_EQ(scenario.wait_until_complete().degraded_slice_count(), 0);
+    EXPECT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(RemovalTest, LostInputPreventsNoRemovalOfARunningNode) {
   Scenario scenario({.has_input = true});
   store_run(scenario);
   for (SimulatedNode& node : scenario.get_cluster().get_nodes()) corrupt_input(scenario, node);
-  scenario.get_cluster().add_node();
-  scenario.get_loop().run_for(1min);
-  EXPECT_EQ(remove_nodes(scenario, {"n5"}), "");  // It is no holder.
-  EXPECT_EQ(remove_nodes(scenario, {"n1"}), "");
+  wait_until_removed(scenario, {"n1"});
 }
 
 TEST(RemovalTest, ModeChangeDuringTheCheckCancelsTheRemoval) {
@@ -224,34 +362,97 @@ TEST(RemovalTest, ModeChangeDuringTheCheckCancelsTheRemoval) {
     Scenario scenario;
     SimulatedCluster& cluster = scenario.get_cluster();
     store_run(scenario);
-    bool is_checking = false;
+    bool has_passed = false;
     // Only the replies to its own ModeExchange inform n0 of the mode change.
-    bool has_requested_modes = false;
     cluster.get_network().set_filter([&](const NetworkMessage& message) {
       const pb::Envelope envelope = parse_envelope(message);
-      if (message.source_index == 0) {
-        has_requested_modes |= is_checking && !envelope.mode_exchange().members().empty();
-        is_checking |= std::ranges::count(envelope.record_sync().revisions(), UINT32_MAX) > 0;
+      if (envelope.client_response().has_departure() && !std::exchange(has_passed, true)) {
+        EXPECT_EQ(envelope.client_response().departure().obstacle(), "");
+        scenario.get_node(0).pause();
       }
-      return !is_checking || has_requested_modes || message.destination_index != 0 ||
-             envelope.has_record_sync() ||
-             (envelope.has_mode_exchange() && envelope.mode_exchange().members().empty());
+      return !has_passed || message.destination_index != 0 ||
+             (envelope.is_reply() && !envelope.has_rumors());
     });
     pb::ClientResponse response;
     cluster.send_request(scenario.get_node(0), make_removal_request({"n4"}),
                          [&](const pb::ClientResponse& result) { response = result; });
-    for (int count = 0; count < 100'000 && !is_checking; ++count) scenario.get_loop().run_for(10us);
-    scenario.get_node(0).pause();
+    ASSERT_TRUE(scenario.get_loop().run_until([&] { return has_passed; }, 10s));
     ASSERT_EQ(
         cluster.execute_request(scenario.get_node(1), make_mode_request("n4", mode)).error_code(),
         0);
     scenario.get_node(0).resume();
     scenario.get_loop().run_for(20s);
     EXPECT_TRUE(has_error(response, ErrorCode::kConflict)) << response.error_message();
-    EXPECT_EQ(cluster.execute_request(scenario.get_node(0), make_mode_request("n4", mode))
-                  .error_message(),
-              "");
-    remove_after_transfers(scenario, "n4");
+    EXPECT_EQ(get_cluster_status(scenario, 0).members(4).mode(), mode);
+    wait_until_removed(scenario, {"n4"});
+  }
+}
+
+TEST(RemovalTest, DiskLossWhileARecordMovesLosesNoCertificate) {
+  for (Duration delay = 0ms; delay < 100ms; delay += 4ms) {
+    Scenario scenario({.node_count = 2});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    store_run(scenario);
+    cluster.add_node({.failure_domain = "n0"});
+    scenario.get_loop().run_for(20s);
+    bool is_moving = false;
+    cluster.get_network().set_observer([&](const NetworkMessage& message) {
+      is_moving |= parse_envelope(message).vote_request().has_value();
+    });
+    cluster.send_request(scenario.get_node(0), make_mode_request("n0", pb::NODE_MODE_DRAINING),
+                         [](const pb::ClientResponse&) {});
+    // The new holder learns of the move, but gets no certificates before the loss.
+    cluster.get_network().set_filter([](const NetworkMessage& message) {
+      return message.destination_index != 2 ||
+             parse_envelope(message).record_sync().slices().empty();
+    });
+    ASSERT_TRUE(scenario.get_loop().run_until([&] { return is_moving; }, 10s));
+    scenario.get_loop().run_for(delay);
+    scenario.get_node(1).crash(CrashKind::kPowerLoss);
+    scenario.get_node(1).get_disk().restore_image({});
+    scenario.get_node(1).start();
+    end_isolation(scenario);
+    ASSERT_EQ(scenario.get_status().state(), pb::RUN_STATE_COMPLETE) << to_seconds(delay);
+    ASSERT_EQ(scenario.get_violation(), "");
+  }
+}
+
+TEST(ModeOrderTest, DelayedRequestDoesNotUndoALaterChange) {
+  for (const auto& [earlier_mode, later_mode] :
+       {std::pair(pb::NODE_MODE_ACTIVE, pb::NODE_MODE_DRAINING),
+        std::pair(pb::NODE_MODE_DRAINING, pb::NODE_MODE_ACTIVE),
+        std::pair(pb::NODE_MODE_REMOVED, pb::NODE_MODE_ACTIVE)}) {
+    Scenario scenario;
+    SimulatedCluster& cluster = scenario.get_cluster();
+    const pb::ClientRequest earlier_request = add_expected_versions(
+        make_mode_request("n4", earlier_mode), get_cluster_status(scenario, 0));
+    scenario.get_node(0).pause();
+    pb::ClientResponse response;
+    cluster.send_request(scenario.get_node(0), earlier_request,
+                         [&](const pb::ClientResponse& result) { response = result; });
+    scenario.get_loop().run_for(1s);
+    cluster.execute_request(scenario.get_node(1), make_mode_request("n4", later_mode));
+    scenario.get_node(0).resume();
+    scenario.get_loop().run_for(20s);
+    EXPECT_THAT(response.error_message(), StartsWith(kVersionMismatchPrefix));
+    EXPECT_EQ(get_cluster_status(scenario, 1).members(4).mode(), later_mode);
+  }
+}
+
+TEST(ModeOrderTest, DelayedWriteDoesNotUndoALaterChange) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario scenario({.seed = seed});
+    SimulatedCluster& cluster = scenario.get_cluster();
+    const auto set_mode = [&](int node_index, pb::NodeMode mode) {
+      return cluster.execute_request(scenario.get_node(node_index), make_mode_request("n4", mode))
+          .error_message();
+    };
+    isolate_before_write(
+        scenario, [](const pb::Member& member) { return member.mode() == pb::NODE_MODE_DRAINING; });
+    ASSERT_THAT(set_mode(0, pb::NODE_MODE_DRAINING), StartsWith(kUncertainModePrefix));
+    ASSERT_EQ(set_mode(1, pb::NODE_MODE_ACTIVE), "");
+    end_isolation(scenario);
+    EXPECT_EQ(get_cluster_status(scenario, 0).members(4).mode(), pb::NODE_MODE_ACTIVE) << seed;
   }
 }
 

@@ -1,0 +1,178 @@
+#include "protocol/client/run_copy_check.h"
+
+#include <algorithm>
+
+#include "protocol/placement/placement.h"
+#include "protocol/record/record_state.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+namespace {
+
+constexpr int kMaxConcurrentVerificationCount = 32;
+
+}  // namespace
+
+RunCopyCheck::RunCopyCheck(NodeContext& context, const BlobTable& blobs, CopyRequestQueue& requests,
+                           const Departure& departure, std::string run_id)
+    : context_(context),
+      blobs_(blobs),
+      requests_(requests),
+      departure_(departure),
+      run_id_(std::move(run_id)) {}
+
+void RunCopyCheck::start_attempt(Callback handler) {
+  CHECK(!is_running(), "run_id={} is checked twice at once", run_id_);
+  handler_ = std::move(handler);
+  context_.runtime.defer(guard_.wrap([this] { read_record(); }));
+}
+
+int64_t RunCopyCheck::count_remaining_items() const {
+  return std::ssize(queued_blobs_) + verification_count_ + failure_count_ + reference_count_;
+}
+
+bool RunCopyCheck::are_witnesses_valid() const {
+  return std::ranges::all_of(witnesses_, std::bind_front(&RunCopyCheck::is_valid_witness, this));
+}
+
+void RunCopyCheck::read_record() {
+  const pb::RunSummary* summary = context_.catalog.find(run_id_);
+  if (!summary) return handle_record(RecordSnapshot());
+  if (summary->is_deleted() || (count_surviving_holders(context_.membership, *summary) == 0 &&
+                                context_.settled_roster.covers_all_retirements())) {
+    witnesses_by_digest_.clear();
+    return end_attempt(DepartureObstacle::kNone);
+  }
+  read_record_snapshot(context_, *summary, /*requires_catch_up=*/!departure_.are_lost(),
+                       guard_.wrap(std::bind_front(&RunCopyCheck::handle_record, this)));
+}
+
+void RunCopyCheck::handle_record(const std::optional<RecordSnapshot>& record) {
+  if (!record) return end_attempt(DepartureObstacle::kUnavailableRecord);
+  queued_blobs_.clear();
+  failure_count_ = 0;
+  reference_count_ =
+      !departure_.are_lost() &&
+      has_leaving_holder(context_.membership, record->value.summary(), departure_.names);
+  select_blobs(list_required_blobs(record->value, record->slices));
+  // Only the selected blobs' witnesses decide whether the result stays valid.
+  std::map<Digest, Witnesses> earlier_witnesses = std::exchange(witnesses_by_digest_, {});
+  for (const RequiredBlob& blob : queued_blobs_) {
+    witnesses_by_digest_.insert(earlier_witnesses.extract(blob.request.digest()));
+  }
+  start_verifications();
+}
+
+void RunCopyCheck::select_blobs(std::vector<RequiredBlob> blobs) {
+  // A submission or a slice may rely on a pin before the record names its blob.
+  std::set<Digest> unlisted_digests;
+  if (!departure_.are_silent && !context_.catalog.has_ended(run_id_)) {
+    unlisted_digests = blobs_.list_pinned_digests(run_id_);
+  }
+  const auto is_leaving = [&](const std::string& name) { return departure_.names.contains(name); };
+  for (RequiredBlob& blob : blobs) {
+    const Digest& digest = blob.request.digest();
+    unlisted_digests.erase(digest);
+    if (!departure_.are_lost() && blob.has_listed_copies &&
+        std::ranges::any_of(blob.request.source_names(), is_leaving)) {
+      ++reference_count_;
+    } else if (departure_.are_silent || blobs_.contains(digest) || blobs_.is_unreadable(digest)) {
+      queued_blobs_.push_back(std::move(blob));
+    }
+  }
+  for (const Digest& digest : unlisted_digests) {
+    RequiredBlob& blob = queued_blobs_.emplace_back();
+    blob.description = "the blob sha256=" + format_hex(digest);
+    blob.request.set_digest(digest);
+  }
+  // The queue is taken from its end.
+  std::ranges::reverse(queued_blobs_);
+}
+
+void RunCopyCheck::start_verifications() {
+  while (!queued_blobs_.empty() && failure_count_ == 0 &&
+         verification_count_ < kMaxConcurrentVerificationCount) {
+    const auto verification = std::make_shared<Verification>();
+    verification->blob = std::move(queued_blobs_.back());
+    queued_blobs_.pop_back();
+    ++verification_count_;
+    advance_verification(verification);
+  }
+  if (verification_count_ > 0) return;
+  if (failure_count_ > 0) return end_attempt(DepartureObstacle::kMissingCopy);
+  end_attempt(reference_count_ > 0 ? DepartureObstacle::kReference : DepartureObstacle::kNone);
+}
+
+void RunCopyCheck::advance_verification(const std::shared_ptr<Verification>& verification) {
+  Witnesses& witnesses = witnesses_by_digest_[verification->blob.request.digest()];
+  std::erase_if(witnesses, [&](const auto& witness) { return !is_valid_witness(witness); });
+  pb::Envelope message = make_envelope(run_id_);
+  pb::CopyRequest& request = *message.mutable_copy_request() = verification->blob.request;
+  if (!departure_.are_silent) request.add_source_names(context_.runtime.get_name());
+  std::set<std::string> domains;
+  for (const auto& [name, boot_id] : witnesses) {
+    domains.insert(context_.membership.get_failure_domain(name));
+    request.add_source_names(name);
+  }
+  const bool is_verified = domains.size() >= (departure_.are_lost() ? 1 : kRequiredCopyCount);
+  const std::string name = is_verified ? "" : find_candidate(*verification, domains);
+  if (name.empty()) {
+    --verification_count_;
+    if (!is_verified && (failure_count_++ == 0 || !verification->blob.has_listed_copies)) {
+      missing_blob_description_ = verification->blob.description;
+    }
+    return;
+  }
+  verification->called_names.insert(name);
+  const auto handle_reply = [this, verification, &witnesses](const pb::Envelope* reply) {
+    if (reply && reply->copy_result().is_stored() &&
+        (departure_.are_lost() || !reply->copy_result().is_sender_draining())) {
+      witnesses.emplace(reply->sender().name(), reply->sender().boot_id());
+    }
+    advance_verification(verification);
+    start_verifications();
+  };
+  requests_.call_node(name, std::move(message), guard_.wrap(handle_reply));
+}
+
+bool RunCopyCheck::may_be_witness(const std::string& name) const {
+  if (departure_.names.contains(name) || !context_.membership.is_alive(name)) return false;
+  const pb::Member& member = *context_.membership.find(name);
+  return departure_.are_lost() ? !member.is_fenced() : member.mode() == pb::NODE_MODE_ACTIVE;
+}
+
+bool RunCopyCheck::is_valid_witness(const Witnesses::value_type& witness) const {
+  const auto& [name, boot_id] = witness;
+  return may_be_witness(name) && context_.membership.get_boot_id(name) == boot_id;
+}
+
+std::string RunCopyCheck::find_candidate(const Verification& verification,
+                                         const std::set<std::string>& excluded_domains) const {
+  const auto find_first = [&](const auto& names) {
+    const auto candidate = std::ranges::find_if(names, [&](const std::string& name) {
+      return may_be_witness(name) && !verification.called_names.contains(name) &&
+             !excluded_domains.contains(context_.membership.get_failure_domain(name));
+    });
+    return candidate == names.end() ? std::string() : *candidate;
+  };
+  std::string name = find_first(verification.blob.request.source_names());
+  // The record's repair chooses the nodes for a slice's copies.
+  if (!name.empty() || verification.blob.has_listed_copies) return name;
+  return find_first(rank_eligible_nodes(context_.membership, run_id_, excluded_domains));
+}
+
+void RunCopyCheck::end_attempt(DepartureObstacle obstacle) {
+  obstacle_ = obstacle;
+  if (obstacle == DepartureObstacle::kNone) {
+    witnesses_.clear();
+    for (const auto& [digest, witnesses] : witnesses_by_digest_) {
+      witnesses_.insert(witnesses.begin(), witnesses.end());
+    }
+    // An ended run gets no new blobs, and there may be very many.
+    if (context_.catalog.has_ended(run_id_)) witnesses_by_digest_.clear();
+    queued_blobs_.shrink_to_fit();
+  }
+  std::exchange(handler_, nullptr)();
+}
+
+}  // namespace parareal

@@ -1,0 +1,33 @@
+#include "protocol/slices/required_blobs.h"
+
+#include "protocol/blobs/job_blobs.h"
+#include "protocol/slices/slice_replicator.h"
+
+namespace parareal {
+
+std::vector<RequiredBlob> list_required_blobs(const pb::Register& value,
+                                              const std::vector<pb::SavedSlice>& slices) {
+  std::vector<RequiredBlob> blobs;
+  for (const JobBlob& input : list_job_blobs(value.definition().job())) {
+    pb::CopyRequest request;
+    request.set_digest(input.blob.digest());
+    request.set_size_bytes(input.blob.size_bytes());
+    for (const pb::NodeReference& holder : value.summary().holders()) {
+      request.add_source_names(holder.name());
+    }
+    blobs.push_back({input.description, std::move(request)});
+  }
+  for (const pb::SavedSlice& slice : slices) {
+    if (slice.revision() == 0) continue;
+    for (const BlobRole role : list_blob_roles(slice.certificate())) {
+      pb::CopyRequest request = make_copy_request(slice, role);
+      request.clear_start_state();
+      request.set_may_replay(false);
+      blobs.push_back({fmt::format("an array of slice {}", slice.certificate().slice_index()),
+                       std::move(request), /*has_listed_copies=*/true});
+    }
+  }
+  return blobs;
+}
+
+}  // namespace parareal
