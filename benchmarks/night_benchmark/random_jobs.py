@@ -56,6 +56,11 @@ def describe_real_input(options: argparse.Namespace, region: Region) -> dict[str
     resolution = region.size_degrees / max(nx, ny)
     # The top level's thickness is a fifth of the mean, and the levels thicken with depth.
     fractions = [(index + 0.5) / nz for index in range(nz)]
+    inputs: dict[str, dict[str, object]] = {
+        key: {"path": str(options.data_directory.resolve() / file_name), "variable": variable}
+        for key, (file_name, variable) in INPUT_VARIABLES.items()
+    }
+    inputs["initial_temperature"]["allow_missing"] = True  # Its coast differs from the relief's.
     return {
         "region": {
             "longitude": [region.center_longitude + side * nx * resolution for side in (-0.5, 0.5)],
@@ -63,10 +68,7 @@ def describe_real_input(options: argparse.Namespace, region: Region) -> dict[str
             "resolution_degrees": resolution,
             "levels_m": [round(region.depth_m * (0.2 + 0.8 * z) * z, 3) for z in fractions],
         },
-        "inputs": {
-            key: {"path": str(options.data_directory.resolve() / file_name), "variable": variable}
-            for key, (file_name, variable) in INPUT_VARIABLES.items()
-        },
+        "inputs": inputs,
     }
 
 

@@ -28,11 +28,15 @@ def draw_field(generator: np.random.Generator, size: int, max_wave_count: int) -
     return np.asarray(waves[0].T @ waves[1] / 2)
 
 
+def compute_depths_m(level_count: int) -> Array:
+    fractions = (np.arange(level_count) + 0.5) / level_count
+    return np.asarray(DEPTH_M * (0.2 + 0.8 * fractions) * fractions)
+
+
 def write_inputs(directory: Path, size: int, level_count: int, seed: int) -> dict[str, Any]:
     """Returns the table model.inputs, for a grid of size x size x level_count cells."""
     generator = np.random.default_rng(seed)
-    fractions = (np.arange(level_count) + 0.5) / level_count
-    depths_m = DEPTH_M * (0.2 + 0.8 * fractions) * fractions
+    depths_m = compute_depths_m(level_count)
     degrees = np.linspace(0, WIDTH_DEGREES, size)
     surface_axes = {
         "lat": ("lat", 25 + degrees, {"units": "degrees_north"}),
@@ -72,6 +76,6 @@ def write_inputs(directory: Path, size: int, level_count: int, seed: int) -> dic
         "surface_temperature": {**series, "variable": "thetao"},
         "boundary_temperature": {**series, "variable": "thetao"},
         "surface_heat_flux": {**series, "variable": "hfds", "positive": "down"},
-        "eastward_velocity": {**series, "variable": "uo"},
+        "eastward_velocity": {**series, "variable": "uo", "allow_adjustment": True},
         "northward_velocity": {**series, "variable": "vo"},
     }

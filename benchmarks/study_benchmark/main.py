@@ -15,7 +15,7 @@ from browser import Browser  # type: ignore[import]
 from night_benchmark.client import Client, CommandError
 
 from study_benchmark.clients import CommandClient, Job, PythonClient
-from study_benchmark.inputs import write_inputs
+from study_benchmark.inputs import compute_depths_m, write_inputs
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 GRID_SIZES = {"small": (40, 10), "full": (200, 50)}  # Columns along each side, and levels.
@@ -130,6 +130,7 @@ def make_jobs(directory: Path, size_name: str, seed: int) -> dict[str, Job]:
             "slices": 8,
             "model": {
                 "start_date": "2021-01-01",
+                "region": {"max_depth_m": float(compute_depths_m(level_count)[-1])},
                 "inputs": write_inputs(directory, size, level_count, seed),
             },
             "output": {"means": "month", "precision": "float32", "region": {"depth": [0, 700]}},

@@ -127,3 +127,7 @@ The same test found two cases that 8fb0f03 misdates too. No fix was attempted, s
 
 - `runmean,2 -runmean,12` with its bounds is 15 days early for ERA5's months, despite their attributes, and 15 days late for month-end records.
 - `seasmean -selseas,DJF` of unmarked first-of-month or month-end records is 15 days off once its bounds are lost.
+
+## Closed
+
+The inference described here is deleted. [Declared inputs](../declared-inputs.md) replace it, and end the remaining forms.

@@ -67,3 +67,7 @@ more now needs `period_s`. A smaller one counts as an intended scaling. The corr
 A second test found the flux refused after `mulc,1000` of another variable, because the history does not say which variable an operator changed. Only factors
 up to 366 now count. Cost: such a factor of another variable still needs `period_s = 86400`.
 `test_unit_conversion_of_another_variable_keeps_the_period_of_era5_months` shows the fix.
+
+## Closed
+
+The inference described here is deleted. [Declared inputs](../declared-inputs.md) replace it, and end the remaining forms.

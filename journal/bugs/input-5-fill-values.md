@@ -38,3 +38,7 @@ If no adjacent record has its values, a missing patch still becomes land, up to 
 that are missing from some level down still become the floor within that limit. Two real data sets differ in the same ways.
 
 Cost: a synthetic series that jumps to exactly 0 °C needs `missing_value = []`. `tests/netcdf/test_netcdf_fill_values.py` shows each case.
+
+## Closed
+
+The inference described here is deleted. [Declared inputs](../declared-inputs.md) replace it, and end the remaining forms.

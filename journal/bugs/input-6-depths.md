@@ -39,3 +39,7 @@ shortened last layer, is still misread. `tests/known_issues/test_netcdf_input.py
 
 Refusing every file that lacks its named bounds was tried in a review, run by a model. That refuses the misread file, but also equal layers such as 5, 15 and 25 m,
 which are read correctly and have the same metadata. Four cases of `test_lost_bounds_of_uneven_layers_need_the_key_levels_m` failed, so the change was not applied.
+
+## Closed
+
+The inference described here is deleted. [Declared inputs](../declared-inputs.md) replace it, and end the remaining forms.

@@ -43,3 +43,7 @@ Cost: the client and the admitting node each read all currents and the potential
 An independent test of the check of potentials, run by a model, found currents of about 1e-40 m/s refused with the client's own potential. The tolerance assumed
 the relative rounding error of a normal float. The reference transport now counts each velocity as at least the smallest normal float.
 `test_subnormal_currents_are_accepted` shows it.
+
+## Closed
+
+The inference described here is deleted. [Declared inputs](../declared-inputs.md) replace it, and end the remaining forms.

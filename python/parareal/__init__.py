@@ -17,6 +17,7 @@ from parareal.errors import (
     RunFailedError,
     SubmissionWarning,
 )
+from parareal.inputs import inspect_inputs
 from parareal.records import AcceptedSlice, RunStatus
 from parareal.run import Run
 
@@ -31,4 +32,5 @@ __all__ = [
     "RunFailedError",
     "RunStatus",
     "SubmissionWarning",
+    "inspect_inputs",
 ]

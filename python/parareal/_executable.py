@@ -24,21 +24,30 @@ _ERRORS_BY_EXIT_CODE = {1: RunFailedError, 2: RefusedError, 3: ClusterUnavailabl
 _MAX_RETRY_TIMEOUT_S = 1_000_000  # The limit of --retry-timeout.
 
 
+def get_executable_name(name: str | os.PathLike[str] | None) -> str | os.PathLike[str]:
+    return name or os.environ.get("PARAREAL_EXECUTABLE") or "parareal"
+
+
 @dataclass(frozen=True)
 class Executable:
     name: str | os.PathLike[str]
-    config_path: Path
-    retry_timeout_s: float
+    config_path: Path | None
+    retry_timeout_s: float = 120
 
     def is_installed(self) -> bool:
         return shutil.which(self.name) is not None
 
     def run_command(
-        self, command: str, operand: str, options: Mapping[str, object]
+        self,
+        command: str,
+        operand: str,
+        options: Mapping[str, object],
+        allows_refusal: bool = False,
     ) -> list[dict[str, Any]]:
         """Returns the command's JSON output, one document per line.
 
         An option whose value is True is a flag; one whose value is False or None is omitted.
+        With `allows_refusal`, output that accompanies exit code 2 is returned too.
         """
         path = shutil.which(self.name)
         if path is None:
@@ -47,10 +56,10 @@ class Executable:
                 "Put it on PATH, or set PARAREAL_EXECUTABLE"
             )
         retry_timeout_s = min(max(self.retry_timeout_s, 0), _MAX_RETRY_TIMEOUT_S)
-        shared_options = {"config": self.config_path, "retry-timeout": retry_timeout_s}
+        options = {"config": self.config_path, "retry-timeout": retry_timeout_s, **options}
         arguments = [
             f"--{name}" if value is True else f"--{name}={value}"
-            for name, value in {**shared_options, **options}.items()
+            for name, value in options.items()
             if value is not None and value is not False
         ]
         process = subprocess.run(
@@ -61,7 +70,9 @@ class Executable:
             errors="replace",
             check=False,
         )
-        if process.returncode == 0:
+        if process.returncode == 0 or (
+            allows_refusal and process.returncode == 2 and process.stdout
+        ):
             category = SubmissionWarning if command == "submit" else UserWarning
             for message in re.findall("^warning: (.*)", process.stderr, re.MULTILINE):
                 warn_caller(message, category)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from parareal._config import read_config
-from parareal._executable import Executable
+from parareal._executable import Executable, get_executable_name
 from parareal._jobs import format_job_file, needs_executable, normalize_job
 from parareal._transport import Transport
 from parareal._warnings import warn_caller
@@ -43,7 +43,7 @@ class Client:
         client_config = read_config(config)
         self._transport = Transport(client_config, retry_timeout_s)
         self._executable = Executable(
-            executable or os.environ.get("PARAREAL_EXECUTABLE") or "parareal",
+            get_executable_name(executable),
             client_config.path,
             retry_timeout_s,
         )

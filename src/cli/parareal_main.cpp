@@ -9,6 +9,7 @@ void add_commands(Command& root) {
   add_run_command(root);
   add_submit_command(root);
   add_plan_command(root);
+  add_inputs_command(root);
   add_watch_command(root);
   add_status_command(root);
   add_list_command(root);

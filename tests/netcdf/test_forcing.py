@@ -17,6 +17,10 @@ def make_months(values=MONTHLY_VALUES, **axes):
     return dataset.assign_coords(time=months.astype("datetime64[ns]"))
 
 
+def make_monthly_input(variable="thetao", **keys):
+    return make_input(variable, convention="monthly-means", **keys)
+
+
 def add_variable(dataset, name, values, **attributes):
     dataset[name] = (dataset.thetao.dims, values + np.zeros(dataset.thetao.shape), attributes)
 
@@ -43,7 +47,7 @@ def test_surface_temperature_follows_its_dates(tmp_path, path, keys):
     directory.mkdir()
     make_months().to_netcdf(directory / "input.nc")
     write_monthly_files(directory, make_months())
-    inputs = {"surface_temperature": make_input(path=path, **keys)}
+    inputs = {"surface_temperature": make_monthly_input(path=path, **keys)}
     states = solve_days(
         directory, inputs, 450, start_date="2020-01-01", restoring_time_days=1.0000001
     )
@@ -55,7 +59,7 @@ def test_surface_temperature_follows_its_dates(tmp_path, path, keys):
     ("attributes", "keys", "sign"),
     [
         ({"standard_name": "surface_downward_heat_flux_in_sea_water"}, {}, 1),
-        ({"standard_name": "surface_upward_sensible_heat_flux"}, {}, -1),
+        ({"standard_name": "surface_upward_sensible_heat_flux"}, {"positive": "up"}, -1),
         ({"positive": "down"}, {"positive": "up"}, -1),
     ],
 )
@@ -64,7 +68,7 @@ def test_layer_accumulates_the_heat_flux(tmp_path, attributes, keys, sign):
     pattern = np.array([[1, -0.5], [0.25, 0.75]])
     add_variable(dataset, "flux", dataset.thetao.values * pattern, units="W m**-2", **attributes)
     dataset.to_netcdf(tmp_path / "input.nc")
-    states = solve_days(tmp_path, {"surface_heat_flux": make_input("flux", **keys)}, 500)
+    states = solve_days(tmp_path, {"surface_heat_flux": make_monthly_input("flux", **keys)}, 500)
     heating = np.interp(range(1, 500), MONTH_CENTRES, MONTHLY_VALUES) * 86400 / (4.1e6 * 10)
     assert np.diff(states, axis=0) == pytest.approx(sign * heating[:, None, None] * pattern)
 
@@ -82,10 +86,12 @@ def test_dated_current_carries_boundary_temperatures_through_a_channel(tmp_path,
     edges = ["west", "east"] if is_zonal else ["South", "north"]
     velocity_name = "eastward_velocity" if is_zonal else "northward_velocity"
     inputs = {
-        "initial_temperature": make_input(path="month_99.nc"),
-        "surface_temperature": make_input(path="month_99.nc"),  # Disables the generated heat flux.
-        velocity_name: make_input("speed", path="month_??.nc"),
-        "boundary_temperature": make_input("edge", path="month_??.nc", edges=edges),
+        "initial_temperature": make_monthly_input(path="month_99.nc"),
+        "surface_temperature": make_monthly_input(
+            path="month_99.nc"
+        ),  # Disables the generated heat flux.
+        velocity_name: make_monthly_input("speed", path="month_??.nc"),
+        "boundary_temperature": make_monthly_input("edge", path="month_??.nc", edges=edges),
     }
     states = solve_days(tmp_path, inputs, 150, start_date="2019-01-01 03:00:00")
 
@@ -105,7 +111,7 @@ def test_dated_current_carries_boundary_temperatures_through_a_channel(tmp_path,
         ("surface_temperature", {}, {"start_date": "2018-12-20"}, "step 0 lies at 2018-12-20"),
         ("boundary_temperature", {}, {"start_date": "2019-05-30"}, "step 10 lies at 2019-06-09"),
         ("surface_temperature", {"time_index": [0, 5]}, {}, "expected 0 to 4"),
-        ("surface_heat_flux", {"units": "W/m2"}, {}, 'set positive = "down"'),
+        ("surface_heat_flux", {"units": "W/m2"}, {}, 'positive = "down"'),
         ("surface_heat_flux", {"units": "K m/s"}, {}, "expected a heat flux in W/m^2"),
         ("boundary_temperature", {"edges": ["left"]}, {}, "south, north, west, east"),
         ("surface_temperature", {"edges": "west"}, {}, "only for boundary_temperature"),
@@ -114,13 +120,13 @@ def test_dated_current_carries_boundary_temperatures_through_a_channel(tmp_path,
 )
 def test_invalid_job_is_refused_with_its_cause(tmp_path, name, keys, model, message):
     write_monthly_files(tmp_path, make_months(MONTHLY_VALUES[:5]))
-    inputs = {name: make_input(path="month_*.nc") | keys}
+    inputs = {name: make_monthly_input(path="month_*.nc") | keys}
     assert message in solve_days(tmp_path, inputs, 10, exit_code=2, **model)
 
 
 def test_records_need_not_cover_the_steps_before_first_step(tmp_path):
     make_months().to_netcdf(tmp_path / "input.nc")
-    inputs = {"boundary_temperature": make_input(time_index=[12, 15])}
+    inputs = {"boundary_temperature": make_monthly_input(time_index=[12, 15])}
     result, _ = solve_job(tmp_path, STILL_LAYER | {"inputs": inputs}, first_step=400)
     expected = np.interp(401, MONTH_CENTRES, MONTHLY_VALUES)
     assert result.temperature.values[-1] == pytest.approx(expected)
@@ -128,7 +134,7 @@ def test_records_need_not_cover_the_steps_before_first_step(tmp_path):
 
 def test_missing_conflicting_or_corrupt_month_is_refused(tmp_path):
     write_monthly_files(tmp_path, make_months(MONTHLY_VALUES[:5]))
-    inputs = {"surface_temperature": make_input(path="month_*.nc")}
+    inputs = {"surface_temperature": make_monthly_input(path="month_*.nc")}
     march_path = tmp_path / "month_97.nc"
     march_path.unlink()
     assert "gap from 2019-02-15" in solve_days(tmp_path, inputs, 10, exit_code=2)
@@ -141,8 +147,8 @@ def test_missing_conflicting_or_corrupt_month_is_refused(tmp_path):
 def test_velocity_components_with_different_times_are_refused(tmp_path):
     make_months(MONTHLY_VALUES / 100).to_netcdf(tmp_path / "input.nc")
     inputs = {
-        "eastward_velocity": make_input(units="m/s", time_index=[0, 3]),
-        "northward_velocity": make_input(units="m/s", time_index=[1, 4]),
+        "eastward_velocity": make_monthly_input(units="m/s", time_index=[0, 3]),
+        "northward_velocity": make_monthly_input(units="m/s", time_index=[1, 4]),
     }
     assert "differ in their records" in solve_days(tmp_path, inputs, 10, exit_code=2)
 
@@ -163,8 +169,11 @@ def test_cluster_solves_and_continues_a_job_with_every_dated_input(cluster, tmp_
         "surface_heat_flux": "flux",
         "boundary_temperature": "thetao",
     }
-    inputs = {name: make_input(value, path="month_*.nc") for name, value in variables.items()}
-    model = {"inputs": inputs | {"initial_temperature": make_input(path="month_99.nc")}}
+    inputs = {
+        name: make_monthly_input(value, path="month_*.nc") for name, value in variables.items()
+    }
+    inputs["eastward_velocity"]["max_adjustment"] = 0.5
+    model = {"inputs": inputs | {"initial_temperature": make_monthly_input(path="month_99.nc")}}
     model["start_date"] = "2019-01-16 12:00:00"
 
     def write_job(**keys):

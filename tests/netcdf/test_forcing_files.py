@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import xarray
 from support.harness import BINARY_DIRECTORY
+from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
     PythonSolver,
@@ -78,14 +79,12 @@ def test_part_of_a_year_is_no_cycle(solver, count):
         ("time", {"climatology": "limits"}, True),
         ("time", {"units": "hours since 0000-01-01", "calendar": "noleap"}, True),
         ("thetao", {"cell_methods": "time: mean within years time: mean over years"}, True),
-        (None, {"history": "cdo ymonmean a.nc b.nc"}, True),
-        (None, {"history": "cdo ymonadd a.nc -ymonmean b.nc c.nc"}, False),
         ("time", {"units": "hours since 0001-01-01"}, False),
     ],
 )
 def test_only_a_climatology_repeats_by_default(solver, name, attributes, is_climatology):
     dataset = make_monthly_means().isel(time=slice(12))
-    (dataset[name] if name else dataset).attrs.update(attributes)
+    dataset[name].attrs.update(attributes)
     solver.write_input(dataset)
     if is_climatology:
         assert solver.read_forcing("2030-06-16") == 15
@@ -95,7 +94,9 @@ def test_only_a_climatology_repeats_by_default(solver, name, attributes, is_clim
 
 def test_running_annual_means_are_dated(solver):
     solver.write_input(make_records(MONTHS[6:30], 10 + np.arange(24), [MONTHS[:24], MONTHS[12:36]]))
-    assert solver.read_forcing("2019-10-01", time_index=[0, 11]) == pytest.approx(13, abs=0.1)
+    assert solver.read_advised_forcing(
+        "2019-10-01", {"convention": "time-bounds"}, time_index=[0, 11]
+    ) == pytest.approx(13, abs=0.1)
     assert "cover the run" in read_forcing_refusal(solver, "2020-10-01", time_index=[0, 11])
 
 
@@ -104,8 +105,11 @@ def test_running_annual_means_are_dated(solver):
 def test_absent_files_are_a_gap(solver, parts):
     for index, months in enumerate(parts):
         solver.write_input(make_monthly_means().isel(time=list(months)), f"sst_{index}.nc")
-    assert "max_gap_days" in read_forcing_refusal(solver, path="sst_*.nc")
-    value = solver.read_forcing("2019-02-15", path="sst_*.nc", max_gap_days=400)
+    assert "max_gap_days" in read_forcing_refusal(solver, path="sst_*.nc", convention="time-bounds")
+    assert "do not adjoin" in read_forcing_refusal(solver, path="sst_*.nc")
+    value = solver.read_forcing(
+        "2019-02-15", path="sst_*.nc", max_gap_days=400, convention="time-bounds"
+    )
     assert value == pytest.approx(11, abs=0.05)
 
 
@@ -146,19 +150,21 @@ def test_link_to_an_absent_directory_is_refused(solver, tmp_path):
 
 @with_both_clients
 @pytest.mark.parametrize(
-    ("stamps", "other_stamps"),
+    ("stamps", "other_stamps", "keys"),
     [
-        (MONTHS[1:], MONTHS[1:]),
-        (MONTHS[:-1], MONTHS[1:]),
-        (MONTHS[1:], MONTHS[:-1] + np.timedelta64(14, "D")),
+        (MONTHS[1:], MONTHS[1:], {"time_stamp": "end"}),
+        (MONTHS[:-1], MONTHS[1:], {"time_stamp": "end"}),
+        (MONTHS[1:], MONTHS[:-1] + np.timedelta64(15, "D"), {"convention": "instants"}),
     ],
     ids=["end-end", "start-end", "end-centre"],
 )
-def test_file_without_bounds_continues_the_files_with_bounds(solver, stamps, other_stamps):
+def test_key_of_a_file_without_bounds_leaves_the_bounds_of_others(
+    solver, stamps, other_stamps, keys
+):
     solver.write_input(make_monthly_means(stamps).isel(time=slice(5, 17)), "sst_1.nc")
     solver.write_input(remove_bounds(make_monthly_means(other_stamps)).isel(time=[17]), "sst_2.nc")
-    assert solver.read_forcing("2019-12-16 12:00", path="sst_*.nc") == 21
-    assert solver.read_forcing("2020-06-16", path="sst_*.nc") == 27
+    assert solver.read_advised_forcing("2019-12-16 12:00", keys, path="sst_*.nc") == 21
+    assert solver.read_forcing("2020-06-16", path="sst_*.nc", **keys) == 27
 
 
 @pytest.mark.parametrize("count", [2, 5])
@@ -166,33 +172,35 @@ def test_transposed_and_partly_missing_bounds_apply(solver, count):
     dataset = make_monthly_means(MONTHS[1:]).isel(time=slice(5, 5 + count))
     dataset.limits[-1] = np.nan
     solver.write_input(dataset.transpose())
-    assert solver.read_forcing("2019-06-16") == 15
-    assert solver.read_forcing("2019-07-16 12:00") == 16
+    assert solver.read_advised_forcing("2019-06-16", {"time_stamp": "end"}) == 15
+    assert solver.read_forcing("2019-07-16 12:00", time_stamp="end") == 16
 
 
 @pytest.mark.parametrize(
-    ("stamps", "cell_methods", "expected", "is_ambiguous_alone"),
+    ("stamps", "cell_methods", "convention", "expected"),
     [
-        (["2019-01-01", "2019-02-01"], "time: mean", "2019-01-16 12", True),
-        (["2019-01-01", "2019-02-01"], "", "2019-01-16 12", True),
-        (["2019-07-31", "2019-08-31"], "", "2019-07-16 12", True),
-        (["2019-07-01", "2019-08-01"], "time: point", "2019-07-01 00", False),
-        (["2019-07-16T12", "2019-08-16T12"], "time: mean", "2019-07-16 12", False),
-        (["2019-07-10", "2019-07-11"], "time: area: mean", "2019-07-10 12", True),
-        (["2019-07-10T12", "2019-07-11T12"], "time: mean", "2019-07-10 12", False),
-        (["2019-07-10", "2019-07-11"], "", "2019-07-10 00", False),
-        (["2019-07-10", "2019-08-10"], "", "2019-07-10 00", False),
+        (["2019-01-01", "2019-02-01"], "time: mean", "monthly-means", "2019-01-16 12"),
+        (["2019-07-31", "2019-08-31"], "", "monthly-means", "2019-07-16 12"),
+        (["2019-07-01", "2019-08-01"], "time: point", "instants", "2019-07-01 00"),
+        (["2019-07-10", "2019-07-11"], "time: area: mean", "daily-means", "2019-07-10 12"),
+        (["2019-07-10", "2019-07-11"], "", "instants", "2019-07-10 00"),
+        (["2019-07-15", "2019-08-15"], "time: mean", None, "2019-07-16 12"),
+        (["2019-07-15", "2019-08-15"], "", None, "2019-07-15 00"),
+        (["2019-07-10T12", "2019-07-11T12"], "time: mean", None, "2019-07-10 12"),
     ],
 )
 def test_initial_date_does_not_depend_on_merging(
-    tmp_path, stamps, cell_methods, expected, is_ambiguous_alone
+    tmp_path, stamps, cell_methods, convention, expected
 ):
     merged = make_records(stamps, [10, 10], cell_methods=cell_methods)
+    keys = {"convention": convention} if convention else {}
     for dataset in (merged, merged.isel(time=[0]), merged.isel(time=0)):
-        if is_ambiguous_alone and dataset is not merged:
-            assert "set model.start_date" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
-        else:
-            result, _ = read_initial_state(tmp_path, dataset, {"time_index": 0})
+        if keys or dataset is not merged:
+            message = read_initial_state(tmp_path, dataset, {"time_index": 0}, exit_code=2)[1]
+            assert "start_date = " in message
+            select_choices(message, **keys)
+        if keys or dataset is merged:
+            result, _ = read_initial_state(tmp_path, dataset, {"time_index": 0} | keys)
             assert str(result.time.values[0]) == f"{expected}:00:00"
 
 
@@ -212,25 +220,14 @@ def test_monthly_means_that_may_be_stamped_at_their_ends_need_the_key_time_stamp
     dataset = make_records(MONTHS[:12], 10 + np.arange(12), cell_methods=cell_methods)
     dataset.time.attrs |= time_attributes
     solver.write_input(dataset.isel(time=slice(first_index, None)))
-    assert "month before or after its stamp" in read_forcing_refusal(solver, "2019-06-16")
+    assert "has no time bounds" in read_forcing_refusal(solver, "2019-06-16")
     assert solver.read_forcing("2019-06-16", time_stamp="start") == 15
     assert solver.read_forcing("2019-06-16", time_stamp="end") == 16
 
 
-@pytest.mark.parametrize(
-    ("name", "attributes"),
-    [("thetao", {"GRIB_stepType": "avgua"}), ("time", {"avg_period": "0000-01-00 00:00:00"})],
-)
-def test_monthly_means_of_ecmwf_and_noaa_may_start_in_february(solver, name, attributes):
-    dataset = make_records(MONTHS[1:12], 11 + np.arange(11))
-    dataset[name].attrs |= attributes
-    solver.write_input(dataset)
-    assert solver.read_forcing("2019-06-16") == 15
-
-
 def test_daily_means_from_the_second_day_need_the_key_time_stamp(solver):
     solver.write_input(make_records(HOURS[24::24], [10, 11, 12], cell_methods="time: mean"))
-    assert "set time_stamp" in read_forcing_refusal(solver, "2019-01-02 12:00")
+    assert 'time_stamp = "end"' in read_forcing_refusal(solver, "2019-01-02 12:00")
     assert solver.read_forcing("2019-01-02 12:00", time_stamp="end") == 11
 
 
@@ -247,14 +244,14 @@ def test_file_without_bounds_continues_a_series_without_its_leap_day(solver):
     days = np.datetime64("2020-02-27") + np.array([0, 1, 3, 4])
     solver.write_input(make_records(days[:2], [10, 11], [days[:2], days[:2] + 1]), "sst_1.nc")
     solver.write_input(make_records(days[2:], [12, 13]), "sst_2.nc")
-    assert solver.read_forcing("2020-03-01 12:00", path="sst_*.nc") == 12
+    assert solver.read_forcing("2020-03-01 12:00", path="sst_*.nc", convention="daily-means") == 12
 
 
 def test_python_client_refuses_an_ambiguous_initial_date(cluster, tmp_path):
     solver = PythonSolver(tmp_path, cluster)
     dataset = make_records(["2019-07-01"], [10], cell_methods="time: mean")
     inputs = {"initial_temperature": solver.write_input(dataset)}
-    assert "set model.start_date" in solver.read_refusal(inputs, start_date=None)
+    assert "start_date = " in solver.read_refusal(inputs, start_date=None)
 
 
 @with_both_clients
@@ -275,7 +272,9 @@ def test_short_records_keep_their_dates_in_a_leap_year(solver, has_leap_day, uni
 
 @with_both_clients
 def test_overlapping_files_are_accepted_if_their_records_agree(solver):
-    dataset = make_records(np.datetime64("2019-01-30") + np.arange(5), [10, 11, 12.0001, 13, 14])
+    dataset = make_records(
+        np.datetime64("2019-01-30T12") + 24 * np.arange(5), [10, 11, 12.0001, 13, 14]
+    )
     solver.write_input(dataset.isel(time=slice(4)), "sst_1.nc")
     dataset.thetao.encoding = {"dtype": "i2", "scale_factor": 1e-3, "_FillValue": -1}
     solver.write_input(dataset.isel(time=slice(1, 5)), "sst_2.nc")
@@ -293,23 +292,8 @@ def test_overlapping_files_are_accepted_if_their_records_agree(solver):
 )
 def test_converted_ecmwf_flux_needs_the_key_positive(solver, origin):
     dataset = make_records(HOURS[:1], [-120], units="W m**-2", **UPWARD_NAME, **origin)
-    assert 'set positive = "down"' in solver.read_refusal(write_flux(solver, dataset))
+    assert 'positive = "down"' in solver.read_refusal(write_flux(solver, dataset))
     assert read_flux(solver, write_flux(solver, dataset, positive="down"))[0] == -120
-
-
-@with_both_clients
-@pytest.mark.parametrize(
-    ("variable", "factor", "attributes"),
-    [
-        ("flux", 1, DOWNWARD_FLUX | {"GRIB_stepType": "avg"}),
-        ("msnswrf", 1, DOWNWARD_FLUX),
-        ("flux", 3600, UPWARD_NAME | {"units": "J m**-2"}),
-    ],
-)
-def test_hourly_flux_of_era5_covers_the_hour_before_its_stamp(solver, variable, factor, attributes):
-    dataset = make_records(HOURS[1:49], factor * 10 * np.r_[0:24, 24:0:-1], **attributes)
-    inputs = write_flux(solver, dataset.rename(thetao=variable), variable=variable)
-    assert read_flux(solver, inputs, "2019-01-01 02:30")[0] == 20
 
 
 @pytest.mark.parametrize(
@@ -318,54 +302,19 @@ def test_hourly_flux_of_era5_covers_the_hour_before_its_stamp(solver, variable, 
         (1, {"cell_methods": "time: mean"}, {"time_stamp": "start"}, "2019-01-01 02:30"),
         (1, {"long_name": "Hourly mean flux"}, {"time_stamp": "end"}, "2019-01-01 01:30"),
         (3, {"GRIB_stepType": "avg"}, {"time_stamp": "end"}, "2019-01-01 04:30"),
-        (3, {"GRIB_stepType": "avg"}, {"period_s": 3600}, "2019-01-01 05:30"),
+        (3, {"GRIB_stepType": "avg"}, {"time_stamp": "end", "period_s": 3600}, "2019-01-01 05:30"),
         (24, {"GRIB_stepType": "avg"}, {"time_stamp": "start"}, "2019-01-03 12:00"),
         (24, {"GRIB_stepType": "instant"}, {"time_stamp": "centre"}, "2019-01-03"),
         (120, {"cell_methods": "time: mean"}, {"time_stamp": "end"}, "2019-01-08 12:00"),
-        (1, {"GRIB_stepType": "instant"}, {}, "2019-01-01 02:00"),
-        (1, {}, {}, "2019-01-01 02:00"),
+        (1, {"GRIB_stepType": "instant"}, {"convention": "instants"}, "2019-01-01 02:00"),
+        (1, {}, {"convention": "instants"}, "2019-01-01 02:00"),
     ],
 )
 def test_mean_with_an_unknown_interval_needs_a_key(solver, spacing_hours, attributes, keys, date):
     stamps = HOURS[0] + spacing_hours * np.arange(5)
-    dataset = make_records(stamps, 100 * np.arange(5), **DOWNWARD_FLUX, **attributes)
-    for key in keys:
-        assert key in solver.read_refusal(write_flux(solver, dataset), start_date=date)
-    assert read_flux(solver, write_flux(solver, dataset, **keys), date)[0] == 200
-
-
-@pytest.mark.parametrize(
-    ("stamps", "bounds", "attributes", "period_s", "needs_key"),
-    [
-        (HOURS[3::3], [HOURS[:-1:3], HOURS[3::3]], {}, 10800, False),
-        (MONTHS, None, {"GRIB_stepType": "avgad"}, 86400, False),
-        (HOURS[::6], None, {}, 3600, True),
-        (MONTHS, None, {}, 86400, True),
-        (MONTHS[:-1], [MONTHS[:-1], MONTHS[1:]], {"cell_methods": "time: mean"}, 3600, True),
-    ],
-)
-def test_accumulated_flux_is_divided_by_its_period(
-    solver, stamps, bounds, attributes, period_s, needs_key
-):
-    values = [100 * period_s] * len(stamps)
-    dataset = make_records(stamps, values, bounds, units="J m-2", positive="down", **attributes)
-    inputs = write_flux(solver, dataset)
-    if needs_key:
-        assert "period_s" in solver.read_refusal(inputs)
-        inputs["surface_heat_flux"]["period_s"] = period_s
-    assert read_flux(solver, inputs)[0] == 100
-
-
-def test_accumulation_since_midnight_is_refused(solver):
-    values = 360000 * (1 + np.arange(72) % 24)
-    dataset = make_records(HOURS[1:], values, units="J m**-2", positive="down")
-    assert "accumulations since 00:00" in solver.read_refusal(write_flux(solver, dataset))
-
-
-def test_flux_with_stale_energy_units_is_not_divided_again(solver):
-    dataset = make_records(HOURS[:3], [100] * 3, units="J m**-2", positive="down")
-    assert 'set units = "W/m^2"' in solver.read_refusal(write_flux(solver, dataset))
-    assert read_flux(solver, write_flux(solver, dataset, units="W/m^2"))[0] == 100
+    dataset = make_records(stamps, 100 * np.arange(1, 6), **DOWNWARD_FLUX, **attributes)
+    assert "has no time bounds" in solver.read_refusal(write_flux(solver, dataset), start_date=date)
+    assert read_flux(solver, write_flux(solver, dataset, **keys), date)[0] == 300
 
 
 @with_both_clients
@@ -375,7 +324,7 @@ def test_flux_units_may_be_words(solver):
 
 
 def write_coast(solver):
-    floor = make_dataset([0, 100, 100, 100], **COAST)
+    floor = make_dataset([0, 10, 10, 10], **COAST)
     return write_basin(solver, **COAST) | {
         "bathymetry": solver.write_input(floor, "floor.nc", units="m")
     }
@@ -387,6 +336,8 @@ def test_zero_flux_in_the_water_is_data(solver):
     inputs = write_coast(solver) | {
         "surface_heat_flux": solver.write_input(dataset, **DOWNWARD_FLUX)
     }
+    select_choices(solver.read_refusal(inputs), land_value=0)
+    inputs["surface_heat_flux"]["land_value"] = 0
     np.testing.assert_array_equal(read_flux(solver, inputs), [np.nan, -200, -200, 0])
 
 
@@ -405,7 +356,7 @@ def test_zero_that_may_be_land_or_water_needs_the_key_missing_value(solver):
 
 def make_daily_fields(value, **axes):
     dataset = make_dataset(np.full((3, 1, 1, 1), value), **axes)
-    return dataset.assign_coords(time=HOURS[:72:24].astype("datetime64[ns]"))
+    return dataset.assign_coords(time=HOURS[12::24].astype("datetime64[ns]"))
 
 
 @with_both_clients
@@ -425,7 +376,9 @@ def test_missing_currents_in_the_water_need_the_key_allow_missing(solver, select
     inputs = write_basin(solver, [10, 12, 15], **axes)
     dataset = make_daily_fields(0.1, **axes) * xarray.DataArray([1, 2, 3], dims="lat")
     dataset.thetao[selection] = 0
-    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s", allow_adjustment=True)
+    inputs["eastward_velocity"] = solver.write_input(
+        dataset, units="m/s", allow_adjustment=True, missing_value=[]
+    )
     expected = solver.compute_surface(inputs, 400, **model)
     dataset.thetao[selection] = np.nan
     solver.write_input(dataset)
@@ -455,7 +408,6 @@ def test_half_written_surface_record_is_refused(solver):
     [
         ("surface_temperature", np.s_[1, 0, 4, 4], "another record has one"),
         ("surface_temperature", np.s_[..., 0], "10 of 100 points"),
-        ("initial_temperature", np.s_[..., :2], "20 of 100 points"),
     ],
 )
 def test_hole_in_open_water_needs_the_key_allow_missing(solver, name, selection, expected_text):
@@ -463,8 +415,8 @@ def test_hole_in_open_water_needs_the_key_allow_missing(solver, name, selection,
     dataset = make_daily_fields(10, **axes)
     dataset.thetao[selection] = np.nan
     inputs = write_basin(solver, **axes) | {
-        "bathymetry": solver.write_input(make_dataset(100, **axes), "floor.nc", units="m"),
-        name: solver.write_input(dataset.isel(time=0) if name.startswith("initial") else dataset),
+        "bathymetry": solver.write_input(make_dataset(10, **axes), "floor.nc", units="m"),
+        name: solver.write_input(dataset),
     }
     assert expected_text in solver.read_refusal(inputs)
     inputs[name]["allow_missing"] = True

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from support.input_advice import apply_choices, select_choices
 from support.netcdf_files import make_dataset, make_input, make_records, solve_job
 
 DIGESTS_PATH = Path(__file__).with_name("netcdf_digests.json")
@@ -105,6 +106,42 @@ FILES = {
 }
 
 
+MONTHLY, DAILY, INSTANTS = (
+    {"convention": name} for name in ("monthly-means", "daily-means", "instants")
+)
+START, END = {"time_stamp": "start"}, {"time_stamp": "end"}
+# The keys that state what release 906f353 inferred.
+ADVISED_KEYS = {
+    "monthly first days": MONTHLY,
+    "monthly means on first days": MONTHLY,
+    "monthly tenth days": MONTHLY,
+    "monthly last days": MONTHLY,
+    "monthly mixed days": MONTHLY,
+    "monthly from grib_to_netcdf": MONTHLY,
+    "months since October": MONTHLY,
+    "twelfths of a year": START,
+    "centred twelfths": MONTHLY,
+    "thirty-day cycle": MONTHLY,
+    "thirty-day calendar": MONTHLY,
+    "ymonmean": MONTHLY | {"repeat": True},
+    "quarterly first days": START,
+    "quarterly centres": INSTANTS,
+    "incomplete seasons": INSTANTS,
+    "annual first days": START,
+    "annual last days": END,
+    "daily midnights": DAILY,
+    "daily midnights without leap days": DAILY,
+    "daily midnights and noons": DAILY,
+    "daily in UTC with a zone": START,
+    "five-daily": INSTANTS,
+    "analysis times": INSTANTS,
+    "hourly ERA5 flux": {"convention": "era5-hourly-flux"},
+    "monthly ERA5 flux": {"convention": "era5-monthly-flux"},
+    "hourly energy": END | {"period_s": 3600},
+    "bounded energy": {"period_s": 21600},
+}
+
+
 def compute_input_digest(directory, model):
     result, _ = solve_job(directory, {"dt_s": 1, "peak_current_m_s": 0} | model, "--step", 0)
     resolved_model = json.loads(result.job)["model"]
@@ -122,6 +159,9 @@ def test_generated_file_keeps_its_arrays(tmp_path, name):
     dataset, input_name, keys = FILES[name]
     dataset.to_netcdf(tmp_path / "input.nc")
     model = {"start_date": "2019-01-16", "inputs": {input_name: make_input(**keys)}}
+    if name in ADVISED_KEYS:
+        refusal = solve_job(tmp_path, model, exit_code=2)[1]
+        model = apply_choices(model, select_choices(refusal, **ADVISED_KEYS[name]))
     assert_digest(name, compute_input_digest(tmp_path, model))
 
 
@@ -150,4 +190,5 @@ def test_real_files_keep_their_arrays(tmp_path, name, region):
             ("surface_temperature", "SST", "coads_climatology.cdf"),
         ]
     }
+    inputs["initial_temperature"]["max_dry_fraction"] = 0.2
     assert_digest(name, compute_input_digest(tmp_path, {"region": region, "inputs": inputs}))

@@ -3,6 +3,7 @@
 import netCDF4
 import numpy as np
 import pytest
+from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
     make_dataset,
@@ -10,7 +11,6 @@ from support.netcdf_files import (
     make_records,
     read_flux,
     read_initial_state,
-    solve_job,
     write_basin,
     write_flux,
 )
@@ -44,7 +44,7 @@ def test_zeros_in_warm_water_need_the_key_missing_value(tmp_path, resolution, un
     region = {"longitude": [10, 24], "latitude": [30, 44], "resolution_degrees": resolution}
     keys = {"units": units}
     _, message = read_initial_state(tmp_path, dataset, keys, exit_code=2, region=region)
-    assert f"missing_value = {zero}" in message
+    assert f"missing_value = [{zero}]" in message
     result, _ = read_initial_state(tmp_path, dataset, keys | {"missing_value": zero}, region=region)
     assert result.temperature.min() == pytest.approx(20)
 
@@ -53,7 +53,9 @@ def test_rounded_polar_temperatures_keep_their_zeros(solver):
     values = np.round(np.linspace(-1.5, 4, 16) + 0.1 * np.arange(5).reshape(-1, 1, 1, 1))
     dataset = make_dataset(values, **AXES).assign_coords(time=NOONS.astype("datetime64[ns]"))
     dataset.thetao[..., -1, -1] = np.nan
-    inputs = write_basin(solver, **AXES) | {"surface_temperature": solver.write_input(dataset)}
+    inputs = write_basin(solver, **AXES) | {
+        "surface_temperature": solver.write_input(dataset, missing_value=[])
+    }
     model = {"start_date": "2019-01-03 12:00", "restoring_time_days": 1.0000001}
     assert solver.compute_surface(inputs, **model)[0] == pytest.approx(values[2, 0, 0], abs=1e-3)
 
@@ -72,7 +74,7 @@ def test_fill_value_that_packing_lost_needs_the_key_missing_value(
     path.write_bytes(path.read_bytes().replace(b"XFillValue", b"_FillValue"))
     land_value = 9 + stored_value / 1024
     message = solver.read_refusal({"initial_temperature": make_input()})
-    assert f"missing_value = {land_value:.15g}" in message
+    assert f"missing_value = [{land_value:.15g}]" in message
     surface = solver.compute_surface({"initial_temperature": make_input(missing_value=land_value)})
     assert list(np.isnan(surface[0])) == [True, False]
 
@@ -98,64 +100,68 @@ def test_repeated_longitude_takes_the_column_with_values(tmp_path, direction, lo
 
 
 @pytest.mark.parametrize(
-    ("floor_m", "patch", "is_hole"),
+    ("patch", "fraction"),
     [
-        (4000, np.s_[7, 7], True),
-        (4000, np.s_[7:9, :6], True),
-        (100, np.s_[6:9, 6:9], True),
-        (100, np.s_[7, 7], False),
-        (4000, np.s_[7:9, :3], False),
+        (np.s_[:, 7, 7], 0.0042),
+        (np.s_[:, 7:9, 1:3], 0.017),
+        (np.s_[1, 7:9, 1:3], 0.0084),
+        (np.s_[1], 0.51),
+    ],
+    ids=["island", "coast", "slope", "last-level"],
+)
+def test_missing_initial_values_do_not_turn_water_into_land(tmp_path, patch, fraction):
+    dataset = make_dataset(10, depth=(5.0, 15.0), lat=(np.arange(16) - 7.5) / 10, lon=AXES["lon"])
+    dataset.thetao[..., 0] = np.nan
+    dataset["deptho"] = (("lat", "lon"), 2 * dataset.thetao.values[0], {"units": "m"})
+    read_initial_state(tmp_path, dataset)
+    dataset.thetao[patch] = np.nan
+    for keys in ({}, {"max_dry_fraction": 0.9 * fraction}):
+        select_choices(
+            read_initial_state(tmp_path, dataset, keys, exit_code=2)[1], max_dry_fraction=fraction
+        )
+    for keys in ({"max_dry_fraction": fraction}, {"allow_missing": True}):
+        result, _ = read_initial_state(tmp_path, dataset, keys)
+        np.testing.assert_array_equal(result.temperature[0], dataset.thetao)
+
+
+@pytest.mark.parametrize(
+    ("region", "is_refused"),
+    [
+        ({}, True),
+        ({"max_depth_m": 3000}, True),
+        ({"levels_m": [250, 750, 1250]}, True),
+        ({"max_depth_m": 1500}, False),
+        ({"max_depth_m": 1200}, False),
+        ({"levels_m": [100, 300]}, False),
     ],
 )
-def test_hole_in_the_initial_temperature_is_not_an_island(solver, floor_m, patch, is_hole):
-    floor = make_dataset(np.where(np.arange(16) == 0, 0, floor_m), **AXES)
-    values = np.full((16, 16), 10.0)
-    values[patch] = np.nan
-    inputs = {
-        "bathymetry": solver.write_input(floor, "floor.nc", units="m"),
-        "initial_temperature": solver.write_input(make_dataset(values, **AXES)),
-    }
-    if is_hole:
-        assert "allow_missing = true" in solver.read_refusal(inputs)
-        inputs["initial_temperature"]["allow_missing"] = True
-    assert np.isnan(solver.compute_surface(inputs)[patch]).all()
+def test_ocean_does_not_end_where_its_file_does(tmp_path, region, is_refused):
+    dataset = make_dataset(10, depth=(250.0, 750.0, 1250.0))
+    dataset["deptho"] = (("lat", "lon"), np.full((2, 2), 4000), {"units": "m"})
+    keys = {"allow_missing": True}
+    _, message = read_initial_state(
+        tmp_path, dataset, keys, exit_code=2 * is_refused, region=region
+    )
+    assert ("max_depth_m = 1500" in message) == is_refused
+    read_initial_state(tmp_path, dataset, {"max_dry_fraction": 0.63}, region=region)
 
 
-@pytest.mark.parametrize(("patch", "is_hole"), [(np.s_[6:9, 6:9], True), (np.s_[7:9, :3], False)])
-def test_hole_below_the_surface_is_not_a_seamount(solver, tmp_path, patch, is_hole):
-    floor = make_dataset(np.where(np.arange(16) == 0, 0, 4000), **AXES)
-    dataset = make_dataset(10, depth=(5.0, 15.0), **AXES)
-    dataset.thetao.values[1][patch] = np.nan
-    inputs = {
-        "bathymetry": solver.write_input(floor, "floor.nc", units="m"),
-        "initial_temperature": solver.write_input(dataset),
-    }
-    if is_hole:
-        assert "depth 15 m" in solve_job(tmp_path, {"inputs": inputs}, exit_code=2)[1]
-        inputs["initial_temperature"]["allow_missing"] = True
-    result, _ = solve_job(tmp_path, {"inputs": inputs}, "--step", 0)
-    assert np.isnan(result.temperature.values[0, 1][patch]).all()
-
-
-def test_missing_last_level_over_a_deep_floor_is_refused(solver, tmp_path):
-    dataset = make_dataset(10, depth=5.0 + 10 * np.arange(20), **AXES)
-    dataset.thetao.values[-1] = np.nan
-    inputs = {
-        "bathymetry": solver.write_input(make_dataset(4000, **AXES), "floor.nc", units="m"),
-        "initial_temperature": solver.write_input(dataset),
-    }
-    assert "depth 195 m" in solve_job(tmp_path, {"inputs": inputs}, exit_code=2)[1]
+def test_undeclared_fill_value_is_offered_as_a_key(tmp_path):
+    dataset = make_dataset([10, np.float32(1e20)])
+    keys = {"missing_value": [float(np.float32(1e20))]}
+    select_choices(read_initial_state(tmp_path, dataset, exit_code=2)[1], **keys)
+    assert list(read_initial_state(tmp_path, dataset, keys)[0].sea_mask[0, 0]) == [1, 0]
 
 
 def test_bathymetry_with_contradictory_names_needs_the_key_positive(solver):
-    floor = make_dataset([-4000, 300])
+    floor = make_dataset([-10, 300])
     floor.thetao.attrs = {
         "units": "m",
         "standard_name": "sea_floor_depth",
         "long_name": "Elevation",
     }
     inputs = write_basin(solver) | {"bathymetry": solver.write_input(floor)}
-    assert "set positive" in solver.read_refusal(inputs)
+    select_choices(solver.read_refusal(inputs), positive="up")
     inputs["bathymetry"]["positive"] = "up"
     assert list(np.isnan(solver.compute_surface(inputs)[0])) == [False, True]
 

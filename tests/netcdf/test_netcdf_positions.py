@@ -5,6 +5,7 @@ import subprocess
 import numpy as np
 import pytest
 import xarray
+from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
     make_dataset,
@@ -90,7 +91,7 @@ def test_depth_bounds_may_have_a_time_dimension(tmp_path, order):
     result, _ = read_initial_state(tmp_path, dataset, keys)
     np.testing.assert_array_equal(result.depth_bounds[:, 1], LIMITS_M[1:])
     dataset.limits[{"time": 1}] *= 1.1
-    assert "model.region.levels_m" in read_refusal(tmp_path, dataset, keys)
+    assert "levels_m = [5, 20, 65, 400]" in read_refusal(tmp_path, dataset, keys)
     read_initial_state(tmp_path, dataset, keys, region={"levels_m": [5, 20, 65, 400]})
 
 
@@ -164,49 +165,31 @@ def test_remapped_positions_may_differ_by_a_source_cell(solver, tmp_path, displa
 
 @pytest.mark.parametrize("attribute_name", ["bounds", "edges"])
 @pytest.mark.parametrize(
-    ("depths_m", "is_ambiguous"),
-    [
-        ([5.0, 20.0, 50.0], True),
-        ([5.0, 8.0, 50.0], True),
-        ([5.0, 15.0, 25.0], False),
-        ([0.0, 10.0, 30.0], True),
-        ([5.0], False),
-    ],
+    "depths_m", [[5.0, 20.0, 50.0], [5.0, 15.0, 25.0], [0.0, 10.0, 30.0], [5.0]]
 )
-def test_lost_bounds_of_uneven_layers_need_the_key_levels_m(
-    tmp_path, attribute_name, depths_m, is_ambiguous
-):
+def test_lost_layer_bounds_need_a_key(tmp_path, attribute_name, depths_m):
     dataset = make_dataset(10, depth=depths_m)
     expected, _ = read_initial_state(tmp_path, dataset)
     dataset.depth.attrs[attribute_name] = "depth_bnds"
-    model = {"region": {"levels_m": depths_m}} if is_ambiguous else {}
-    if is_ambiguous:
-        assert "model.region.levels_m = [" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
-    result, _ = read_initial_state(tmp_path, dataset, **model)
+    select_choices(read_refusal(tmp_path, dataset), levels_m=depths_m)
+    result, _ = read_initial_state(tmp_path, dataset, region={"levels_m": depths_m})
     assert result.ocean_heat_content.item() == expected.ocean_heat_content.item()
 
 
-@pytest.mark.parametrize(
-    ("max_depth_m", "levels_m"),
-    [(20, None), (50, None), (30, [0, 10, 20, 30]), (70, [0, 10, 20, 30, 50, 70])],
-)
-def test_lost_edges_of_standard_depths_need_levels_m_for_an_unknown_last_layer(
-    tmp_path, max_depth_m, levels_m
-):
-    """cdo drops the variable that Ferret's attribute `edges` names."""
-    dataset = make_dataset(10, depth=[0.0, 10, 20, 30, 50, 70])
-    dataset["depth_edges"] = [0.0, 5, 15, 25, 40, 60, 70]
-    dataset.depth.attrs["edges"] = "depth_edges"
-    region = {"max_depth_m": max_depth_m}
+@pytest.mark.parametrize("region", [{}, {"max_depth_m": 20}])
+def test_layer_edges_replace_lost_bounds(tmp_path, region):
+    """xarray drops the bounds of a selected variable, and keeps the attribute that names them."""
+    dataset = make_dataset(np.reshape([20, 15, 5], (3, 1, 1)), depth=(5.0, 15.0, 25.0))
+    dataset["limits"] = (("depth", "nv"), [[0, 10], [10, 21], [21, 27]])
+    dataset.depth.attrs["bounds"] = "limits"
     expected, _ = read_initial_state(tmp_path, dataset, region=region)
-    dataset = dataset.drop_vars("depth_edges")
-    if levels_m:
-        _, message = read_initial_state(tmp_path, dataset, exit_code=2, region=region)
-        assert (
-            f"remove model.region.max_depth_m and set model.region.levels_m = {levels_m}" in message
+    dataset = dataset[["thetao"]]
+    assert "layer_edges_m = [0, 10, 20" in read_refusal(tmp_path, dataset, region=region)
+    result, _ = read_initial_state(
+        tmp_path, dataset, region=region | {"layer_edges_m": [0, 10, 21, 27]}
+    )
+    assert result.problem_sha256 == expected.problem_sha256
+    for edges_m in ([0, 10], [0, 16, 21, 27]):
+        assert "does not enclose the level at 15 m" in read_refusal(
+            tmp_path, dataset, region=region | {"layer_edges_m": edges_m}
         )
-        result, _ = read_initial_state(tmp_path, dataset, region={"levels_m": levels_m})
-        assert result.depth.values.tolist() == levels_m
-    else:
-        result, _ = read_initial_state(tmp_path, dataset, region=region)
-        assert result.depth_bounds.values.tolist() == expected.depth_bounds.values.tolist()

@@ -63,14 +63,18 @@ def test_zeros_on_land_and_below_the_floor_stay_out_of_means(tmp_path, is_packed
     if is_packed:
         dataset.thetao.encoding = {"dtype": "i2", "scale_factor": 7e-4, "add_offset": 10.0}
         dataset.thetao.encoding["_FillValue"] = -32767
-    result, stderr = read_initial_state(tmp_path, dataset, region=COARSE_REGION)
+    message = read_initial_state(tmp_path, dataset, exit_code=2, region=COARSE_REGION)[1]
+    assert "missing_value = [0]" in message
+    result, stderr = read_initial_state(
+        tmp_path, dataset, {"missing_value": [0]}, region=COARSE_REGION
+    )
     np.testing.assert_allclose(result.temperature[0, :, 0], [[20, 20], [8, np.nan]], atol=1e-3)
     assert stderr == ""
 
 
 def test_zeros_without_bathymetry_need_the_key_missing_value(tmp_path):
     dataset = make_dataset([20, 20, 20, 0], **COAST)
-    assert "set missing_value = 0" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    assert "missing_value = [0]" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
     for missing_value, expected in ((0, 20), ([], 10)):
         keys = {"missing_value": missing_value}
         result, _ = read_initial_state(tmp_path, dataset, keys, region=COARSE_REGION)
@@ -79,8 +83,13 @@ def test_zeros_without_bathymetry_need_the_key_missing_value(tmp_path):
 
 def test_water_at_zero_degrees_is_kept_and_zero_kelvin_is_land(tmp_path):
     dataset = make_dataset([1, 0, -1, np.nan], **COAST)
-    dataset["deptho"] = (("lat", "lon"), [[100, 100, 100, 0]] * 2, {"units": "m"})
-    assert list(read_initial_state(tmp_path, dataset)[0].sea_mask[0, 0]) == [1, 1, 1, 0]
+    dataset["deptho"] = (("lat", "lon"), [[10, 10, 10, 0]] * 2, {"units": "m"})
+    assert list(read_initial_state(tmp_path, dataset, {"missing_value": []})[0].sea_mask[0, 0]) == [
+        1,
+        1,
+        1,
+        0,
+    ]
     result, _ = read_initial_state(tmp_path, make_dataset([280, 0]), {"units": "K"})
     assert list(result.sea_mask[0, 0]) == [1, 0]
 
@@ -100,7 +109,7 @@ def test_realistic_value_outside_the_valid_range_needs_a_key(tmp_path, input_key
     result, stderr = read_initial_state(tmp_path, dataset, input_keys)
     np.testing.assert_array_equal(result.temperature[0, 0, 0], expected)
     assert stderr == ""
-    assert "set use_valid_range" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    assert "use_valid_range = true" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
 
 
 def test_valid_range_in_other_units_is_ignored(tmp_path):
@@ -166,10 +175,10 @@ def test_insulated_basin_conserves_heat(tmp_path, has_given_currents):
     dataset = make_dataset(generator.uniform(2, 28, shape), [25.0, 100.0, 300.0], lat, lon)
     dataset["deptho"] = (("lat", "lon"), generator.uniform(0, 600, shape[1:]), {"units": "m"})
     inputs = dict.fromkeys(["initial_temperature", "surface_temperature"], make_input())
-    inputs["bathymetry"] = make_input("deptho")
+    inputs["bathymetry"] = make_input("deptho", max_dry_fraction=0.2)
     for name in ["eastward_velocity", "northward_velocity"] if has_given_currents else []:
         dataset[name] = (dataset.thetao.dims, generator.uniform(-1, 1, shape), {"units": "m/s"})
-        inputs[name] = make_input(name)
+        inputs[name] = make_input(name, max_adjustment=0.9)
     dataset.to_netcdf(tmp_path / "input.nc")
     model = {"restoring_time_days": 1e12, "inputs": inputs}
     start, stderr = solve_job(tmp_path, model, "--step", 0)

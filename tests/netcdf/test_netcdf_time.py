@@ -70,7 +70,7 @@ def test_start_date_equals_that_of_cftime_from_any_origin(tmp_path, calendar):
         limits = ((1, 3000), (1, 12), (15, 28), (0, 23))
         date = cftime.datetime(*(generator.randint(*pair) for pair in limits), calendar=calendar)
         dataset = make_series([cftime.date2num(date, units)], [10], units=units, calendar=calendar)
-        assert read_start_date(tmp_path, dataset) == str(date), units
+        assert read_start_date(tmp_path, dataset, convention="instants") == str(date), units
 
 
 @pytest.mark.parametrize("calendar", ["standard", "360_day"])
@@ -91,12 +91,14 @@ def test_monthly_mean_lies_at_centre_of_month(tmp_path, calendar, stamp, bounds_
     dataset.to_netcdf(tmp_path / "input.nc")
     if stamp == "end" and not bounds_key:
         model = {"inputs": {"surface_temperature": make_input(repeat=True)}}
-        assert "set time_stamp" in solve_job(tmp_path, model, exit_code=2)[1]
+        assert 'time_stamp = "end"' in solve_job(tmp_path, model, exit_code=2)[1]
         assert_monthly_forcing(tmp_path, time_stamp="end", repeat=True)
     elif bounds_key == "climatology":
         assert_monthly_forcing(tmp_path)
-    else:
+    elif bounds_key or stamp == "day 15":
         assert_monthly_forcing(tmp_path, repeat=True)
+    else:
+        assert_monthly_forcing(tmp_path, repeat=True, convention="monthly-means")
 
 
 @pytest.mark.parametrize("month_count", [24, 43])
@@ -107,7 +109,9 @@ def test_ymonmean_of_cdo_keeps_its_seasons(tmp_path, month_count, has_bounds):
     dataset = make_series(starts[:-1], np.resize(MONTHLY_VALUES, month_count), bounds)
     dataset.to_netcdf(tmp_path / "series.nc")
     subprocess.run(["cdo", "-s", "ymonmean", "series.nc", "input.nc"], cwd=tmp_path, check=True)
-    assert_monthly_forcing(tmp_path)
+    assert_monthly_forcing(
+        tmp_path, repeat=True, **({} if has_bounds else {"convention": "monthly-means"})
+    )
 
 
 @pytest.mark.parametrize(
@@ -127,7 +131,7 @@ def test_daily_and_seasonal_means_of_cdo_keep_their_phase(tmp_path, operator, da
     subprocess.run(
         ["cdo", "-s", *operator.split(), "series.nc", "input.nc"], cwd=tmp_path, check=True
     )
-    keys = {} if operator == "ydaymean" else {"repeat": True}
+    keys = {"repeat": True} | ({"convention": "daily-means"} if operator == "ydaymean" else {})
     forcing, stderr = read_daily_forcing(tmp_path, **keys)
     assert forcing[days] == pytest.approx(10 + amplitude * compute_wave(days), abs=0.02)
     assert stderr == ""
@@ -146,17 +150,23 @@ def test_daily_and_seasonal_means_of_cdo_keep_their_phase(tmp_path, operator, da
 def test_other_monthly_axes_give_the_same_forcing(tmp_path, name, times, attributes):
     dataset = make_series(times, MONTHLY_VALUES, **attributes).rename(time=name)
     dataset.to_netcdf(tmp_path / "input.nc")
-    assert_monthly_forcing(tmp_path, **({} if name in ("month", "sst_time") else {"repeat": True}))
+    keys = {} if name in ("month", "sst_time") else {"repeat": True}
+    if name in ("date", "valid_time"):
+        keys["time_stamp"] = "start"
+    assert_monthly_forcing(tmp_path, **keys)
 
 
 def test_instants_stay_at_their_stamps(tmp_path):
     dataset = make_series(list_month_starts(2021)[:-1], MONTHLY_VALUES)
-    assert read_start_date(tmp_path, dataset, time_index=6) == "2021-07-16 12:00:00"
+    assert (
+        read_start_date(tmp_path, dataset, time_index=6, convention="monthly-means")
+        == "2021-07-16 12:00:00"
+    )
     expected = "2021-07-01 00:00:00"
     assert read_start_date(tmp_path, dataset, time_index=6, time_stamp="centre") == expected
     dataset.thetao.attrs["cell_methods"] = "time: point"
-    assert read_start_date(tmp_path, dataset, time_index=6) == expected
-    assert read_start_date(tmp_path, dataset.isel(time=6)) == expected
+    assert "start_date = " in read_initial_state(tmp_path, dataset.isel(time=6), exit_code=2)[1]
+    assert read_start_date(tmp_path, dataset.isel(time=6), convention="instants") == expected
 
 
 @pytest.mark.parametrize("stamp", [200, 365 + 15])
@@ -169,7 +179,7 @@ def test_stale_time_bounds_need_the_key_time_stamp(tmp_path, stamp):
 
 def test_undecodable_initial_date_needs_start_date(tmp_path):
     dataset = make_series([3], [10], units="days")
-    assert "model.start_date" in read_initial_state(tmp_path, dataset, exit_code=2)[1]
+    assert "start_date = " in read_initial_state(tmp_path, dataset, exit_code=2)[1]
     assert read_initial_state(tmp_path, dataset, start_date="2000-05-01")[1] == ""
 
 
@@ -187,8 +197,8 @@ def test_forcing_and_output_follow_the_start_date(
 ):
     make_series(list_month_starts(2021)[:-1], MONTHLY_VALUES).to_netcdf(tmp_path / "input.nc")
     inputs = {
-        "surface_temperature": make_input(repeat=True),
-        "initial_temperature": make_input(time_index=6),
+        "surface_temperature": make_input(repeat=True, convention="monthly-means"),
+        "initial_temperature": make_input(time_index=6, convention="monthly-means"),
     }
     result, _ = solve_job(tmp_path, RESTORED_LAYER | model_keys | {"inputs": inputs}, **job_keys)
     assert str(result.time.values[0]) == expected_date

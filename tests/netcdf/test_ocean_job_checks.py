@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from support.input_advice import select_choices
 from support.netcdf_files import (
     CommandSolver,
     make_dataset,
@@ -134,14 +135,35 @@ def test_new_currents_after_step_zero_are_checked(cluster, names_predecessor, sp
     assert ("divergence" in str(response.body)) == (status == 400)
 
 
-def test_current_that_the_walls_remove_needs_the_key_allow_adjustment(tmp_path):
+def test_current_that_the_walls_remove_needs_a_key(tmp_path):
     solver = CommandSolver(tmp_path)
     inputs = write_basin(solver, **AXES)
     inputs["eastward_velocity"] = solver.write_input(make_dataset(0.1, **AXES), units="m/s")
-    assert "allow_adjustment = true" in solver.read_refusal(inputs)
+    assert "max_adjustment = 1 " in solver.read_refusal(inputs)
     open_inputs = inputs | {"boundary_temperature": inputs["initial_temperature"]}
     assert solver.compute_surface(open_inputs) == pytest.approx(10)
     inputs["eastward_velocity"]["allow_adjustment"] = True
+    assert solver.compute_surface(inputs) == pytest.approx(10)
+
+
+@pytest.mark.parametrize(("mean_m_s", "limit"), [(0.001, None), (0.02, 0.13), (0.1, 0.55)])
+def test_adjustment_above_its_limit_is_refused(tmp_path, mean_m_s, limit):
+    """Walls remove the mean of a gyre's eastward faces: a change of mean / hypot(mean, 0.15)."""
+    solver = CommandSolver(tmp_path)
+    axes = {"lat": [-0.5, 0.5]}
+    gyre_m_s = 0.15 / np.sqrt(2) * np.array([1, -1])
+    inputs = write_basin(solver, **axes)
+    for name, values in (("eastward", mean_m_s + gyre_m_s[:, None]), ("northward", -gyre_m_s)):
+        inputs[f"{name}_velocity"] = solver.write_input(
+            make_dataset(values, **axes), f"{name}.nc", units="m/s"
+        )
+    if limit:
+        sufficient_limit = round(limit + 0.01, 2)
+        select_choices(solver.read_refusal(inputs), max_adjustment=sufficient_limit)
+        inputs["northward_velocity"]["max_adjustment"] = limit
+        (choice,) = select_choices(solver.read_refusal(inputs), max_adjustment=sufficient_limit)
+        assert choice.table == "model.inputs.northward_velocity"
+        inputs["northward_velocity"] |= choice.keys
     assert solver.compute_surface(inputs) == pytest.approx(10)
 
 
@@ -150,7 +172,9 @@ def test_subnormal_currents_are_accepted(tmp_path, speed_m_s):
     solver = CommandSolver(tmp_path)
     inputs = write_basin(solver, **AXES)
     dataset = make_dataset(speed_m_s * np.arange(9).reshape(3, 3), **AXES)
-    inputs["eastward_velocity"] = solver.write_input(dataset, units="m/s", allow_adjustment=True)
+    inputs["eastward_velocity"] = solver.write_input(
+        dataset, units="m/s", allow_adjustment=True, missing_value=[]
+    )
     assert solver.compute_surface(inputs) == pytest.approx(10)
 
 

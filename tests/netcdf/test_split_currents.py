@@ -20,7 +20,7 @@ def write_currents(path):
     speeds = np.random.default_rng(1).uniform(-0.3, 0.3, (RECORD_COUNT, 32, 2, 2))
     dataset = make_dataset(15 + 10 * speeds, **axes)
     dataset["uo"] = (dataset.thetao.dims, speeds, {"units": "m/s"})
-    days = np.datetime64("2021-01-01") + np.arange(RECORD_COUNT)
+    days = np.datetime64("2021-01-01T12") + 24 * np.arange(RECORD_COUNT)
     dataset.assign_coords(time=days.astype("datetime64[ns]")).to_netcdf(path)
 
 
@@ -60,7 +60,13 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
 
     def make_model(currents):
         inputs = currents | {"initial_temperature": make_input(time_index=125)}
-        return {"dt_s": 21600, "convection": False, "region": REGION, "inputs": inputs}
+        return {
+            "start_date": "2021-05-06",
+            "dt_s": 21600,
+            "convection": False,
+            "region": REGION,
+            "inputs": inputs,
+        }
 
     write_currents(tmp_path / "input.nc")
     split_currents = {"eastward_velocity": make_input("uo", allow_adjustment=True)}
@@ -106,7 +112,7 @@ def test_split_currents_give_the_bits_of_unsplit_currents(start_cluster, tmp_pat
 
 def test_split_temperatures_and_fluxes_give_the_bits_of_unsplit_ones(tmp_path):
     # A part holds 512 surface records of 2^12 columns, so part 1 starts in May 2020.
-    days = np.datetime64("2019-01-01") + np.arange(4110)
+    days = np.datetime64("2019-01-01T12") + 24 * np.arange(4110)
     values = np.random.default_rng(2).uniform(5, 25, len(days))
     make_records(days, values).to_netcdf(tmp_path / "input.nc")
     region = {"longitude": [10, 11], "latitude": [40, 41], "resolution_degrees": 1 / 64}

@@ -152,7 +152,7 @@ def test_each_restart_file_of_a_chain_has_the_clock_of_its_run(
 def test_restart_file_keeps_the_default_start_date(client, make_job, tmp_path, first_step):
     dataset = make_records(["2021-07-16"], [20], cell_methods="time: point")
     dataset.to_netcdf(tmp_path / "input.nc")
-    job = JOB | {"model": {"inputs": {"initial_temperature": make_input()}}}
+    job = JOB | {"model": {"inputs": {"initial_temperature": make_input(convention="instants")}}}
     first_path = make_job(**job, first_step=first_step)
     path = client.read_json(
         "serial", first_path, "--step", 200, "--raw", tmp_path, "--restart", tmp_path / "restart.nc"

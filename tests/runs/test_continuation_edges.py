@@ -23,7 +23,7 @@ def test_continuation_accepts_boundary_file_of_first_run(cluster, make_job, tmp_
     boundary_input = {"boundary_temperature": make_input("boundary")}
     inputs = boundary_input | {
         "initial_temperature": make_input(),
-        "bathymetry": make_input("deptho"),
+        "bathymetry": make_input("deptho", max_dry_fraction=1),
     }
     job = JOB | {"continue_from": cluster.complete_run(make_job(**JOB, model={"inputs": inputs}))}
     cluster.complete_run(make_job(**job, model={"inputs": boundary_input}))
@@ -46,7 +46,7 @@ def test_closing_an_edge_that_inherited_currents_cross_needs_allow_adjustment(
     job = JOB | {"continue_from": cluster.complete_run(make_job(**JOB, model={"inputs": inputs}))}
     inputs = {"boundary_temperature": make_input(edges=["west"])}
     job_path = make_job(**job, model={"inputs": inputs})
-    assert "allow_adjustment" in cluster.run("submit", job_path, exit_code=2).stderr
+    assert "max_adjustment" in cluster.run("submit", job_path, exit_code=2).stderr
     inputs["eastward_velocity"] = make_input("uo", allow_adjustment=True)
     job["continue_from"] = cluster.complete_run(make_job(**job, model={"inputs": inputs}))
     # Other values on the same edges keep the accepted adjustment.

@@ -9,10 +9,18 @@ from support.harness import write_job
 from support.netcdf_files import make_dataset, make_input
 
 JOB = {"steps": 144, "slices": 2, "tolerance": 0}
-REGION = {"longitude": [-164, -152], "latitude": [16, 26], "resolution_degrees": 1}
+REGION = {
+    "longitude": [-164, -152],
+    "latitude": [16, 26],
+    "resolution_degrees": 1,
+    "max_depth_m": 65,
+}
 TEMPERATURE = {"initial_temperature": make_input()}
 BATHYMETRY = {"bathymetry": make_input("elevation")}
-FORCING = {"surface_temperature": make_input("sst"), "surface_heat_flux": make_input("flux")}
+FORCING = {
+    "surface_temperature": make_input("sst", missing_value=0),
+    "surface_heat_flux": make_input("flux", land_value=0),
+}
 MODEL = {"region": REGION, "inputs": TEMPERATURE | BATHYMETRY | FORCING}
 
 
@@ -90,7 +98,7 @@ def test_zeros_are_ambiguous_after_a_run_without_wet_fractions(
     run_id = cluster.submit_by_http(job)
     write_job(job_path, **JOB, continue_from=run_id, model={"inputs": FORCING})
     assert "missing_value" in cluster.run("submit", job_path, exit_code=2).stderr
-    declared_forcing = {name: keys | {"missing_value": 0} for name, keys in FORCING.items()}
+    declared_forcing = FORCING | {"surface_heat_flux": make_input("flux", missing_value=0)}
     for inputs in (declared_forcing, FORCING | BATHYMETRY):
         actual_sha256 = compute_final_digest(cluster, job_path, run_id, {"inputs": inputs})
         assert actual_sha256 == expected_sha256

@@ -173,8 +173,8 @@ def make_forcing(spacing_hours):
     ("model", "spacing_hours", "expected_sampling"),
     [
         ({"inputs": {"surface_temperature": make_input()}}, 1, 1),
-        ({"inputs": {"boundary_temperature": make_input()}}, 6, 1),
-        ({"inputs": {"surface_temperature": make_input()}}, 24, "day"),
+        ({"inputs": {"boundary_temperature": make_input(convention="instants")}}, 6, 1),
+        ({"inputs": {"surface_temperature": make_input(convention="daily-means")}}, 24, "day"),
         ({"grid": [8, 8, 4], "weather": True}, None, 1),
         ({"grid": [8, 8, 4]}, None, "day"),
         ({"name": "soil-heat"}, None, 1),

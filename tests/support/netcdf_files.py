@@ -8,6 +8,7 @@ import pytest
 import xarray
 
 from support.harness import BINARY_DIRECTORY, Client, format_toml
+from support.input_advice import select_choices
 
 AXIS_ATTRIBUTES = {
     "depth": {"units": "m", "positive": "down"},
@@ -100,6 +101,15 @@ class CommandSolver:
         surface = self.compute_surface(inputs, start_date=date, restoring_time_days=1.0000001)
         return round(surface[0, 0], 3)
 
+    def read_advised_forcing(self, date, advised_keys, **keys):
+        """Also checks that the job without `advised_keys` gets a refusal that offers them."""
+        if advised_keys:
+            refusal = self.read_refusal(
+                {"surface_temperature": make_input(**keys)}, start_date=date
+            )
+            select_choices(refusal, **advised_keys)
+        return self.read_forcing(date, **keys, **advised_keys)
+
 
 class PythonSolver(CommandSolver):
     """The same on a cluster, through the Python client."""
@@ -136,6 +146,13 @@ def write_basin(solver, values=10, **axes):
 def read_flux(solver, inputs, date="2019-01-01"):
     surface = solver.compute_surface(inputs, start_date=date, dt_s=4100)
     return np.round((surface[0] - 10) * 1e4, 3)
+
+
+def read_advised_flux(solver, inputs, date="2019-01-01", **advised_keys):
+    select_choices(solver.read_refusal(inputs, start_date=date), **advised_keys)
+    return read_flux(
+        solver, inputs | {"surface_heat_flux": inputs["surface_heat_flux"] | advised_keys}, date
+    )[0]
 
 
 def write_flux(solver, dataset, **keys):

@@ -14,6 +14,7 @@ from stored_cluster import (
     start_stored_cluster,
 )
 from support.harness import Cluster, compute_digests, format_toml, wait_until, write_job
+from support.input_advice import apply_choices, parse_advice
 
 FINAL_STATES = ("complete", "failed", "cancelled")
 RELEASES_WITH_CURRENT_SCHEME = ("8fb0f03", "906f353")
@@ -135,6 +136,11 @@ def test_repeated_submission_returns_the_stored_run(upgrade):
         name = run["status"]["name"]
         job_path = upgrade.job_directory / f"{name}.toml"
         upgrade_raw_file_job(upgrade, job_path)
+        job = tomllib.loads(job_path.read_text())
+        if "inputs" in job.get("model", {}):
+            advice = parse_advice(upgrade.cluster.run("inputs", job_path, exit_code=None).stderr)
+            job["model"] = apply_choices(job["model"], [choices[0] for choices in advice])
+            job_path.write_text(format_toml(job))
         status = upgrade.cluster.read_json("submit", job_path, "--request-id", name)
         assert {key: status[key] for key in run["status"]} == run["status"]
 

@@ -8,6 +8,7 @@
 #include "cli/support/parallel.h"
 #include "common/input_parts.h"
 #include "job/job_json.h"
+#include "netcdf/input/input_report.h"
 #include "ocean_heat/fine/current_rates.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/boundary_input.h"
@@ -22,8 +23,7 @@ using nlohmann::json;
 constexpr const char* kPotentialName = "velocity_potential";
 // The levels of one record keep the cores busy while the others are loaded and measured.
 constexpr int kConcurrentRecordCount = 3;
-// Beyond this, less than a fifth of the kinetic energy of the given currents remains.
-constexpr double kMaxRelativeChange = 0.9;
+constexpr double kDefaultMaxAdjustment = 0.1;
 
 // Removes every part of input `name` from the table `inputs`.
 void erase_input(json& inputs, std::string_view name) {
@@ -78,16 +78,52 @@ std::map<std::string, std::string> list_potential_digests(const LoadedJob& job) 
   return digests;
 }
 
-// Inherited currents were accepted with the run that gave them, but only with its potential.
-bool limits_adjustment(const json& given_document, bool has_new_potential) {
-  const json inputs = given_document.at("model").value("inputs", json::object());
-  bool has_currents = false;
-  for (const char* name : {"eastward_velocity", "northward_velocity"}) {
-    if (!inputs.contains(name)) continue;
-    if (inputs[name].value("allow_adjustment", false)) return false;
-    has_currents = true;
+// The key of one velocity input also applies to the other.
+Result<void> limit_adjustment(double relative_change, const std::string& size_text,
+                              LoadedJob& job) {
+  auto limits = job.max_adjustments;
+  const auto refuse_change = [&](double limit) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "conserving heat would change the given currents by {}; expected at most {:g}%", size_text,
+        100 * limit);
+  };
+  const std::string sufficient_limit =
+      relative_change < 0.99 ? netcdf::format_upper_limit(relative_change) : "1";
+  if (limits.empty()) {
+    if (relative_change <= kDefaultMaxAdjustment) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{}: repeat the velocity inputs of the continued run, with max_adjustment = {}",
+        refuse_change(kDefaultMaxAdjustment).message, sufficient_limit);
   }
-  return has_currents || has_new_potential;
+  if (!limits.begin()->second && !limits.rbegin()->second)
+    limits.begin()->second = kDefaultMaxAdjustment;
+  for (const auto& [name, limit] : limits) {
+    // Only rounding takes the change above 1.
+    if (!limit || std::min(relative_change, 1.0) <= *limit) continue;
+    job.missing_keys.emplace_back(
+        refuse_change(*limit),
+        std::vector<netcdf::KeyChoice>{{"model.inputs." + name, "max_adjustment", sufficient_limit,
+                                        "the model uses the changed currents"}},
+        "Otherwise open the edges that they cross, with boundary_temperature, or select a "
+        "model.region that contains whole gyres.");
+  }
+  return {};
+}
+
+void report_adjustment(double relative_change, const std::string& size_text, LoadedJob& job) {
+  const auto& limits = job.max_adjustments;
+  std::string source = fmt::format("default max_adjustment = {}", kDefaultMaxAdjustment);
+  for (const auto& [name, limit] : limits) {
+    if (limit) source = fmt::format("key max_adjustment = {}", *limit);
+  }
+  for (const auto& [name, limit] : limits) {
+    json& input = job.input_report["inputs"][name];
+    input["adjustment"] = relative_change;
+    input["decisions"]["adjustment"] =
+        netcdf::describe_decision({size_text.empty() ? "none" : size_text, source});
+  }
 }
 
 Result<void> set_velocity_rates(json& document, LoadedJob& job) {
@@ -214,21 +250,15 @@ Result<void> CurrentAdjuster::set_potential(const json& given_document, json& do
     }
     return {};
   }
+  report_adjustment(adjustment.relative_change, adjustment.size_text, job);
   if (!adjustment.inputs.is_null()) inputs.update(adjustment.inputs);
   job.arrays.insert(adjustment.arrays.begin(), adjustment.arrays.end());
   RETURN_IF_ERROR(update_job(document, job));
   if (is_significant &&
       (inputs.contains("eastward_velocity") || inputs.contains("northward_velocity"))) {
-    if (adjustment.relative_change > kMaxRelativeChange &&
-        limits_adjustment(given_document, list_potential_digests(job) != inherited_digests)) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "conserving heat would change the given currents by {}; expected at most "
-          "{:g}%: open the edges that they cross with boundary_temperature and its "
-          "key `edges`, select a model.region that contains whole gyres, or set "
-          "allow_adjustment = true in a velocity input, which a continuation must repeat",
-          adjustment.size_text, 100 * kMaxRelativeChange);
-    }
+    // Inherited currents were accepted with the run that gave them, but only with its potential.
+    if (list_potential_digests(job) != inherited_digests)
+      RETURN_IF_ERROR(limit_adjustment(adjustment.relative_change, adjustment.size_text, job));
     warnings.push_back(fmt::format(
         "the given currents were adjusted by {} to conserve heat: the model has no "
         "vertical velocity and no flow through the {}edges of the region",

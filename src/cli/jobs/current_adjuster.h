@@ -16,7 +16,8 @@ namespace parareal::cli {
 class CurrentAdjuster {
  public:
   // Updates model.inputs of `document` and `job`, which is parsed from it. `given_document` is the
-  // job file, before its inputs and continuation were resolved.
+  // job file, before its inputs and continuation were resolved. An adjustment above its limit adds
+  // to job.missing_keys.
   Result<void> adjust_currents(const nlohmann::json& given_document, nlohmann::json& document,
                                LoadedJob& job, std::vector<std::string>& warnings);
 

@@ -55,6 +55,9 @@ Result<netcdf::ModelInputs> InputCache::read_inputs(json& model_table,
   const Entry& entry = entries_.at(key);
   model_table.update(entry.model_table);
   job.arrays = entry.arrays;
+  job.missing_keys = entry.inputs.missing_keys;
+  job.max_adjustments = entry.inputs.max_adjustments;
+  job.input_report = entry.inputs.report;
   return entry.inputs;
 }
 

@@ -12,8 +12,8 @@ namespace parareal::cli {
 
 class InputCache {
  public:
-  // Adds the arrays to `job`, and replaces the file references in `model_table`, its [model] table,
-  // by their digests. The result holds no arrays. `grid` is as in
+  // Adds the arrays, the missing keys and the report to `job`, and replaces the file references in
+  // `model_table`, its [model] table, by their digests. The result holds no arrays. `grid` is as in
   // netcdf::read_model_inputs.
   Result<netcdf::ModelInputs> read_inputs(nlohmann::json& model_table,
                                           const std::filesystem::path& job_directory,

@@ -33,6 +33,7 @@ struct Batch {
   std::set<std::string> printed_warnings{};  // Of the current file, whose members repeat them.
   std::string request_id{};                  // Of the batch; may be empty.
   size_t job_count = 0;                      // Of the earlier files.
+  bool allows_missing_keys = false;
 
   std::string get_request_id(size_t member_offset) const {
     return request_id.empty() ? "" : format_request_id(request_id, job_count + member_offset);
@@ -56,6 +57,11 @@ Result<void> load_document(json document, const fs::path& path, Batch& batch, si
                            LoadedJob& job, const json& varied_keys = json::object()) {
   const Result<std::vector<std::string>> warnings = batch.resolver.resolve_job(
       std::move(document), path, batch.get_request_id(member_offset), varied_keys, job);
+  if (!job.missing_keys.empty()) {
+    if (warnings && batch.allows_missing_keys) return {};
+    return netcdf::refuse_missing_keys(job.missing_keys,
+                                       warnings ? Result<void>() : warnings.error());
+  }
   RETURN_IF_ERROR(warnings);
   for (const std::string& warning : *warnings) {
     if (batch.printed_warnings.insert(warning).second) print_warnings(job.source, {warning});
@@ -186,6 +192,17 @@ Result<LoadedJob> read_job_file(const fs::path& path, Connection& connection,
   RETURN_IF_ERROR(jobs);
   RETURN_IF_ERROR(require_initial_state(jobs->front(), "a local solve"));
   RETURN_IF_ERROR(jobs->front().load_all_inputs());
+  return std::move(jobs->front());
+}
+
+Result<LoadedJob> inspect_job_file(const fs::path& path, Connection& connection,
+                                   MemberSelection selection) {
+  const Result<json> document = read_toml_file(path);
+  RETURN_IF_ERROR(document);
+  if (document->contains("ensemble")) selection.index = selection.index.value_or(0);
+  Batch batch{.resolver = JobResolver(connection), .allows_missing_keys = true};
+  Result<std::vector<LoadedJob>> jobs = load_job_file(path, selection, batch);
+  RETURN_IF_ERROR(jobs);
   return std::move(jobs->front());
 }
 

@@ -25,6 +25,11 @@ struct MemberSelection {
 Result<LoadedJob> read_job_file(const std::filesystem::path& path, Connection& connection,
                                 MemberSelection selection);
 
+// As read_job_file, but selects member 0 by default, and also returns a job with missing keys,
+// which must not be solved.
+Result<LoadedJob> inspect_job_file(const std::filesystem::path& path, Connection& connection,
+                                   MemberSelection selection);
+
 // Returns one job per selected member, and also lets each model that this host has check its keys.
 // With the batch's `request_id`, a job may have only a submitted_status.
 Result<std::vector<LoadedJob>> read_job_files(const std::vector<std::string>& paths,

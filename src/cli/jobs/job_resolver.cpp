@@ -7,6 +7,7 @@
 #include "cli/jobs/model_inheritance.h"
 #include "cli/jobs/ocean_job.h"
 #include "cli/jobs/resubmission.h"
+#include "cli/jobs/stored_input_report.h"
 #include "job/job_json.h"
 #include "job/json_reader.h"
 #include "scheme/problem/problem.h"
@@ -53,9 +54,13 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
     return std::vector<std::string>();
   }
 
+  std::vector<std::string> inherited_report;
+  if (continuation->earlier_job)
+    inherited_report = list_inherited_sections(*continuation->earlier_job);
   RETURN_IF_ERROR(inherit_job(*source, *std::move(continuation), document, job));
   Result<std::vector<std::string>> warnings =
       validate_job(given_document, varied_keys, document, job);
+  store_input_report(inherited_report, job);
   inputs_.share_arrays(job);
   return warnings;
 }
@@ -76,8 +81,8 @@ Result<void> JobResolver::read_inputs(const ContinuationSource& source,
   RETURN_IF_ERROR(inputs);
   if (earlier_job) return {};  // It has the start date.
   return source.kind == Kind::kRawFile
-             ? apply_raw_file_date(*inputs, source.raw_step_index, document)
-             : apply_initial_date(*inputs, document);
+             ? apply_raw_file_date(*inputs, source.raw_step_index, document, job)
+             : apply_initial_date(*inputs, document, job);
 }
 
 Result<std::vector<std::string>> JobResolver::validate_job(const json& given_document,

@@ -23,7 +23,8 @@ class JobResolver {
 
   // `document` is that of the job file at `path`, or one variant of its ensemble, whose other
   // variants do not share the [model] entries `varied_keys`. `request_id` may be empty. Returns
-  // warnings. `job` may get only a predecessor_error, for match_submitted_run.
+  // warnings. `job` may get only a predecessor_error, for match_submitted_run. The caller must
+  // refuse a job that gets missing_keys.
   Result<std::vector<std::string>> resolve_job(nlohmann::json document,
                                                const std::filesystem::path& path,
                                                const std::string& request_id,

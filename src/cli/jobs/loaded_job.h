@@ -12,6 +12,7 @@
 
 #include "cli/client/remote_run.h"
 #include "common/digest.h"
+#include "netcdf/file/input_error.h"
 #include "protocol/job.pb.h"
 #include "scheme/model/model_instance.h"
 #include "worker/loader/model_environment.h"
@@ -37,6 +38,10 @@ struct LoadedJob {
   Digest overrides_digest{};
   std::optional<Error> predecessor_error{};
   std::optional<nlohmann::json> submitted_status{};
+  // As in netcdf::ModelInputs. Only inspect_job_file returns a job with missing keys.
+  std::vector<netcdf::InputError> missing_keys{};
+  std::map<std::string, std::optional<double>> max_adjustments{};
+  nlohmann::json input_report = nlohmann::json::object();
   ThreadVariables thread_variables = ThreadVariables::kFixed;
 
   const pb::Problem& get_problem() const { return job.problem(); }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/limits.h"
+#include "netcdf/input/input_report.h"
 #include "ocean_heat/ocean_heat.h"
 #include "ocean_heat/problem/inputs.h"
 #include "scheme/model/model_instance.h"
@@ -15,20 +16,37 @@ namespace parareal::cli {
 
 using nlohmann::json;
 
-Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& document) {
+Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, json& document, LoadedJob& job) {
+  const auto report_date = [&](const netcdf::Decision& date) {
+    if (job.input_report.contains("grid"))
+      job.input_report["grid"]["decisions"]["start_date"] = netcdf::describe_decision(date);
+  };
+  const json given_date = document["model"].value("start_date", json());
+  report_date(given_date.is_string() ? netcdf::Decision{given_date, "key start_date"}
+                                     : netcdf::Decision{"0001-01-01", "default"});
   if (document["model"].contains("start_date") || document.value("first_step", json(0)) != 0) {
     return {};
   }
-  RETURN_IF_ERROR(inputs.initial_date);
-  if (!inputs.initial_date->empty()) document["model"]["start_date"] = *inputs.initial_date;
+  netcdf::Decision date;
+  if (inputs.initial_date) {
+    date = *inputs.initial_date;
+  } else {
+    const netcdf::KeyChoice& choice =
+        job.missing_keys.emplace_back(inputs.initial_date.error()).choices.at(0);
+    CHECK(choice.key == "start_date", "the first choice sets key={}", choice.key);
+    date = {json::parse(choice.value), "assumed key start_date"};
+  }
+  if (date.reading.empty()) return {};
+  document["model"]["start_date"] = date.reading;
+  report_date(date);
   return {};
 }
 
 Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step_index,
-                                 json& document) {
+                                 json& document, LoadedJob& job) {
   const json& table = document["model"];
   if (table.contains("start_date")) return {};
-  RETURN_IF_ERROR(apply_initial_date(inputs, document));
+  RETURN_IF_ERROR(apply_initial_date(inputs, document, job));
   if (step_index == 0 || !table.contains("start_date")) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "continue_from.path is a raw file, which has no clock; expected "

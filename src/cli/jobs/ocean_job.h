@@ -14,11 +14,12 @@ namespace parareal::cli {
 
 // Sets model.start_date of `document` to the date of its initial temperature, unless the job has
 // its own clock: a start_date or a first_step.
-Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document);
+Result<void> apply_initial_date(const netcdf::ModelInputs& inputs, nlohmann::json& document,
+                                LoadedJob& job);
 
 // Replaces apply_initial_date for a job that starts from a raw file at `step_index`.
 Result<void> apply_raw_file_date(const netcdf::ModelInputs& inputs, int64_t step_index,
-                                 nlohmann::json& document);
+                                 nlohmann::json& document, LoadedJob& job);
 
 // Returns the entry NAME_range of model.inputs if the input `name` needs one, or an empty table.
 nlohmann::json add_input_range(const std::string& name, std::span<const double> values,

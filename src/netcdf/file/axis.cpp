@@ -130,11 +130,14 @@ Result<void> check_degrees(AxisKind kind, const Variable& variable,
   const std::string units = variable.get_normalized_attribute("units");
   const std::string standard_name = variable.get_normalized_attribute("standard_name");
   const std::string long_name = variable.get_normalized_attribute("long_name");
+  // cdo gives the standard names of a projection to the axes of any grid mapping.
+  const bool has_compass_units = is_angle(units, {"e", "east", "n", "north"});
   const bool is_rotated =
       standard_name.empty()
           ? long_name.starts_with("rotated") || contains_any(long_name, {"inrotated"}) ||
                 (is_one_of(variable.get_name(), {"rlon", "rlat"}) && !is_geographic(variable))
-          : standard_name.starts_with("grid") || standard_name.starts_with("projection");
+          : standard_name.starts_with("grid") ||
+                (standard_name.starts_with("projection") && !has_compass_units);
   const bool has_degrees =
       units.empty() ? is_geographic(variable) : is_angle(units, {"", "e", "east", "n", "north"});
   if (is_rotated || !has_degrees) {

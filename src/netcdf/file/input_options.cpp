@@ -104,13 +104,58 @@ bool is_longitude_range(const std::vector<double>& limits) {
   return limits.size() == 2 && width > 0 && width <= 360;
 }
 
-std::optional<TimeStamp> read_time_stamp(TableReader& reader) {
+std::optional<TimeReading> read_time_stamp(TableReader& reader) {
   const std::string text = normalize_spelling(reader.get_text("time_stamp"));
-  if (text == "start") return TimeStamp::kStart;
-  if (is_one_of(text, {"centre", "center"})) return TimeStamp::kCentre;
-  if (text == "end") return TimeStamp::kEnd;
+  if (text == "start") return TimeReading::kStampAtStart;
+  if (is_one_of(text, {"centre", "center"})) return TimeReading::kStampAtCentre;
+  if (text == "end") return TimeReading::kStampAtEnd;
   reader.require(text.empty(), "time_stamp", R"("start", "centre" or "end")");
   return std::nullopt;
+}
+
+bool is_same_name(std::string first, std::string second) {
+  std::erase(first, '-');
+  std::erase(second, '-');
+  return normalize_spelling(first) == normalize_spelling(second);
+}
+
+// The keys that the job sets itself take precedence.
+void apply_era5_flux_convention(double period_s, InputOptions& options) {
+  if (!options.period_s && !options.has_interval_period) options.period_s = period_s;
+  if (options.positive.empty()) options.positive = "down";
+  if (!options.missing_values) options.missing_values.emplace();
+  for (const char* key : {"period_s", "positive", "missing_value"})
+    options.key_sources.emplace(key, options.key_sources.at("convention"));
+}
+
+void apply_convention(TableReader& reader, InputOptions& options) {
+  const std::string name = reader.get_text("convention");
+  std::optional<TimeReading> reading;
+  std::vector<std::string_view> names;
+  for (const TimeKey& key : kTimeKeys) {
+    if (key.name != std::string_view("convention")) continue;
+    names.push_back(key.value);
+    if (is_same_name(name, std::string(key.value))) reading = key.reading;
+  }
+  options.expects_hourly_stamps = is_same_name(name, "era5-hourly-flux");
+  if (options.expects_hourly_stamps || is_same_name(name, "era5-monthly-flux")) {
+    reader.require(options.is_flux(), "convention", "this value only for surface_heat_flux");
+    reading = options.expects_hourly_stamps ? TimeReading::kStampAtEnd : TimeReading::kMonth;
+    apply_era5_flux_convention(options.expects_hourly_stamps ? 3600 : 86400, options);
+  }
+  reader.require(
+      reading.has_value(), "convention",
+      fmt::format("one of {}, era5-hourly-flux, era5-monthly-flux", fmt::join(names, ", ")));
+  reader.require(!options.time_reading || options.time_reading == reading, "time_stamp",
+                 "only one of the keys time_stamp and convention");
+  options.time_reading = reading;
+  options.key_sources.emplace("time_stamp", options.key_sources.at("convention"));
+}
+
+std::optional<double> read_max_adjustment(TableReader& reader) {
+  const bool allows_any = reader.get_boolean("allow_adjustment").value_or(false);
+  const std::optional<double> limit = reader.get_number("max_adjustment", {0, 1});
+  return allows_any && !limit ? 1 : limit;
 }
 
 std::optional<std::vector<double>> read_missing_values(const json& table, TableReader& reader) {
@@ -139,34 +184,43 @@ std::array<bool, kEdgeNames.size()> read_open_edges(const json& table, TableRead
 
 Result<InputOptions> parse_input_options(const std::string& name, const json& table,
                                          const std::filesystem::path& job_directory) {
-  TableReader reader(table, "model.inputs." + name,
-                     {"path", "variable", "units", "positive", "time_index", "time_stamp",
-                      "period_s", "repeat", "max_gap_days", "missing_value", "allow_missing",
-                      "use_valid_range", "edges", "allow_adjustment"});
+  TableReader reader(
+      table, "model.inputs." + name,
+      {"path", "variable", "units", "positive", "time_index", "time_stamp", "period_s", "repeat",
+       "max_gap_days", "missing_value", "allow_missing", "use_valid_range", "edges",
+       "allow_adjustment", "convention", "land_value", "max_dry_fraction", "max_adjustment"});
   const std::string path = reader.get_text("path");
   Result<std::vector<std::filesystem::path>> paths = expand_path_pattern(job_directory, path);
   if (!paths) {
     return make_error(paths.error().code, "model.inputs.{}.path=\"{}\": {}", name, path,
                       paths.error().message);
   }
-  InputOptions options{.name = name,
-                       .path = job_directory / path,
-                       .variable = reader.get_text("variable"),
-                       .units = reader.get_text("units"),
-                       .positive = normalize_spelling(reader.get_text("positive")),
-                       .time_indexes = make_interval(reader.get_numbers(
-                           "time_index", {0, 1e9},
-                           "an integer or [first, last], ascending integers", is_index_range)),
-                       .time_stamp = read_time_stamp(reader),
-                       .period_s = reader.get_number("period_s", {1, 1e9}),
-                       .repeat = reader.get_boolean("repeat"),
-                       .max_gap_days = reader.get_number("max_gap_days", {0, 1e7}).value_or(0),
-                       .allows_missing = reader.get_boolean("allow_missing").value_or(false),
-                       .missing_values = read_missing_values(table, reader),
-                       .use_valid_range = reader.get_boolean("use_valid_range"),
-                       .matched_paths = *std::move(paths),
-                       .is_edge_open = read_open_edges(table, reader),
-                       .are_edges_listed = table.contains("edges")};
+  const bool has_interval_period = table.contains("period_s") && table["period_s"].is_string();
+  reader.require(!has_interval_period || is_same_name(table["period_s"], "interval"), "period_s",
+                 R"(a number without quotes, or "interval")");
+  InputOptions options{
+      .name = name,
+      .path = job_directory / path,
+      .variable = reader.get_text("variable"),
+      .units = reader.get_text("units"),
+      .positive = normalize_spelling(reader.get_text("positive")),
+      .time_indexes = make_interval(
+          reader.get_numbers("time_index", {0, 1e9},
+                             "an integer or [first, last], ascending integers", is_index_range)),
+      .time_reading = read_time_stamp(reader),
+      .period_s = has_interval_period ? std::nullopt : reader.get_number("period_s", {1, 1e9}),
+      .has_interval_period = has_interval_period,
+      .repeat = reader.get_boolean("repeat"),
+      .max_gap_days = reader.get_number("max_gap_days", {0, 1e7}).value_or(0),
+      .allows_missing = reader.get_boolean("allow_missing").value_or(false),
+      .missing_values = read_missing_values(table, reader),
+      .land_value = reader.get_number("land_value", {-1e308, 1e308}),
+      .use_valid_range = reader.get_boolean("use_valid_range"),
+      .max_dry_fraction = reader.get_number("max_dry_fraction", {0, 1}),
+      .max_adjustment = read_max_adjustment(reader),
+      .matched_paths = *std::move(paths),
+      .is_edge_open = read_open_edges(table, reader),
+      .are_edges_listed = table.contains("edges")};
   reader.require(!path.empty(), "path", "the path of a NetCDF file");
   reader.require(!options.variable.empty(), "variable", "the name of a variable in the file");
   reader.require(is_one_of(options.positive, {"", "up", "down"}), "positive", R"("up" or "down")");
@@ -174,21 +228,31 @@ Result<InputOptions> parse_input_options(const std::string& name, const json& ta
                  "positive", "this key only for bathymetry and surface_heat_flux");
   reader.require(!table.contains("edges") || name == "boundary_temperature", "edges",
                  "this key only for boundary_temperature");
-  // The client's adjustment of the currents reads this key.
+  for (const char* key : {"allow_adjustment", "max_adjustment"}) {
+    reader.require(!table.contains(key) || name.ends_with("ward_velocity"), key,
+                   "this key only for eastward_velocity and northward_velocity");
+  }
   reader.require(
-      !reader.get_boolean("allow_adjustment").has_value() || name.ends_with("ward_velocity"),
-      "allow_adjustment", "this key only for eastward_velocity and northward_velocity");
+      !options.max_dry_fraction || is_one_of(name, {"initial_temperature", "bathymetry"}),
+      "max_dry_fraction", "this key only for initial_temperature and bathymetry");
+  reader.require(!options.land_value || name != "bathymetry", "land_value",
+                 "missing_value instead, because bathymetry defines the land");
   for (const char* key : {"repeat", "max_gap_days"}) {
     reader.require(!table.contains(key) || !is_one_of(name, {"initial_temperature", "bathymetry"}),
                    key, "this key only for an input that varies in time");
   }
   RETURN_IF_ERROR(reader.get_status());
+  for (const auto& [key, value] : table.items())
+    options.key_sources[key] = fmt::format("key {} = {}", key, value.dump());
+  if (table.contains("convention")) apply_convention(reader, options);
+  RETURN_IF_ERROR(reader.get_status());
   return options;
 }
 
 Result<Region> parse_region(const json& table) {
-  TableReader reader(table, "model.region",
-                     {"longitude", "latitude", "resolution_degrees", "max_depth_m", "levels_m"});
+  TableReader reader(
+      table, "model.region",
+      {"longitude", "latitude", "resolution_degrees", "max_depth_m", "levels_m", "layer_edges_m"});
   Region region;
   const std::vector<double> limits = reader.get_numbers(
       "longitude", {-360, 720}, "[west, east], at most 360 degrees apart,", is_longitude_range);
@@ -203,15 +267,18 @@ Result<Region> parse_region(const json& table) {
   region.max_depth_m = reader.get_number("max_depth_m", {0, kMaxDepthM});
   region.levels_m =
       reader.get_numbers("levels_m", {0, kMaxDepthM}, "ascending depths", is_strictly_ascending);
+  region.layer_edges_m = reader.get_numbers(
+      "layer_edges_m", {0, 2 * kMaxDepthM}, "ascending depths that start with 0,",
+      [](const auto& list) { return list.front() == 0 && is_strictly_ascending(list); });
   reader.require(!region.resolution_degrees || (region.longitude && region.latitude),
                  "resolution_degrees", "it only together with longitude and latitude");
   RETURN_IF_ERROR(reader.get_status());
   return region;
 }
 
-Error add_input_context(const InputOptions& options, const Error& error) {
-  return make_error(error.code, "model.inputs.{} (variable \"{}\" of {}): {}", options.name,
-                    options.variable, options.path.string(), error.message);
+InputError add_input_context(const InputOptions& options, const InputError& error) {
+  return error.add_context(fmt::format("{} (variable \"{}\" of {})", options.get_table_name(),
+                                       options.variable, options.path.string()));
 }
 
 }  // namespace parareal::netcdf

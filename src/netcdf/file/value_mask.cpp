@@ -1,14 +1,46 @@
 #include "netcdf/file/value_mask.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
 
 namespace parareal::netcdf {
 
+Decision describe_missing_values(const Variable& variable, const InputOptions& options) {
+  std::string values = "NaN";
+  std::vector<std::string> sources;
+  const auto add_values = [&](std::span<const double> numbers) {
+    for (const double number : numbers.first(std::min<size_t>(numbers.size(), 16))) {
+      if (const std::string text = fmt::format(", {:g}", number); !values.ends_with(text))
+        values += text;
+    }
+  };
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    add_values(variable.get_numeric_attribute(name));
+    if (variable.has_attribute(name))
+      sources.push_back(fmt::format("attribute {}:{}", variable.get_name(), name));
+  }
+  if (options.missing_values) add_values(*options.missing_values);
+  if (const auto [minimum, maximum] = variable.get_valid_range(); options.use_valid_range == true)
+    values += fmt::format(", values outside {:g} to {:g}", minimum, maximum);
+  for (const char* key : {"missing_value", "use_valid_range"}) {
+    if (options.key_sources.contains(key)) sources.push_back(options.key_sources.at(key));
+  }
+  return {values, sources.empty() ? "default" : fmt::to_string(fmt::join(sources, ", "))};
+}
+
+KeyChoice make_missing_value_choice(const InputOptions& options, std::optional<double> value) {
+  if (!value) return options.make_choice("missing_value", "[]", "such values are data");
+  return options.make_choice("missing_value", fmt::format("[{}]", *value),
+                             "it marks land or absent data, and all other values are data");
+}
+
 ValueMask::ValueMask(const Variable& variable, const InputOptions& options,
                      Interval realistic_range)
-    : valid_range_{variable.get_valid_range()[0], variable.get_valid_range()[1]},
+    : options_(options),
+      valid_range_{variable.get_valid_range()[0], variable.get_valid_range()[1]},
       packing_error_(variable.get_packing_error()),
       missing_values_(options.missing_values.value_or(std::vector<double>())),
       is_valid_range_confirmed_(options.use_valid_range == true),
@@ -26,15 +58,16 @@ bool ValueMask::is_stored_as(double value, double exact_value) const {
          packing_error_ + std::numeric_limits<float>::epsilon() * std::abs(exact_value);
 }
 
-Result<void> ValueMask::mask_values(std::span<double> values) const {
+InputResult<void> ValueMask::mask_values(std::span<double> values) const {
   for (double& value : values) {
     if (std::ranges::find(converted_fill_values_, value) != converted_fill_values_.end()) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "the variable's type cannot hold its _FillValue, so packing may have turned "
-          "missing values into {0}; pack the original again with a _FillValue such as "
-          "-32767, or set missing_value = {0}, or missing_value = [] if that is data",
-          value);
+      return InputError(make_error(ErrorCode::kInvalidArgument,
+                                   "the variable's type cannot hold its _FillValue, so packing may "
+                                   "have turned missing values into {}",
+                                   value),
+                        {make_missing_value_choice(options_, value),
+                         make_missing_value_choice(options_, std::nullopt)},
+                        "If it is both, pack the original again with a _FillValue such as -32767.");
     }
     const bool is_declared_missing = std::ranges::any_of(
         missing_values_, [&](double missing_value) { return is_stored_as(value, missing_value); });
@@ -42,12 +75,12 @@ Result<void> ValueMask::mask_values(std::span<double> values) const {
     const bool is_flag = value == 0 || std::abs(value) == 999 || std::abs(value) == 9999;
     if (!is_declared_missing && !is_flag && !is_valid_range_confirmed_ &&
         realistic_range_.contains(value)) {
-      return make_error(
-          ErrorCode::kInvalidArgument,
-          "the value {:g} lies outside the range {:g} to {:g} of valid_min, valid_max "
-          "or valid_range, which may be stale; set use_valid_range = false if such "
-          "values are data, and true if they are missing",
-          value, valid_range_.first, valid_range_.last);
+      return InputError(make_error(ErrorCode::kInvalidArgument,
+                                   "the value {:g} lies outside the range {:g} to {:g} of "
+                                   "valid_min, valid_max or valid_range, which may be stale",
+                                   value, valid_range_.first, valid_range_.last),
+                        {options_.make_choice("use_valid_range", "true", "such values are missing"),
+                         options_.make_choice("use_valid_range", "false", "such values are data")});
     }
     value = std::numeric_limits<double>::quiet_NaN();
   }

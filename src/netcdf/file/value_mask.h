@@ -10,6 +10,13 @@
 
 namespace parareal::netcdf {
 
+// The values that the attributes and keys declare as missing.
+Decision describe_missing_values(const Variable& variable, const InputOptions& options);
+
+// Declares that `value` is the only further missing value, or that there is none.
+KeyChoice make_missing_value_choice(const InputOptions& options, std::optional<double> value);
+
+// The constructor's `options` must outlive the mask.
 class ValueMask {
  public:
   // Tools keep a valid range when they change the values. Unless `options.use_valid_range` is set,
@@ -23,9 +30,10 @@ class ValueMask {
   // Replaces the missing ones of `values`, which are unpacked, by NaN. Fails if the valid range
   // excludes a realistic value, and the job does not say which of the two is right, or if a value
   // may stand for a _FillValue that the variable's type cannot hold.
-  Result<void> mask_values(std::span<double> values) const;
+  InputResult<void> mask_values(std::span<double> values) const;
 
  private:
+  const InputOptions& options_;
   Interval valid_range_;
   double packing_error_;
   std::vector<double> missing_values_;

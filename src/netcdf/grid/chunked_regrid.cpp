@@ -81,9 +81,12 @@ Result<RegriddedField> regrid_in_chunks(const GriddedVariable& source, const Gri
       continue;
     }
     stack.pop_back();
+    SourceChunk source_chunk{
+        {}, list_source_indexes(chunk_weights[kTime]), list_source_indexes(chunk_weights[kDepth])};
     Result<Field> values = source.read_weighted_values(chunk_weights);
     RETURN_IF_ERROR(values);
-    RETURN_IF_ERROR(transform(values->values));
+    source_chunk.values = values->values;
+    RETURN_IF_ERROR(transform(source_chunk));
     insert_chunk(apply_weights(*values, chunk_weights), chunk, target);
   }
   return target;

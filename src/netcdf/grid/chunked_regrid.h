@@ -11,7 +11,14 @@
 
 namespace parareal::netcdf {
 
-using ChunkTransform = std::function<Result<void>(std::span<double> values)>;
+// The file's values for part of the target, as [record][level][latitude][longitude].
+struct SourceChunk {
+  std::span<double> values;
+  std::vector<size_t> record_indexes;  // Along the file's axes, as are the next.
+  std::vector<size_t> level_indexes;
+};
+
+using ChunkTransform = std::function<Result<void>(const SourceChunk& chunk)>;
 
 // Applies `transform` to the file's values, and then `weights`. The result does not depend on
 // `max_chunk_value_count`. A value that two chunks need is read and transformed in both.

@@ -29,8 +29,8 @@ TEST_F(ChunkedRegridTest, ChunkSizeBoundsEachReadAndDoesNotChangeTheResult) {
   size_t largest_read_count = 0;
   const auto compute_result_digest = [&](size_t max_chunk_value_count) {
     largest_read_count = 0;
-    const auto record_size = [&](std::span<double> values) -> Result<void> {
-      largest_read_count = std::max(largest_read_count, values.size());
+    const auto record_size = [&](const SourceChunk& chunk) -> Result<void> {
+      largest_read_count = std::max(largest_read_count, chunk.values.size());
       return {};
     };
     return compute_digest(

@@ -7,7 +7,6 @@
 #include "netcdf/file/text.h"
 #include "netcdf/grid/horizontal_positions.h"
 #include "netcdf/grid/surface_level.h"
-#include "netcdf/time/time_axis.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -212,28 +211,12 @@ Result<void> GriddedVariable::check_only_level() const {
   return {};
 }
 
-Result<RecordTimes> GriddedVariable::read_record_times(const InputOptions& options,
-                                                       size_t first_index,
+Result<RecordTimes> GriddedVariable::read_record_times(size_t first_index,
                                                        size_t record_count) const {
   const std::optional<TimeCoordinate> time = find_time_coordinate();
   if (!time) return make_coordinate_error(kTime);
-  return add_axis_context(
-      kTime, time->time,
-      netcdf::read_record_times(variable_, *time, options, first_index, record_count));
-}
-
-Result<std::string> GriddedVariable::read_record_date(const InputOptions& options) const {
-  if (!has_time_coordinate()) return std::string();
-  const auto index = static_cast<size_t>(options.time_indexes ? options.time_indexes->first : 0);
-  // The neighbouring records show the length of the interval.
-  const size_t first_index = index == 0 ? 0 : index - 1;
-  const size_t end_index = std::clamp<size_t>(get_length(kTime), 1, index + 2);
-  const Result<RecordTimes> times =
-      read_record_times(options, first_index, end_index - first_index);
-  RETURN_IF_ERROR(times);
-  const Result<double> day_number = locate_single_record(*times, index - first_index, options);
-  RETURN_IF_ERROR(day_number);
-  return format_start_date(times->calendar, *day_number);
+  return add_axis_context(kTime, time->time,
+                          netcdf::read_record_times(variable_, *time, first_index, record_count));
 }
 
 std::vector<GriddedVariable::IndexRun> GriddedVariable::compact_indexes(AxisWeights& weights) {

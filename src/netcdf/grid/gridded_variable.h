@@ -24,15 +24,9 @@ class GriddedVariable {
   size_t get_length(AxisKind kind) const;
 
   bool has_time_coordinate() const { return find_time_coordinate().has_value(); }
-  bool has_lead_times() const {
-    return has_time_coordinate() && find_time_coordinate()->has_lead_times;
-  }
 
   Result<Axis> read_axis(AxisKind kind) const;
-  Result<RecordTimes> read_record_times(const InputOptions& options, size_t first_index,
-                                        size_t record_count) const;
-  // The date of the one record that `options` selects; empty if the file gives it none.
-  Result<std::string> read_record_date(const InputOptions& options) const;
+  Result<RecordTimes> read_record_times(size_t first_index, size_t record_count) const;
 
   // Fails if the points that `weights` refer to do not lie where the horizontal axes say.
   Result<void> check_positions(const GridWeights& weights) const;

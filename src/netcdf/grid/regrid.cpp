@@ -156,8 +156,7 @@ std::vector<size_t> list_source_indexes(const AxisWeights& weights) {
 }
 
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
-                                    std::span<const double> target, IndexRange range,
-                                    bool has_width_margin) {
+                                    std::span<const double> target, IndexRange range) {
   const std::vector<double> target_edges = compute_edges(target);
   target = target.subspan(range.first, range.count);
   Axis axis =
@@ -175,14 +174,14 @@ Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
   }
   RETURN_IF_ERROR(check_coverage(kind, edges, target));
 
-  const double max_width_ratio = has_width_margin ? kMaxInterpolatedWidthRatio : 1.5;
   AxisWeights weights(target.size());
   for (size_t index = 0; index < target.size(); ++index) {
     const double start = target_edges[range.first + index];
     const double end = target_edges[range.first + index + 1];
     const size_t cell = find_cell(edges, target[index]);
-    const bool is_averaged = (kind == kLatitude || kind == kLongitude) && edges.size() > 2 &&
-                             end - start > max_width_ratio * (edges[cell + 1] - edges[cell]);
+    const bool is_averaged =
+        (kind == kLatitude || kind == kLongitude) && edges.size() > 2 &&
+        end - start > kMaxInterpolatedWidthRatio * (edges[cell + 1] - edges[cell]);
     weights[index] = is_averaged ? compute_overlap_weights(edges, start, end)
                                  : compute_linear_weights(axis.coordinates, target[index]);
     for (Weight& weight : weights[index]) weight.index = axis.file_indexes[weight.index];

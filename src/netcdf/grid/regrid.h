@@ -50,11 +50,9 @@ std::vector<size_t> list_source_indexes(const AxisWeights& weights);
 // one lies outside the source's outermost cells, or in a gap of a horizontal axis.
 //
 // A target point that coincides with a source point copies it, and others are interpolated
-// linearly. A target cell that spans several source cells is their mean, except in depth. Without
-// `has_width_margin`, rounding decides for each cell that is 1.5 times as wide as the source's.
+// linearly. A target cell that spans several source cells is their mean, except in depth.
 Result<AxisWeights> compute_weights(AxisKind kind, const Axis& source,
-                                    std::span<const double> target, IndexRange range,
-                                    bool has_width_margin = true);
+                                    std::span<const double> target, IndexRange range);
 
 // Whether the first layer of a depth axis starts within kMaxSurfaceDepthM.
 bool covers_surface(const Axis& axis);

@@ -15,7 +15,7 @@ constexpr unsigned kMaxThreadCount = 8;
 size_t count_batch_records(std::span<const SelectedRecord> records, size_t max_count) {
   size_t count = 1;
   while (count < std::min(max_count, records.size()) && records[count].path == records[0].path &&
-         records[count].period_s == records[0].period_s) {
+         records[count].conversion.divisor == records[0].conversion.divisor) {
     ++count;
   }
   return count;
@@ -42,9 +42,9 @@ BatchConverter::Batch BatchConverter::take_next_batch() {
 }
 
 BatchConverter::Batch BatchConverter::convert_batch(std::span<const SelectedRecord> records) const {
-  Result<ConvertedRecords> values = ConvertedRecords();
-  const Result<void> status =
-      visit_file(field_, records[0].path, [&](const OceanField& file) -> Result<void> {
+  InputResult<ConvertedRecords> values = ConvertedRecords();
+  const InputResult<void> status =
+      visit_file(field_, records[0].path, [&](const OceanField& file) -> InputResult<void> {
         values = convert_records(file, records, grid_, mask_);
         RETURN_IF_ERROR(values);
         return {};

@@ -14,7 +14,7 @@ class BatchConverter {
  public:
   struct Batch {
     std::span<const SelectedRecord> records;
-    Result<ConvertedRecords> values;
+    InputResult<ConvertedRecords> values;
   };
 
   BatchConverter(const OceanField& field, const TargetGrid& grid, const WaterMask& mask,

@@ -4,10 +4,9 @@
 #include <cmath>
 #include <limits>
 
-#include "netcdf/file/conventions.h"
 #include "netcdf/file/value_mask.h"
 #include "netcdf/input/field_regridder.h"
-#include "netcdf/input/zero_fill.h"
+#include "netcdf/input/zero_check.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -19,158 +18,173 @@ Interval convert_to_file_units(Interval range, const UnitConversion& conversion)
   return {minimum, maximum};
 }
 
+// `masked` and `unmasked` are the same records, with and without the land value as a missing value.
+// It stays missing on land and in the means of coastal cells, and is data elsewhere.
+RegriddedField restore_water_values(RegriddedField masked, const RegriddedField& unmasked,
+                                    const WaterMask& water) {
+  for (size_t index = 0; index < masked.values.size(); ++index) {
+    const WaterPoint& point = water[index % water.size()];
+    const bool is_offshore = point.is_interior && point.wet_fraction == 1;
+    if (is_offshore || (point.wet_fraction > 0 && std::isnan(masked.values[index])))
+      masked.values[index] = unmasked.values[index];
+  }
+  return masked;
+}
+
 class FieldConverter {
  public:
   FieldConverter(const OceanField& field, std::span<const SelectedRecord> records,
-                 const TargetGrid& grid, std::string units, UnitConversion conversion)
+                 const TargetGrid& grid)
       : field_(field),
         records_(records),
         grid_(grid),
-        units_(std::move(units)),
-        conversion_(conversion),
+        conversion_(records.front().conversion),
         mask_(field.source.get_variable(), field.options,
-              convert_to_file_units(field.type.realistic_range, conversion)) {
-    // 0 K is a fill value.
-    if (field.type.plausible_range.contains(conversion.convert(0))) return;
-    mask_.add_missing_value(0);
-    zero_ = -conversion.offset;
+              convert_to_file_units(field.type.realistic_range, conversion_)) {
+    if (is_in_kelvins()) mask_.add_missing_value(0);
   }
 
   // Land becomes missing, so that mountains do not enter the mean depth of a coastal cell.
-  Result<RegriddedField> read_water_depths() {
-    const Result<double> sign = determine_depth_sign();
-    RETURN_IF_ERROR(sign);
-    bool has_ocean = false;
-    Result<RegriddedField> depths = read_values([&, factor = *sign](double& value) {
-      value = factor * value > 0 ? factor * value : std::numeric_limits<double>::quiet_NaN();
-      has_ocean |= value > 0;
+  InputResult<RegriddedField> read_water_depths() {
+    const bool is_sign_declared = records_.front().is_sign_declared;
+    bool has_negative_value = false, has_positive_value = false;
+    InputResult<RegriddedField> depths = read_values(nullptr, [&](double& value) {
+      has_negative_value |= value < 0;
+      has_positive_value |= value > 0;
+      if (!is_sign_declared) value = std::abs(value);
+      if (!(value > 0)) value = std::numeric_limits<double>::quiet_NaN();
     });
-    if (!depths || has_ocean) return depths;
+    RETURN_IF_ERROR(depths);
+    if (!is_sign_declared && has_negative_value && has_positive_value) {
+      return InputError(
+          {ErrorCode::kInvalidArgument,
+           "the values have both signs, and no attribute says which lie under water"},
+          {field_.options.make_choice("positive", R"("up")", "elevations: water is negative"),
+           field_.options.make_choice("positive", R"("down")", "depths: water is positive")});
+    }
+    if (has_positive_value || (has_negative_value && !is_sign_declared)) return depths;
     return make_error(ErrorCode::kInvalidArgument,
                       "read as positive = \"{}\", the region has no point below sea level; check "
                       "model.region and the key `positive`",
-                      *sign > 0 ? "down" : "up");
+                      conversion_.multiplier > 0 ? "down" : "up");
   }
 
-  Result<RegriddedField> read_water_property(const WaterMask& water) {
-    Result<RegriddedField> with_zeros = read_values([](double) {});
-    if (!with_zeros || !has_zero_ || field_.options.missing_values) return with_zeros;
-    // Melting ice has 273.15 K, so a large share of that value is no evidence.
-    const bool has_declared_land = has_missing_value_ || zero_ != 0;
-    mask_.add_missing_value(zero_);
-    Result<RegriddedField> without_zeros = read_values([](double) {});
-    RETURN_IF_ERROR(without_zeros);
-    return remove_zeros_on_land(*std::move(with_zeros), *std::move(without_zeros), water,
-                                field_.type.quantity, has_declared_land, zero_,
-                                field_.options.uses_earlier_rules);
+  InputResult<RegriddedField> read_water_property(const WaterMask& water) {
+    const InputOptions& options = field_.options;
+    // A conversion to kelvins turns zeros on land into 273.15.
+    ZeroCheck zeros(field_, records_, water, is_in_kelvins() ? -conversion_.offset : 0);
+    const bool are_zeros_declared = options.missing_values || options.land_value;
+    InputResult<RegriddedField> unmasked =
+        read_values(are_zeros_declared ? nullptr : &zeros, [](double) {});
+    if (!unmasked || !(options.land_value || zeros.has_zeros())) return unmasked;
+    RETURN_IF_ERROR(zeros.check_levels());
+    if (options.land_value && !has_known_land(water)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "land_value needs the land within the cells, which the continued run does "
+          "not record; repeat its model.inputs.bathymetry, or set missing_value instead");
+    }
+    mask_.add_missing_value(options.land_value.value_or(zeros.get_zero()));
+    InputResult<RegriddedField> masked = read_values(nullptr, [](double) {});
+    RETURN_IF_ERROR(masked);
+    if (options.land_value) return restore_water_values(*std::move(masked), *unmasked, water);
+    RETURN_IF_ERROR(zeros.check_land(*masked, *unmasked));
+    return unmasked;
   }
 
  private:
-  // Calls `adjust` with a reference to each of the file's values, in the model's units.
-  template <typename Adjustment>
-  Result<RegriddedField> read_values(const Adjustment& adjust) {
-    return regrid_records(field_, records_, grid_, [&](std::span<double> values) -> Result<void> {
-      RETURN_IF_ERROR(mask_.mask_values(values));
-      RETURN_IF_ERROR(convert_units(values));
-      std::ranges::for_each(values, adjust);
-      return {};
-    });
+  bool is_in_kelvins() const { return conversion_.offset < -273; }
+  bool is_plausible(double value) const {
+    return field_.type.plausible_range.contains(conversion_.convert(value));
   }
 
-  Result<void> convert_units(std::span<double> values) {
-    const auto [minimum, maximum] = field_.type.plausible_range;
+  // Calls `adjust` with a reference to each of the file's values, in the model's units. `zeros` may
+  // be null.
+  template <typename Adjustment>
+  InputResult<RegriddedField> read_values(ZeroCheck* zeros, const Adjustment& adjust) const {
+    InputResult<void> status;
+    Result<RegriddedField> result =
+        regrid_records(field_, records_, grid_, [&](const SourceChunk& chunk) -> Result<void> {
+          status = mask_.mask_values(chunk.values);
+          if (status && zeros != nullptr) zeros->add_chunk(chunk, mask_);
+          if (status) status = convert_units(chunk.values);
+          if (!status) return Error{status.error().code, status.error().message};
+          std::ranges::for_each(chunk.values, adjust);
+          return {};
+        });
+    RETURN_IF_ERROR(status);
+    return result;
+  }
+
+  InputResult<void> convert_units(std::span<double> values) const {
+    for (const double value : values) {
+      if (!std::isnan(value) && !is_plausible(value)) return refuse_value(value, values);
+    }
     for (double& value : values) {
-      has_missing_value_ |= std::isnan(value);
-      if (std::isnan(value)) continue;
-      has_zero_ = has_zero_ || mask_.is_stored_as(value, zero_);
-      const double converted_value = conversion_.convert(value);
-      if (converted_value < minimum || converted_value > maximum) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "the value {:g} with units=\"{}\" is implausible; expected {} to {} {}: "
-                          "check the attributes units, _FillValue and scale_factor, or set the "
-                          "input's key `units` or `missing_value`",
-                          value, units_, minimum, maximum, field_.type.units);
-      }
-      value = converted_value;
+      if (!std::isnan(value)) value = conversion_.convert(value);
     }
     return {};
   }
 
-  Result<double> determine_depth_sign() {
-    if (const std::optional<double> sign =
-            find_depth_sign(field_.source.get_variable(), field_.options))
-      return *sign;
-    bool has_negative_value = false, has_positive_value = false;
-    RETURN_IF_ERROR(read_values([&](double value) {
-      has_negative_value |= value < 0;
-      has_positive_value |= value > 0;
-    }));
-    if (!has_negative_value) return 1;
-    if (!has_positive_value) return -1;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the values have both signs and no attribute says whether they are depths or "
-                      "elevations; set positive = \"down\" or \"up\"");
+  // The only implausible one of several `values` may be an undeclared fill value.
+  InputError refuse_value(double value, std::span<const double> values) const {
+    InputError error = make_error(
+        ErrorCode::kInvalidArgument,
+        "the value {0:g}, read as {1:g} {2}, is implausible; expected {3} to {4} {2}: check the "
+        "attributes units, _FillValue and scale_factor, and the input's keys units{5} and "
+        "missing_value",
+        value, conversion_.convert(value), field_.type.units, field_.type.plausible_range.first,
+        field_.type.plausible_range.last, conversion_.is_accumulated ? ", period_s" : "");
+    const auto plausible_count =
+        std::ranges::count_if(values, [&](double other) { return is_plausible(other); });
+    const auto fill_count = std::ranges::count_if(
+        values, [&](double other) { return other == value || std::isnan(other); });
+    if (!field_.options.missing_values && plausible_count > 0 &&
+        plausible_count + fill_count == std::ssize(values))
+      error.choices = {make_missing_value_choice(field_.options, value)};
+    return error;
   }
 
   const OceanField& field_;
   std::span<const SelectedRecord> records_;
   const TargetGrid& grid_;
-  std::string units_;
   UnitConversion conversion_;
   ValueMask mask_;
-  double zero_ = 0;  // In the file's units. A conversion to K turns zeros on land into 273.15.
-  bool has_zero_ = false;
-  bool has_missing_value_ = false;
 };
 
 // `cdo divc` keeps the attribute `units`, and a second division would remove the flux.
-Result<void> check_accumulations(const OceanField& field, std::span<const double> fluxes,
-                                 double period_s) {
+InputResult<void> check_accumulations(const OceanField& field, std::span<const double> fluxes,
+                                      double period_s) {
   double max_energy = 0;
   for (const double flux : fluxes) max_energy = std::fmax(max_energy, std::abs(flux) * period_s);
   if (max_energy == 0 || !field.type.plausible_range.contains(max_energy)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the attribute `units` says J/m^2, but no value exceeds {:g} in magnitude, as "
-                    "after a division by the accumulation time; set units = \"W/m^2\" or \"J/m^2\"",
-                    max_energy);
+  return InputError(
+      make_error(ErrorCode::kInvalidArgument,
+                 "the attribute `units` says J/m^2, but no value exceeds {:g} in magnitude",
+                 max_energy),
+      {field.options.make_choice("units", R"("W/m^2")",
+                                 "a tool has divided the values by their period"),
+       field.options.make_choice("units", R"("J/m^2")", "the values are energies")});
 }
 
 }  // namespace
 
-Result<ConvertedRecords> convert_records(const OceanField& field,
-                                         std::span<const SelectedRecord> records,
-                                         const TargetGrid& grid, const WaterMask& water) {
-  const Variable& variable = field.source.get_variable();
-  const std::string units = get_units(variable, field.options);
-  Result<UnitConversion> conversion = parse_units(field.type.quantity, units);
-  if (!conversion) {
-    return make_error(ErrorCode::kInvalidArgument, "{}; the input's key `units` overrides the file",
-                      conversion.error().message);
-  }
-  if (conversion->is_accumulated) {
-    const Result<double> period_s =
-        find_accumulation_period_s(variable, field.options, records[0].period_s);
-    RETURN_IF_ERROR(period_s);
-    conversion->divisor *= *period_s;
-  }
-  if (field.type.quantity == Quantity::kHeatFlux) {
-    const Result<double> sign = find_flux_sign(variable, field.options);
-    RETURN_IF_ERROR(sign);
-    conversion->multiplier *= *sign;
-  }
-  FieldConverter converter(field, records, grid, units, *conversion);
-  Result<RegriddedField> result = field.type.quantity == Quantity::kLength
-                                      ? converter.read_water_depths()
-                                      : converter.read_water_property(water);
+InputResult<ConvertedRecords> convert_records(const OceanField& field,
+                                              std::span<const SelectedRecord> records,
+                                              const TargetGrid& grid, const WaterMask& water) {
+  FieldConverter converter(field, records, grid);
+  InputResult<RegriddedField> result = field.type.quantity == Quantity::kLength
+                                           ? converter.read_water_depths()
+                                           : converter.read_water_property(water);
   RETURN_IF_ERROR(result);
-  if (conversion->is_accumulated && field.options.units.empty()) {
-    RETURN_IF_ERROR(check_accumulations(field, result->values, conversion->divisor));
-  }
-  const double max_magnitude = field.type.realistic_range.last + std::abs(conversion->offset);
-  return ConvertedRecords{
-      *std::move(result),
-      variable.get_packing_error() * std::abs(conversion->multiplier) / conversion->divisor +
-          std::numeric_limits<float>::epsilon() * max_magnitude};
+  const UnitConversion& conversion = records.front().conversion;
+  if (conversion.is_accumulated && field.options.units.empty())
+    RETURN_IF_ERROR(check_accumulations(field, result->values, conversion.divisor));
+  const double max_magnitude = field.type.realistic_range.last + std::abs(conversion.offset);
+  return ConvertedRecords{*std::move(result),
+                          field.source.get_variable().get_packing_error() *
+                                  std::abs(conversion.multiplier) / conversion.divisor +
+                              std::numeric_limits<float>::epsilon() * max_magnitude};
 }
 
 }  // namespace parareal::netcdf

@@ -14,9 +14,9 @@ struct ConvertedRecords {
   double precision = 0;  // Bounds the error of packing a value or of rounding it to float.
 };
 
-// `records` lie in the one file of `field`, and have the same period.
-Result<ConvertedRecords> convert_records(const OceanField& field,
-                                         std::span<const SelectedRecord> records,
-                                         const TargetGrid& grid, const WaterMask& water);
+// `records` lie in the one file of `field`, and have the same conversion.
+InputResult<ConvertedRecords> convert_records(const OceanField& field,
+                                              std::span<const SelectedRecord> records,
+                                              const TargetGrid& grid, const WaterMask& water);
 
 }  // namespace parareal::netcdf

@@ -5,10 +5,7 @@
 
 #include "netcdf/input/batch_converter.h"
 #include "netcdf/input/missing_values.h"
-#include "netcdf/input/open_water.h"
 #include "netcdf/input/record_selection.h"
-#include "netcdf/input/running_totals.h"
-#include "netcdf/input/zero_fill.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -50,12 +47,10 @@ class RecordList {
 
 }  // namespace
 
-Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                      const BasinInputs& basin) {
-  const Result<std::vector<SelectedRecord>> records = select_records(field);
-  RETURN_IF_ERROR(records);
+InputResult<OceanRecords> read_ocean_field(const OceanField& field, const InputPlan& plan,
+                                           const TargetGrid& grid, const BasinInputs& basin) {
   OceanRecords result;
-  std::ranges::transform(*records, std::back_inserter(result.times), &SelectedRecord::time);
+  std::ranges::transform(plan.records, std::back_inserter(result.times), &SelectedRecord::time);
   result.times.erase(std::ranges::unique(result.times).begin(), result.times.end());
   result.field.shape = get_field_shape(field.type, grid, result.times.size());
   RETURN_IF_ERROR(check_input_size(get_array_shape(field.type, result.field.shape),
@@ -64,13 +59,11 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
       check_input_size(std::vector{std::ssize(grid[kLatitude]), std::ssize(grid[kLongitude])}));
   const WaterMask mask = make_water_mask(field.type, grid, basin);
   RecordList list;
-  double precision = 0;
   list.get_values().reserve(count_values(result.field.shape));
-  for (BatchConverter converter(field, grid, mask, *records); converter.has_next_batch();) {
+  for (BatchConverter converter(field, grid, mask, plan.records); converter.has_next_batch();) {
     auto [batch, converted] = converter.take_next_batch();
     RETURN_IF_ERROR(converted);
     ConvertedRecords& part = *converted;
-    precision = std::max(precision, part.precision);
     for (size_t index = 0; index < batch.size(); ++index) {
       const std::span values =
           std::span(part.field.values).subspan(index * mask.size(), mask.size());
@@ -80,17 +73,17 @@ Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid&
       result.field.valid_fractions = std::move(part.field.valid_fractions);
     }
   }
-  RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
-  if (field.type.name == "initial_temperature" && !basin.bathymetry.values.empty() &&
-      !field.options.allows_missing && !field.options.uses_earlier_rules) {
-    RETURN_IF_ERROR(check_open_water(field, grid, basin.bathymetry, list.get_values()));
+  RETURN_IF_ERROR(check_empty_records(field, list.get_records(), list.get_values()));
+  // check_dry_fraction compares the initial temperature with the bathymetry.
+  if (field.type.can_vary_in_time || (field.type.has_depth && basin.bathymetry.values.empty()))
+    RETURN_IF_ERROR(check_missing_values(field, grid, mask, list.get_records(), list.get_values()));
+  // A bathymetry is missing only on land.
+  const WaterMask summary_mask = field.type.quantity == Quantity::kLength ? WaterMask() : mask;
+  for (size_t index = 0; index < list.get_records().size(); ++index) {
+    result.summary.add_record(
+        list.get_records()[index].date,
+        std::span(list.get_values()).subspan(index * mask.size(), mask.size()), summary_mask);
   }
-  if (field.type.quantity == Quantity::kTemperature && !field.options.missing_values &&
-      !field.options.uses_earlier_rules) {
-    RETURN_IF_ERROR(check_zero_levels(result.field.shape, mask, list.get_records(),
-                                      list.get_values(), precision));
-  }
-  RETURN_IF_ERROR(check_accumulation_period(field, grid, list.get_records(), list.get_values()));
   result.field.values = std::move(list.get_values());
   return result;
 }

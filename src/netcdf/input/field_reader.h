@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "common/result.h"
-#include "netcdf/input/ocean_field.h"
+#include "netcdf/input/input_report.h"
 #include "netcdf/input/water_mask.h"
 
 namespace parareal::netcdf {
@@ -12,10 +12,11 @@ namespace parareal::netcdf {
 struct OceanRecords {
   RegriddedField field;       // Only bathymetry has valid fractions.
   std::vector<double> times;  // Of each record, as in make_record_axis.
+  ValueSummary summary;
 };
 
 // Bathymetry is positive down and missing on land.
-Result<OceanRecords> read_ocean_field(const OceanField& field, const TargetGrid& grid,
-                                      const BasinInputs& basin);
+InputResult<OceanRecords> read_ocean_field(const OceanField& field, const InputPlan& plan,
+                                           const TargetGrid& grid, const BasinInputs& basin);
 
 }  // namespace parareal::netcdf

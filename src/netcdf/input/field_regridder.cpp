@@ -33,8 +33,7 @@ Result<AxisWeights> compute_spatial_weights(const OceanField& field, AxisKind ki
                       "the continued run has a generated {} axis; expected one from an input file",
                       kAxisNames[kind]);
   }
-  return compute_weights(kind, *axis, grid[kind], range,
-                         /*has_width_margin=*/!field.options.uses_earlier_rules);
+  return compute_weights(kind, *axis, grid[kind], range);
 }
 
 Result<GridWeights> compute_grid_weights(const OceanField& field,

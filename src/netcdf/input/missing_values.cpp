@@ -10,10 +10,9 @@ namespace {
 
 // The share of the wet points that may be missing away from the coast, as on islands and seamounts
 // that only one data set has. journal/dated-forcing.md has the measured shares.
-double get_max_missing_share(const OceanFieldType& type) {
-  if (!type.can_vary_in_time) return 0.15;
-  return type.has_depth ? 0.03 : 0.05;
-}
+double get_max_missing_share(const OceanFieldType& type) { return type.has_depth ? 0.03 : 0.05; }
+
+bool is_missing(double value) { return std::isnan(value); }
 
 class RecordChecker {
  public:
@@ -37,8 +36,9 @@ class RecordChecker {
   void add_adjacent_records(const OceanField& file, const SelectedRecord& record) {
     for (const size_t index : {record.index - 1, record.index + 1}) {
       if (index >= file.source.get_length(kTime)) continue;
-      const SelectedRecord adjacent{record.path, index, record.time};
-      const Result<ConvertedRecords> converted =
+      SelectedRecord adjacent = record;
+      adjacent.index = index;
+      const InputResult<ConvertedRecords> converted =
           convert_records(file, {&adjacent, 1}, grid_, mask_);
       if (!converted) continue;
       for (size_t point = 0; point < mask_.size(); ++point) {
@@ -126,41 +126,49 @@ class RecordChecker {
 
 }  // namespace
 
-Result<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
-                                  const WaterMask& mask, std::span<const SelectedRecord> records,
-                                  std::span<const double> values) {
-  const auto is_missing = [](double value) { return std::isnan(value); };
-  if (std::ranges::none_of(values, is_missing)) return {};
+Result<void> check_empty_records(const OceanField& field, std::span<const SelectedRecord> records,
+                                 std::span<const double> values) {
   if (!field.type.is_on_edges && std::ranges::all_of(values, is_missing)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "every value in the region is missing; check the keys `variable`, "
                       "time_index and model.region");
   }
+  const size_t record_size = values.size() / records.size();
+  for (size_t index = 0; !field.type.has_depth && index < records.size(); ++index) {
+    if (!std::ranges::all_of(values.subspan(index * record_size, record_size), is_missing))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has only missing values in the region; select other records with "
+                      "`path` or time_index",
+                      format_record(records[index]));
+  }
+  return {};
+}
+
+InputResult<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
+                                       const WaterMask& mask,
+                                       std::span<const SelectedRecord> records,
+                                       std::span<const double> values) {
+  if (field.options.allows_missing || std::ranges::none_of(values, is_missing)) return {};
   RecordChecker checker(field, grid, mask, values, /*is_dated=*/records[0].time >= 1);
-  if (field.type.name == "initial_temperature" && !field.options.allows_missing &&
-      !field.options.uses_earlier_rules) {
+  if (!field.type.can_vary_in_time) {
     RETURN_IF_ERROR(visit_file(field, records[0].path, [&](const OceanField& file) {
       checker.add_adjacent_records(file, records[0]);
       return Result<void>();
     }));
   }
   for (size_t index = 0; index < records.size(); ++index) {
-    const std::span record = values.subspan(index * mask.size(), mask.size());
-    if (!field.type.has_depth && std::ranges::all_of(record, is_missing)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} has only missing values in the region; select other records with "
-                        "`path` or time_index",
-                        format_record(records[index]));
-    }
-    if (field.options.allows_missing || field.type.quantity == Quantity::kLength) continue;
-    if (const Result<void> status = checker.check_record(record); !status) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} {}; select other data with `path`, time_index or {}, or set "
-                        "allow_missing = true if a missing value means {}",
-                        format_record(records[index]), status.error().message,
-                        field.type.is_on_edges ? "`edges`" : "model.region",
-                        field.type.get_missing_value_meaning());
-    }
+    const Result<void> status =
+        checker.check_record(values.subspan(index * mask.size(), mask.size()));
+    if (status) continue;
+    return InputError(
+        make_error(ErrorCode::kInvalidArgument, "{} {}", format_record(records[index]),
+                   status.error().message),
+        {field.options.make_choice(
+            "allow_missing", "true",
+            fmt::format("a missing value means {}", field.type.get_missing_value_meaning()))},
+        fmt::format("Otherwise select other data with `path`, time_index or {}.",
+                    field.type.is_on_edges ? "`edges`" : "model.region"));
   }
   return {};
 }

@@ -9,9 +9,12 @@
 
 namespace parareal::netcdf {
 
-// `values` holds one record in the layout of `mask` for each of `records`.
-Result<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
-                                  const WaterMask& mask, std::span<const SelectedRecord> records,
-                                  std::span<const double> values);
+// In both, `values` holds one record in the layout of `mask` for each of `records`.
+Result<void> check_empty_records(const OceanField& field, std::span<const SelectedRecord> records,
+                                 std::span<const double> values);
+InputResult<void> check_missing_values(const OceanField& field, const TargetGrid& grid,
+                                       const WaterMask& mask,
+                                       std::span<const SelectedRecord> records,
+                                       std::span<const double> values);
 
 }  // namespace parareal::netcdf

@@ -14,16 +14,16 @@ constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
 
 }  // namespace
 
-Result<void> visit_file(const OceanField& field, const std::filesystem::path& path,
-                        const std::function<Result<void>(const OceanField&)>& visit) {
+InputResult<void> visit_file(const OceanField& field, const std::filesystem::path& path,
+                             const std::function<InputResult<void>(const OceanField&)>& visit) {
   if (field.options.matched_paths.size() == 1) return visit(field);
   InputOptions options = field.options;
   options.matched_paths = {path};
   Result<GriddedVariable> source = GriddedVariable::open(options);
-  const Result<void> status =
+  const InputResult<void> status =
       source ? visit({field.type, options, *std::move(source)}) : source.error();
   if (status) return {};
-  return make_error(status.error().code, "{}: {}", path.string(), status.error().message);
+  return status.error().add_context(path.string());
 }
 
 Result<void> check_input_size(std::span<const int64_t> shape, bool can_split) {

@@ -57,8 +57,8 @@ struct OceanField {
 
 // Calls `visit` with the variable of `field` in `path`, one of its files. If the field has several,
 // an error names that file.
-Result<void> visit_file(const OceanField& field, const std::filesystem::path& path,
-                        const std::function<Result<void>(const OceanField&)>& visit);
+InputResult<void> visit_file(const OceanField& field, const std::filesystem::path& path,
+                             const std::function<InputResult<void>(const OceanField&)>& visit);
 
 // The coordinates of the cell centres, by AxisKind. Time is unused; depth may be empty.
 using TargetGrid = std::array<std::vector<double>, kAxisKindCount>;

@@ -6,52 +6,29 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "netcdf/file/text.h"
 #include "netcdf/file/value_mask.h"
+#include "netcdf/input/dry_volume.h"
 #include "netcdf/input/field_reader.h"
+#include "netcdf/input/input_plan.h"
+#include "netcdf/input/key_resolver.h"
 #include "netcdf/input/target_grid.h"
+#include "ocean_heat/problem/input_fields.h"
 
 namespace parareal::netcdf {
 namespace {
 
-Result<std::vector<OceanField>> open_ocean_fields(const std::vector<InputOptions>& inputs) {
+using nlohmann::json;
+
+Result<void> check_ocean_input_names(const json& tables) {
   std::vector<std::string_view> names;
   std::ranges::transform(kOceanFieldTypes, std::back_inserter(names), &OceanFieldType::name);
-  for (const InputOptions& options : inputs) {
-    if (std::ranges::find(names, options.name) == names.end()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "model.inputs.{} is unknown; expected one of {}", options.name,
-                        fmt::join(names, ", "));
-    }
+  for (const auto& [name, table] : tables.items()) {
+    if (std::ranges::count(names, name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument, "model.inputs.{} is unknown; expected one of {}",
+                      name, fmt::join(names, ", "));
   }
-  std::vector<OceanField> fields;
-  for (const OceanFieldType& type : kOceanFieldTypes) {
-    const auto options = std::ranges::find(inputs, type.name, &InputOptions::name);
-    if (options == inputs.end()) continue;
-    Result<GriddedVariable> source = GriddedVariable::open(*options);
-    if (!source) return add_input_context(*options, source.error());
-    fields.push_back({type, *options, *std::move(source)});
-  }
-  return fields;
-}
-
-// Adds the grid's arrays to `inputs`.
-Result<TargetGrid> define_grid(const OceanField& reference, const Region& region, bool is_new_grid,
-                               ModelInputs& inputs) {
-  Result<TargetGrid> grid = make_target_grid(reference, region);
-  RETURN_IF_ERROR(grid);
-  const auto add_array = [&](const char* name, const std::vector<double>& values) {
-    if (!values.empty()) inputs.arrays[name] = {{std::ssize(values)}, values};
-  };
-  for (const AxisKind kind : {kDepth, kLatitude, kLongitude}) {
-    add_array(kAxisNames[kind], (*grid)[kind]);
-  }
-  if (reference.type.has_depth && region.levels_m.empty()) {
-    const Result<std::vector<double>> bounds =
-        select_depth_bounds(reference, region, (*grid)[kDepth].size(), is_new_grid);
-    RETURN_IF_ERROR(bounds);
-    add_array("depth_bounds", *bounds);
-  }
-  return grid;
+  return {};
 }
 
 TargetGrid get_existing_grid(const InputArrays& arrays) {
@@ -85,72 +62,168 @@ BasinInputs get_existing_basin(const InputArrays& arrays) {
   return basin;
 }
 
-Result<std::string> read_initial_date(const OceanField& field) {
-  Result<std::string> date = field.source.read_record_date(field.options);
-  if (date) return date;
-  return add_input_context(
-      field.options,
-      make_error(date.error().code,
-                 "set model.start_date, because the date of the record is unknown: {}",
-                 date.error().message));
-}
+// Plans all inputs before it reads the values of any.
+class OceanReader {
+ public:
+  OceanReader(KeyResolver& keys, const InputArrays& existing_arrays, ModelInputs& result)
+      : keys_(keys),
+        existing_arrays_(existing_arrays),
+        result_(result),
+        grid_(get_existing_grid(existing_arrays)),
+        basin_(get_existing_basin(existing_arrays)) {}
 
-Result<ModelInputs> read_ocean_inputs(const std::vector<InputOptions>& options,
-                                      const Region& region, bool is_region_given,
-                                      const InputArrays& existing_arrays) {
-  Result<std::vector<OceanField>> fields = open_ocean_fields(options);
-  RETURN_IF_ERROR(fields);
-  ModelInputs inputs;
-  Result<TargetGrid> grid = get_existing_grid(existing_arrays);
-  const bool has_initial_temperature = fields->front().type.name == "initial_temperature";
-  if (existing_arrays.empty() || is_region_given || has_initial_temperature) {
-    Result<TargetGrid> defined_grid =
-        define_grid(fields->front(), region, existing_arrays.empty(), inputs);
-    RETURN_IF_ERROR(defined_grid);
-    if (existing_arrays.empty()) {
-      grid = std::move(defined_grid);
-    } else if (!is_part_of_grid(*defined_grid, *grid)) {
-      return inputs;
+  Result<void> read_inputs(const json& tables, bool is_region_given) {
+    RETURN_IF_ERROR(check_ocean_input_names(tables));
+    RETURN_IF_ERROR(keys_.get_region());
+    for (const OceanFieldType& type : kOceanFieldTypes) {
+      if (tables.contains(type.name))
+        RETURN_IF_ERROR(keys_.run_step([&](bool) { return add_input(type); }));
     }
+    const bool has_initial_temperature = tables.contains("initial_temperature");
+    if (is_new_grid() || is_region_given || has_initial_temperature) {
+      RETURN_IF_ERROR(keys_.run_step([&](bool) { return define_grid(); }));
+      if (!is_part_of_grid(get_existing_grid(result_.arrays), grid_)) return {};
+    }
+    // The bathymetry and the initial temperature show which values of the other fields lie on land.
+    if (has_initial_temperature) basin_.initial_temperature = {};
+    for (const char* name : {"bathymetry", "initial_temperature"}) {
+      if (tables.contains(name)) RETURN_IF_ERROR(read_values(get_input(name)));
+    }
+    if (is_new_grid() && tables.contains("bathymetry") && inputs_.front().field.type.has_depth)
+      RETURN_IF_ERROR(keys_.run_step([&](bool) { return check_volume(); }));
+    for (Input& input : inputs_) {
+      if (input.field.type.can_vary_in_time) RETURN_IF_ERROR(read_values(input));
+    }
+    return {};
   }
 
-  // The bathymetry and the initial temperature show which values of the other fields lie on land.
-  const auto is_bathymetry = [](const OceanField& field) {
-    return field.type.name == "bathymetry";
+ private:
+  struct Input {
+    OceanField field;
+    InputPlan plan;
   };
-  std::ranges::stable_partition(*fields, is_bathymetry);
-  BasinInputs basin = get_existing_basin(existing_arrays);
-  if (has_initial_temperature) basin.initial_temperature = {};
-  for (const OceanField& field : *fields) {
-    Result<OceanRecords> records =
-        read_ocean_field(field, *grid, is_bathymetry(field) ? BasinInputs() : basin);
-    if (!records) return add_input_context(field.options, records.error());
-    if (is_bathymetry(field)) {
-      basin = {records->field, basin.initial_temperature};
-      const std::vector<float>& fractions = basin.bathymetry.valid_fractions;
-      inputs.arrays[kWetFractionName] = {get_array_shape(field.type, records->field.shape),
-                                         {fractions.begin(), fractions.end()}};
-    }
-    if (field.type.has_time_axis(records->times.size())) {
-      inputs.arrays[field.options.name + "_times"] = {{std::ssize(records->times)}, records->times};
-    }
-    inputs.arrays[field.options.name] = {get_array_shape(field.type, records->field.shape),
-                                         std::move(records->field.values)};
-    if (field.type.name == "initial_temperature") {
-      basin.initial_temperature = inputs.arrays[field.options.name].values;
-      inputs.initial_date = read_initial_date(field);
-    }
-  }
-  return inputs;
-}
 
-Result<InputArray> read_plain_input(const InputOptions& options) {
-  if (!options.units.empty() || !options.positive.empty() || options.time_indexes ||
-      options.time_stamp || options.period_s || options.repeat || options.max_gap_days > 0 ||
-      options.allows_missing) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the keys units, positive, time_index, time_stamp, period_s, repeat, "
-                      "max_gap_days and allow_missing apply only to ocean-heat");
+  bool is_new_grid() const { return existing_arrays_.empty(); }
+
+  Input& get_input(std::string_view name) {
+    return *std::ranges::find(inputs_, name,
+                              [](const Input& input) { return input.field.type.name; });
+  }
+
+  InputResult<Input> open_input(const OceanFieldType& type) const {
+    Result<InputOptions> options = keys_.get_options(std::string(type.name));
+    RETURN_IF_ERROR(options);
+    if (existing_arrays_.contains(kWallFlagsName))
+      options->wall_flags = existing_arrays_.at(kWallFlagsName).values;
+    Result<GriddedVariable> source = GriddedVariable::open(*options);
+    if (!source) return add_input_context(*options, source.error());
+    OceanField field{type, *options, *std::move(source)};
+    InputResult<InputPlan> plan = plan_input(field);
+    if (!plan) return add_input_context(*options, plan.error());
+    return Input{std::move(field), *std::move(plan)};
+  }
+
+  InputResult<void> add_input(const OceanFieldType& type) {
+    InputResult<Input> input = open_input(type);
+    RETURN_IF_ERROR(input);
+    inputs_.push_back(*std::move(input));
+    return {};
+  }
+
+  void add_axis(const char* name, const std::vector<double>& values) {
+    if (!values.empty()) result_.arrays[name] = {{std::ssize(values)}, values};
+  }
+
+  InputResult<void> define_grid() {
+    const OceanField& reference = inputs_.front().field;
+    Result<Region> region = keys_.get_region();
+    RETURN_IF_ERROR(region);
+    // A continuation may repeat its region without the input that gave the levels.
+    if (!reference.type.has_depth && region->levels_m.empty()) region->levels_m = grid_[kDepth];
+    const InputResult<TargetGrid> grid = make_target_grid(reference, *region);
+    RETURN_IF_ERROR(grid);
+    const InputResult<Layers> layers =
+        select_layers(reference, *region, (*grid)[kDepth], is_new_grid());
+    RETURN_IF_ERROR(layers);
+    for (const AxisKind kind : {kDepth, kLatitude, kLongitude})
+      add_axis(kAxisNames[kind], (*grid)[kind]);
+    add_axis("depth_bounds", layers->edges_m);
+    if (!is_new_grid()) return {};
+    grid_ = *grid;
+    json& report = result_.report["grid"] = describe_grid(grid_);
+    if (grid_[kDepth].empty()) return {};
+    layer_edges_m_ = ocean_heat::make_depth_axis(grid_[kDepth], layers->edges_m).faces_m;
+    report["layer_edges_m"] = layer_edges_m_;
+    report["decisions"]["layers"] = describe_decision(layers->decision);
+    return {};
+  }
+
+  InputResult<void> check_volume() {
+    OceanField& reference = inputs_.front().field;
+    const Result<InputOptions> options = keys_.get_options(reference.options.name);
+    const Result<InputOptions> bathymetry = keys_.get_options("bathymetry");
+    const Result<Region> region = keys_.get_region();
+    RETURN_IF_ERROR(options);
+    RETURN_IF_ERROR(bathymetry);
+    RETURN_IF_ERROR(region);
+    reference.options.max_dry_fraction = options->max_dry_fraction;
+    const InputResult<double> fraction =
+        check_dry_fraction(reference, *bathymetry, *region, grid_, layer_edges_m_, basin_);
+    if (!fraction) return add_input_context(reference.options, fraction.error());
+    result_.report["grid"]["dry_fraction"] = *fraction;
+    return {};
+  }
+
+  Result<void> read_values(Input& input) {
+    return keys_.run_step([&](bool has_new_key) -> InputResult<void> {
+      if (has_new_key) {
+        InputResult<Input> reopened_input = open_input(input.field.type);
+        RETURN_IF_ERROR(reopened_input);
+        input = *std::move(reopened_input);
+      }
+      InputResult<OceanRecords> records =
+          read_ocean_field(input.field, input.plan, grid_,
+                           input.field.type.name == "bathymetry" ? BasinInputs() : basin_);
+      if (!records) return add_input_context(input.field.options, records.error());
+      add_records(input, *std::move(records));
+      return {};
+    });
+  }
+
+  void add_records(const Input& input, OceanRecords records) {
+    const OceanField& field = input.field;
+    const std::string& name = field.options.name;
+    const std::vector<int64_t> shape = get_array_shape(field.type, records.field.shape);
+    result_.report["inputs"][name] = describe_ocean_input(field, input.plan, records.summary);
+    if (name == "bathymetry") {
+      basin_ = {records.field, basin_.initial_temperature};
+      const std::vector<float>& fractions = basin_.bathymetry.valid_fractions;
+      result_.arrays[kWetFractionName] = {shape, {fractions.begin(), fractions.end()}};
+    }
+    if (field.type.has_time_axis(records.times.size()))
+      result_.arrays[name + "_times"] = {{std::ssize(records.times)}, records.times};
+    result_.arrays[name] = {shape, std::move(records.field.values)};
+    if (name == "initial_temperature") {
+      basin_.initial_temperature = result_.arrays[name].values;
+      result_.initial_date = read_initial_date(field, input.plan);
+    }
+    if (field.type.quantity == Quantity::kSpeed)
+      result_.max_adjustments[name] = field.options.max_adjustment;
+  }
+
+  KeyResolver& keys_;
+  const InputArrays& existing_arrays_;
+  ModelInputs& result_;
+  std::vector<Input> inputs_;  // In the order of kOceanFieldTypes, so the first gives the grid.
+  TargetGrid grid_;
+  std::vector<double> layer_edges_m_;
+  BasinInputs basin_;
+};
+
+InputResult<void> add_plain_input(const InputOptions& options, ModelInputs& result) {
+  for (const auto& [key, source] : options.key_sources) {
+    if (is_one_of(key, {"path", "variable", "missing_value", "use_valid_range"})) continue;
+    return make_error(ErrorCode::kInvalidArgument, "the key {} applies only to ocean-heat", key);
   }
   if (options.matched_paths.size() > 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -171,60 +244,51 @@ Result<InputArray> read_plain_input(const InputOptions& options) {
   Result<std::vector<double>> values = variable->read_all_values();
   RETURN_IF_ERROR(values);
   RETURN_IF_ERROR(ValueMask(*variable, options, kUnboundedInterval).mask_values(*values));
-  return InputArray{shape, *std::move(values)};
+  ValueSummary summary;
+  summary.add_record("", *values, {});
+  result.report["inputs"][options.name] = describe_variable(
+      options, {{"missing_values", describe_missing_values(*variable, options)}}, summary);
+  result.arrays[options.name] = {shape, *std::move(values)};
+  return {};
 }
 
-Result<ModelInputs> read_plain_inputs(const std::vector<InputOptions>& inputs) {
-  ModelInputs result;
-  for (const InputOptions& options : inputs) {
-    Result<InputArray> array = read_plain_input(options);
-    if (!array) return add_input_context(options, array.error());
-    result.arrays[options.name] = *std::move(array);
+Result<void> read_plain_inputs(const json& tables, KeyResolver& keys, ModelInputs& result) {
+  for (const auto& entry : tables.items()) {
+    RETURN_IF_ERROR(keys.run_step([&](bool) -> InputResult<void> {
+      const Result<InputOptions> options = keys.get_options(entry.key());
+      RETURN_IF_ERROR(options);
+      const InputResult<void> status = add_plain_input(*options, result);
+      return status ? status : add_input_context(*options, status.error());
+    }));
   }
-  return result;
-}
-
-Result<std::vector<InputOptions>> parse_inputs(const nlohmann::json& table,
-                                               const std::filesystem::path& job_directory) {
-  if (!table.is_object()) {
-    return make_error(ErrorCode::kInvalidArgument, "model.inputs={}; expected a table",
-                      table.dump());
-  }
-  std::vector<InputOptions> inputs;
-  for (const auto& [name, entry] : table.items()) {
-    Result<InputOptions> options = parse_input_options(name, entry, job_directory);
-    RETURN_IF_ERROR(options);
-    inputs.push_back(*std::move(options));
-  }
-  return inputs;
+  return {};
 }
 
 }  // namespace
 
-Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
-                                      const std::filesystem::path& job_directory,
-                                      const InputArrays& grid, bool uses_earlier_rules) {
-  if (!model_table.is_object()) return ModelInputs();
-  Result<std::vector<InputOptions>> inputs =
-      parse_inputs(model_table.value("inputs", nlohmann::json::object()), job_directory);
-  RETURN_IF_ERROR(inputs);
-  for (InputOptions& options : *inputs) {
-    options.uses_earlier_rules = uses_earlier_rules;
-    if (grid.contains(kWallFlagsName)) options.wall_flags = grid.at(kWallFlagsName).values;
-  }
+Result<ModelInputs> read_model_inputs(json& model_table, const std::filesystem::path& job_directory,
+                                      const InputArrays& grid) {
+  ModelInputs result;
+  if (!model_table.is_object()) return result;
+  const json tables = model_table.value("inputs", json::object());
+  if (!tables.is_object())
+    return make_error(ErrorCode::kInvalidArgument, "model.inputs={}; expected a table",
+                      tables.dump());
+  KeyResolver keys(model_table, job_directory);
   model_table.erase("inputs");
+  Result<void> status;
   if (model_table.contains("name") && model_table["name"] != "ocean-heat") {
-    return read_plain_inputs(*inputs);
-  }
-  if (inputs->empty()) {
-    if (!model_table.contains("region")) return ModelInputs();
+    status = read_plain_inputs(tables, keys, result);
+  } else if (!tables.empty()) {
+    status = OceanReader(keys, grid, result).read_inputs(tables, model_table.erase("region") > 0);
+  } else if (model_table.contains("region")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "model.region selects part of the input files; expected model.inputs too");
   }
-  const Result<Region> region = parse_region(model_table.value("region", nlohmann::json::object()));
-  RETURN_IF_ERROR(region);
-  const bool is_region_given = model_table.erase("region") > 0;
-  return read_ocean_inputs(*inputs, *region, is_region_given, grid);
+  result.missing_keys = keys.get_missing_keys();
+  if (status) return result;
+  return result.missing_keys.empty() ? status.error()
+                                     : refuse_missing_keys(result.missing_keys, status);
 }
 
 }  // namespace parareal::netcdf

@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
-#include <nlohmann/json_fwd.hpp>
+#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "netcdf/file/input_options.h"
 
 namespace parareal::netcdf {
 
@@ -25,9 +25,13 @@ inline constexpr const char* kWetFractionName = "wet_fraction";
 
 struct ModelInputs {
   InputArrays arrays;
-  // Of the record of initial_temperature, as a model.start_date; empty if it has none. An error
-  // applies only to a job that uses the date.
-  Result<std::string> initial_date = std::string();
+  // If there are any, the job must be refused: everything else assumes the first choice of each.
+  std::vector<InputError> missing_keys;
+  // See read_initial_date. An error applies only to a job that uses the date.
+  InputResult<Decision> initial_date = Decision();
+  // For each velocity input, its key max_adjustment.
+  std::map<std::string, std::optional<double>> max_adjustments;
+  nlohmann::json report = nlohmann::json::object();  // See input_report.h.
 };
 
 // Reads the inputs of `model_table`, a job's [model] table, and removes the keys `inputs` and
@@ -41,12 +45,8 @@ struct ModelInputs {
 // bathymetry, wet fraction and initial temperature. The fields are then converted as in that run.
 // The result holds coordinates only if the table has a region or an initial temperature, and
 // nothing else if they differ from those of `grid`.
-//
-// With `uses_earlier_rules`, an ambiguous file or cell width is read as release 8fb0f03 read it.
-// The result may only serve to recognize a stored job.
 Result<ModelInputs> read_model_inputs(nlohmann::json& model_table,
                                       const std::filesystem::path& job_directory,
-                                      const InputArrays& grid = {},
-                                      bool uses_earlier_rules = false);
+                                      const InputArrays& grid = {});
 
 }  // namespace parareal::netcdf

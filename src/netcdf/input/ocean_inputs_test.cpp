@@ -140,7 +140,7 @@ TEST_F(InputsTest, ElevationAndDepthGiveTheSameBathymetry) {
     EXPECT_THAT(read_values("bathymetry"), expected);
   }
   nlohmann::json& ambiguous_input = add_bathymetry(-1, 500, {});
-  expect_error("set positive");
+  expect_error("positive = \"up\"");
   ambiguous_input["positive"] = "up";
   EXPECT_THAT(read_values("bathymetry"), expected);
 }
@@ -198,6 +198,7 @@ TEST_F(InputsTest, FineBathymetryIsAveragedOverTheWaterOfEachCell) {
   relief.axes = {make_latitudes(make_sequence(39.625, 0.25, 8)),
                  make_longitudes(make_sequence(9.625, 0.25, 12))};
   add_input("bathymetry", relief)["positive"] = "up";
+  model["region"]["max_depth_m"] = 70;
   EXPECT_THAT(read_values("bathymetry"), ElementsAre(IsNan(), 87, 96, IsNan(), 87, 96));
 }
 
@@ -208,6 +209,7 @@ TEST_F(InputsTest, OnlyRepeatedRecordsBecomeAnAnnualCycleFromJanuary) {
   file.axes.push_back({"time", make_sequence(15, 30.5, 24), {{"units", "days since 1999-07-01"}}});
   nlohmann::json& input = add_input("surface_temperature", file);
   input["missing_value"] = nlohmann::json::array();  // January's values are 0.
+  input["convention"] = "monthly-means";
   EXPECT_NEAR(read_values("surface_temperature_times").back(), 2001 + 166.0 / 365, 1e-9);
   input["time_index"] = {0, 5};
   EXPECT_NEAR(read_values("surface_temperature_times").back(), 1999 + 349.5 / 365, 1e-9);
@@ -225,7 +227,10 @@ TEST_F(InputsTest, RecordsKeepTheirValuesAndTheirTimesOfYear) {
   TestFile file = make_surface_file("degC", [](TestPoint& point) { return point["time"] / 9; });
   file.axes.push_back(
       {"time", {0, 90, 180, 270}, {{"units", "days since 1-1-1"}, {"calendar", "360_day"}}});
-  add_input("surface_temperature", file)["repeat"] = true;
+  add_input("surface_temperature", file)
+      .update({{"repeat", true},
+               {"convention", "instants"},
+               {"missing_value", nlohmann::json::array()}});
   const std::vector<double> values = read_values("surface_temperature");
   EXPECT_THAT((std::vector{values[0], values[6], values[12], values[18]}),
               ElementsAre(0, 10, 20, 30));

@@ -18,7 +18,7 @@ struct FileRange {
   std::optional<Date> first_date = {};
 };
 
-Result<std::vector<FileRange>> list_files(const OceanField& field) {
+InputResult<std::vector<FileRange>> list_files(const OceanField& field) {
   const std::vector<std::filesystem::path>& paths = field.options.matched_paths;
   if (paths.size() > 1 && !field.type.can_vary_in_time) {
     return make_error(ErrorCode::kInvalidArgument, "the path matches {} files; expected 1",
@@ -30,7 +30,7 @@ Result<std::vector<FileRange>> list_files(const OceanField& field) {
       files.push_back({path, 0, std::max<size_t>(file.source.get_length(kTime), 1)});
       if (paths.size() == 1 || (field.type.is_on_edges && !file.source.has_time_coordinate()))
         return {};
-      const Result<RecordTimes> times = file.source.read_record_times(file.options, 0, 1);
+      const Result<RecordTimes> times = file.source.read_record_times(0, 1);
       RETURN_IF_ERROR(times);
       files.back().first_date = times->first_date;
       return {};
@@ -83,26 +83,34 @@ size_t count_series_records(const std::vector<FileRange>& files) {
   return record_count;
 }
 
-// Accumulations cover their bounds if those adjoin, which cdo's do not, and otherwise the hour of
-// an hourly series. A longer spacing may be a selection of hours.
-double get_record_period_s(const RecordCentres& centres, size_t index) {
-  const auto round_to_seconds = [](double days) { return std::round(days * kSecondsPerDay); };
-  const RecordCentre& record = centres.records[index];
-  if (record.width_days == 0) return round_to_seconds(centres.spacing_days) == 3600 ? 3600 : 0;
-  for (const size_t other_index : {index - 1, index + 1}) {
-    if (other_index >= centres.records.size()) continue;
-    const RecordCentre& other = centres.records[other_index];
-    const double distance_days = std::abs(other.day_number - record.day_number);
-    if (round_to_seconds(distance_days - (record.width_days + other.width_days) / 2) == 0) {
-      return round_to_seconds(record.width_days);
-    }
-  }
-  return 0;
-}
-
 // A wildcard asks for a series, so one dated record is what remains if the other files are absent.
 bool accepts_steady_record(const InputOptions& options) {
   return options.repeat.value_or(!options.has_wildcards() || options.time_indexes);
+}
+
+// `records` are those of `times`.
+InputResult<InputPlan> date_records(const std::vector<SelectedRecord>& records,
+                                    const RecordTimes& times, const InputOptions& options) {
+  const InputResult<Repetition> repetition = decide_repetition(times, options);
+  RETURN_IF_ERROR(repetition);
+  const InputResult<RecordCentres> centres = locate_record_centres(times, options);
+  RETURN_IF_ERROR(centres);
+  const InputResult<Axis> axis = make_record_axis(*centres, repetition->is_annual, options);
+  RETURN_IF_ERROR(axis);
+  InputPlan plan{{}, times.calendar};
+  plan.decisions["time"] = {"a record lies at " + centres->decision.reading,
+                            centres->decision.source};
+  plan.decisions["repetition"] = {repetition->is_annual ? "every year" : "none",
+                                  repetition->source};
+  for (const size_t index : axis->file_indexes) {
+    SelectedRecord record = records[index];
+    record.time = axis->coordinates[plan.records.size()];
+    record.stamp = times.records[index].stamp;
+    record.centre = centres->records[index];
+    record.date = format_date(times.calendar.get_date(record.centre.day_number));
+    plan.records.push_back(std::move(record));
+  }
+  return plan;
 }
 
 }  // namespace
@@ -112,8 +120,8 @@ std::string format_record(const SelectedRecord& record) {
                      record.date.empty() ? "" : " (" + record.date + ")", record.path.string());
 }
 
-Result<std::vector<SelectedRecord>> select_records(const OceanField& field) {
-  const Result<std::vector<FileRange>> files = list_files(field);
+InputResult<InputPlan> select_records(const OceanField& field) {
+  const InputResult<std::vector<FileRange>> files = list_files(field);
   RETURN_IF_ERROR(files);
   const Result<std::vector<FileRange>> ranges = select_ranges(field, *files);
   RETURN_IF_ERROR(ranges);
@@ -129,48 +137,33 @@ Result<std::vector<SelectedRecord>> select_records(const OceanField& field) {
       });
   if (!field.type.can_vary_in_time || (!has_dates && records.size() == ranges->size()) ||
       (records.size() == 1 && accepts_steady_record(field.options))) {
-    return records;
+    return InputPlan{records};
   }
 
   std::vector<RecordTimes> parts;
-  bool has_accumulations = false;
+
   for (const FileRange& range : *ranges) {
     RETURN_IF_ERROR(visit_file(field, range.path, [&](const OceanField& file) -> Result<void> {
       Result<RecordTimes> part =
-          file.source.read_record_times(file.options, range.first_index, range.record_count);
+          file.source.read_record_times(range.first_index, range.record_count);
       RETURN_IF_ERROR(part);
       parts.push_back(*std::move(part));
-      has_accumulations |= is_accumulated(file.source.get_variable(), file.options);
       return {};
     }));
   }
   RecordTimes times = concatenate_times(parts);
   times.first_date = files->front().first_date.value_or(times.first_date);
   times.max_file_record_count = count_series_records(*files);
-  const Result<RecordCentres> centres = locate_record_centres(times, field.options);
-  RETURN_IF_ERROR(centres);
-  for (size_t index = 0; index < records.size(); ++index) {
-    records[index].date = format_date(times.calendar.get_date(centres->records[index].day_number));
-    records[index].has_bounds = centres->records[index].width_days > 0;
-    if (has_accumulations) records[index].period_s = get_record_period_s(*centres, index);
-  }
-  if (centres->spacing_days == 0) {
-    if (accepts_steady_record(field.options) ||
-        field.options.repeat.value_or(centres->is_climatology))
-      return records;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the only record lies at {}; expected records that cover the run: add them "
-                      "to `path`, or set repeat = true to apply this one at all times",
-                      records[0].date);
-  }
-  const Result<Axis> axis = make_record_axis(*centres, field.options);
-  RETURN_IF_ERROR(axis);
-  std::vector<SelectedRecord> sorted_records;
-  for (size_t index = 0; index < axis->coordinates.size(); ++index) {
-    sorted_records.push_back(records[axis->file_indexes[index]]);
-    sorted_records.back().time = axis->coordinates[index];
-  }
-  return sorted_records;
+  if (list_stamps(times).size() > 1) return date_records(records, times, field.options);
+  if (accepts_steady_record(field.options) ||
+      field.options.repeat.value_or(!times.climatology_source.empty()))
+    return InputPlan{records};
+  return InputError(
+      make_error(ErrorCode::kInvalidArgument,
+                 "the only record has the stamp {}; expected records that cover the run",
+                 format_day_number(times.calendar, times.records[0].stamp)),
+      {field.options.make_choice("repeat", "true", "the record applies at all times")},
+      "Otherwise add the absent records to `path`.");
 }
 
 }  // namespace parareal::netcdf

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "ocean_heat/problem/input_fields.h"
+
 namespace parareal::netcdf {
 namespace {
 
@@ -41,8 +43,8 @@ Result<void> check_region_coverage(AxisKind kind, std::span<const double> points
       kAxisNames[kind], limits.first, limits.last, points.front(), points.back());
 }
 
-Result<std::vector<double>> select_file_coordinates(const OceanField& reference, AxisKind kind,
-                                                    const std::optional<Interval>& limits) {
+InputResult<std::vector<double>> select_file_coordinates(const OceanField& reference, AxisKind kind,
+                                                         const std::optional<Interval>& limits) {
   const Result<Axis> axis = reference.source.read_axis(kind);
   if (!axis) return add_input_context(reference.options, axis.error());
   if (!limits) return axis->coordinates;
@@ -64,10 +66,11 @@ Result<std::vector<double>> select_file_coordinates(const OceanField& reference,
                  axis->coordinates.back()));
 }
 
-Result<std::vector<double>> select_horizontal_coordinates(const OceanField& reference,
-                                                          AxisKind kind, const Region& region) {
+InputResult<std::vector<double>> select_horizontal_coordinates(const OceanField& reference,
+                                                               AxisKind kind,
+                                                               const Region& region) {
   const std::optional<Interval>& limits = kind == kLongitude ? region.longitude : region.latitude;
-  Result<std::vector<double>> coordinates =
+  InputResult<std::vector<double>> coordinates =
       region.resolution_degrees ? make_regular_coordinates(*limits, *region.resolution_degrees)
                                 : select_file_coordinates(reference, kind, limits);
   RETURN_IF_ERROR(coordinates);
@@ -94,45 +97,58 @@ Result<std::vector<double>> select_horizontal_coordinates(const OceanField& refe
   return coordinates;
 }
 
-Result<std::vector<double>> select_levels(const OceanField& reference, const Region& region) {
-  if (region.max_depth_m && (!region.levels_m.empty() || !reference.type.has_depth)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.region.max_depth_m={} selects levels of a three-dimensional input; "
-                      "expected such an input and no model.region.levels_m",
-                      *region.max_depth_m);
+InputResult<std::vector<double>> select_levels(const OceanField& reference, const Region& region) {
+  if (!region.levels_m.empty() || !reference.type.has_depth) {
+    std::vector<double> levels_m = region.levels_m;
+    if (!region.max_depth_m) return levels_m;
+    std::erase_if(levels_m, [&](double level_m) { return level_m > region.max_depth_m; });
+    if (!levels_m.empty()) return levels_m;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "model.region.max_depth_m={} selects no level; expected levels above it, of a "
+        "three-dimensional input or in model.region.levels_m",
+        *region.max_depth_m);
   }
-  if (!region.levels_m.empty() || !reference.type.has_depth) return region.levels_m;
   return select_file_coordinates(
       reference, kDepth,
       region.max_depth_m ? std::optional(Interval{0, *region.max_depth_m}) : std::nullopt);
 }
 
-// Whether the first `level_count` levels and the next one are the centres of equal layers from the
-// surface. Only then do centred layers end midway between the levels.
-bool has_equal_layers(std::span<const double> depths_m, size_t level_count) {
-  const double thickness_m = 2 * depths_m[0];
-  for (size_t level = 1; level < std::min(level_count + 1, depths_m.size()); ++level) {
-    if (std::abs(depths_m[level] - depths_m[level - 1] - thickness_m) > 0.01 * thickness_m) {
-      return false;
-    }
+Result<Layers> select_given_layers(std::span<const double> edges_m,
+                                   std::span<const double> levels_m) {
+  for (size_t level = 0; level < levels_m.size(); ++level) {
+    if (level + 1 < edges_m.size() &&
+        Interval{edges_m[level], edges_m[level + 1]}.contains(levels_m[level]))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.region.layer_edges_m does not enclose the level at {:g} m; expected "
+                      "{} edges around the levels {}",
+                      levels_m[level], levels_m.size() + 1, levels_m);
   }
-  return true;
+  return Layers{{edges_m.begin(), edges_m.begin() + std::ssize(levels_m) + 1},
+                {"given", "key layer_edges_m"}};
 }
 
-// Levels from 0 m are not centres, so their layers end midway between them. The model extrapolates
-// the last of `level_count` layers, which ends there only if the next level has the same spacing.
-bool has_midway_layers(std::span<const double> depths_m, size_t level_count) {
-  if (depths_m[0] != 0 || level_count < 2 || level_count >= depths_m.size()) return false;
-  const double spacing_m = depths_m[level_count - 1] - depths_m[level_count - 2];
-  return std::abs(depths_m[level_count] - depths_m[level_count - 1] - spacing_m) < 1e-4 * spacing_m;
+// The edges of layers whose centres are the levels, if there are such layers, or else midway ones.
+std::vector<double> propose_layer_edges(std::span<const double> levels_m) {
+  std::vector<double> edges_m = {0};
+  for (const double level_m : levels_m) {
+    if (level_m <= edges_m.back()) {
+      edges_m = ocean_heat::make_depth_axis(levels_m, {}).faces_m;
+      break;
+    }
+    edges_m.push_back(2 * level_m - edges_m.back());
+  }
+  std::ranges::transform(edges_m, edges_m.begin(), round_coordinate);
+  return edges_m;
 }
 
 }  // namespace
 
-Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
+InputResult<TargetGrid> make_target_grid(const OceanField& reference, const Region& region) {
   TargetGrid grid;
   for (const AxisKind kind : {kLongitude, kLatitude, kDepth}) {
-    Result<std::vector<double>> coordinates =
+    InputResult<std::vector<double>> coordinates =
         kind == kDepth ? select_levels(reference, region)
                        : select_horizontal_coordinates(reference, kind, region);
     RETURN_IF_ERROR(coordinates);
@@ -141,18 +157,29 @@ Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& r
   return grid;
 }
 
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, const Region& region,
-                                                size_t level_count, bool is_new_grid) {
+InputResult<Layers> select_layers(const OceanField& reference, const Region& region,
+                                  std::span<const double> levels_m, bool is_new_grid) {
+  if (levels_m.empty() && !region.layer_edges_m.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.region.layer_edges_m has no levels; expected a three-dimensional "
+                      "input or model.region.levels_m");
+  }
+  if (!region.layer_edges_m.empty()) return select_given_layers(region.layer_edges_m, levels_m);
+  Layers midway_layers{
+      {},
+      {"they end midway between the levels", region.levels_m.empty() ? "default" : "key levels_m"}};
+  if (!region.levels_m.empty() || !reference.type.has_depth || !is_new_grid) return midway_layers;
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
   const auto refuse_layers = [&](const std::string& cause) {
     return add_input_context(
         reference.options,
-        make_error(ErrorCode::kInvalidArgument,
-                   "{}. For layers that start at the surface and end midway between the levels, "
-                   "{}set model.region.levels_m = {}",
-                   cause, region.max_depth_m ? "remove model.region.max_depth_m and " : "",
-                   std::span(axis->coordinates).first(level_count)));
+        InputError(
+            {ErrorCode::kInvalidArgument, cause},
+            {{kRegionTableName, "levels_m", fmt::format("{}", levels_m),
+              "layers start at the surface and end midway between the levels"},
+             {kRegionTableName, "layer_edges_m", fmt::format("{}", propose_layer_edges(levels_m)),
+              "layers have these edges; correct them if they differ"}}));
   };
   if (!axis->bounds_error.empty()) {
     return refuse_layers("the depth bounds are invalid: " + axis->bounds_error);
@@ -165,16 +192,14 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, con
         fmt::format("the layer of the first level, at {:g} m, does not cover the surface",
                     axis->coordinates[0]));
   }
-  if (axis->has_lost_bounds && is_new_grid && !reference.options.uses_earlier_rules &&
-      !has_equal_layers(depths_m, level_count) && !has_midway_layers(depths_m, level_count)) {
+  if (axis->has_lost_bounds) {
     return refuse_layers(
-        "the file lacks the bounds variable that its depth axis names, and the uneven levels do "
-        "not determine the layers; if xarray or cdo dropped it, use the original file, or copy the "
-        "variable from it with `ncks -A -v NAME`");
+        "the file lacks the bounds variable that its depth axis names. If xarray or cdo dropped "
+        "it, `ncks -A -v NAME` copies it from the original file");
   }
-  if (axis->bounds.empty()) return std::vector<double>();
+  if (axis->bounds.empty()) return midway_layers;
   std::vector<double> faces_m = {0};
-  for (size_t level = 0; level < level_count; ++level) {
+  for (size_t level = 0; level < levels_m.size(); ++level) {
     const auto [top_m, bottom_m] = axis->bounds[level];
     const double depth_m = axis->coordinates[level];
     const bool is_adjacent =
@@ -188,7 +213,9 @@ Result<std::vector<double>> select_depth_bounds(const OceanField& reference, con
     }
     faces_m.push_back(bottom_m);
   }
-  return faces_m;
+  return Layers{
+      faces_m,
+      {"those of " + reference.options.name, "attribute bounds or edges of its depth axis"}};
 }
 
 }  // namespace parareal::netcdf

@@ -9,11 +9,16 @@
 
 namespace parareal::netcdf {
 
-Result<TargetGrid> make_target_grid(const OceanField& reference, const Region& region);
+InputResult<TargetGrid> make_target_grid(const OceanField& reference, const Region& region);
 
-// Returns the faces of the first `level_count` levels of `reference`, starting at the surface, or
-// nothing if the file does not give them. A continuation has no new grid, and keeps its layers.
-Result<std::vector<double>> select_depth_bounds(const OceanField& reference, const Region& region,
-                                                size_t level_count, bool is_new_grid);
+struct Layers {
+  std::vector<double> edges_m;  // From the surface; empty if layers end midway between the levels.
+  Decision decision;
+};
+
+// Returns the layers of `levels_m`, the grid's levels. A continuation has no new grid, and keeps
+// its layers.
+InputResult<Layers> select_layers(const OceanField& reference, const Region& region,
+                                  std::span<const double> levels_m, bool is_new_grid);
 
 }  // namespace parareal::netcdf

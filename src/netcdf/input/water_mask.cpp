@@ -40,6 +40,10 @@ std::vector<size_t> compute_neighbourhood_minima(const std::vector<size_t>& valu
 
 }  // namespace
 
+bool has_known_land(const WaterMask& mask) {
+  return std::ranges::none_of(mask, &WaterPoint::may_be_partly_dry);
+}
+
 WaterMask make_water_mask(const OceanFieldType& type, const TargetGrid& grid,
                           const BasinInputs& basin) {
   const bool has_bathymetry = !basin.bathymetry.values.empty();

@@ -24,6 +24,9 @@ struct WaterPoint {
 // In the layout of one record of an input.
 using WaterMask = std::vector<WaterPoint>;
 
+// Whether the mask has the land that lies within wet cells.
+bool has_known_land(const WaterMask& mask);
+
 // Without `basin` the model generates its floor, so every point is wet and none is interior.
 WaterMask make_water_mask(const OceanFieldType& type, const TargetGrid& grid,
                           const BasinInputs& basin);

@@ -47,6 +47,7 @@ class InputsTest : public TemporaryDirectoryTest {
     nlohmann::json table = model;
     const Result<ModelInputs> inputs = read_model_inputs(table, directory);
     RETURN_IF_ERROR(inputs);
+    if (!inputs->missing_keys.empty()) return refuse_missing_keys(inputs->missing_keys, {});
     return inputs->arrays;
   }
 

@@ -1,17 +1,15 @@
-// Finds the centre of the interval that each record averages.
+// Decides where each record lies in time.
+//
+// Invariant: a key or the declared bounds select the reading. Without them, records are accepted
+// only where an instant and a mean lie at the same time, within a stated tolerance.
 #pragma once
 
 #include <vector>
 
 #include "netcdf/file/input_options.h"
-#include "netcdf/time/record_times.h"
+#include "netcdf/time/record_intervals.h"
 
 namespace parareal::netcdf {
-
-struct RecordCentre {
-  double day_number;
-  double width_days = 0;  // Of the record's bounds, if they give the centre.
-};
 
 struct RecordCentres {
   Calendar calendar;
@@ -19,14 +17,14 @@ struct RecordCentres {
   double spacing_days;  // The median between distinct stamps; 0 if there is only one.
   // The records are means over several years, so only their times of year are meaningful.
   bool is_climatology;
+  Decision decision;
 };
 
-// Fails if a record is a mean and neither its file nor `options` give its interval.
-Result<RecordCentres> locate_record_centres(const RecordTimes& times, const InputOptions& options);
+// Whether the files of `times` hold at most one year, with a repeated record at each end.
+bool fits_annual_cycle(const RecordTimes& times, double spacing_days);
 
-// Returns the day number of one record of `times`. The other records can turn a refusal into a
-// result, but do not change a result.
-Result<double> locate_single_record(const RecordTimes& times, size_t index,
-                                    const InputOptions& options);
+// The effects of a missing key's choices describe the record at `example_index`.
+InputResult<RecordCentres> locate_record_centres(RecordTimes times, const InputOptions& options,
+                                                 size_t example_index = 0);
 
 }  // namespace parareal::netcdf

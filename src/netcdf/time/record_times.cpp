@@ -1,9 +1,7 @@
 #include "netcdf/time/record_times.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <set>
 
 #include "netcdf/time/time_units.h"
 
@@ -104,16 +102,6 @@ Result<void> check_alternatives(const TimeCoordinate& coordinate, const DecodedT
   return {};
 }
 
-double compute_constant_spacing(std::span<const double> values) {
-  if (values.size() < 4) return 0;
-  const double spacing = values[1] - values[0];
-  const auto has_other_spacing = [&](double earlier, double later) {
-    return !(std::abs((later - earlier) / spacing - 1) < 1e-3);
-  };
-  return std::ranges::adjacent_find(values, has_other_spacing) == values.end() ? std::abs(spacing)
-                                                                               : 0;
-}
-
 // A record whose bounds are missing values gets none.
 Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t first_index,
                         std::span<RecordTime> records) {
@@ -144,45 +132,6 @@ Result<void> add_bounds(const Variable& time, const Variable& bounds, size_t fir
   return {};
 }
 
-// `cdo yseasmean` writes no bounds, and stamps each season with its last record. `file_stamps` are
-// those of the whole file. CDO_SEASON_START=JAN selects quarters, which only the stamps show.
-void add_season_bounds(std::span<const double> file_stamps, SeasonStamps kind, RecordTimes& times) {
-  const Calendar& calendar = times.calendar;
-  bool are_in_mid_month = true, are_on_first_day = true;
-  std::array<size_t, 3> counts = {};  // By the index of the stamp's month in its quarter.
-  for (const double stamp : file_stamps) {
-    const Date date = calendar.get_date(stamp);
-    are_in_mid_month &= std::abs(date.day - 15) <= 2;
-    are_on_first_day &= date.day == 1;
-    ++counts[(date.month - 1) % 3];
-  }
-  // One period may be incomplete, and cdo stamps the last quarter in November.
-  const bool has_centred_quarters =
-      kind == SeasonStamps::kMiddleRecord && 2 * counts[1] > file_stamps.size();
-  const bool has_quarters = has_centred_quarters || counts[2] > 1;
-  if (are_in_mid_month && counts[has_centred_quarters ? 1 : 0] == file_stamps.size()) return;
-  // On a first day, the last months of the quarters also start the seasons.
-  if (has_quarters && are_on_first_day && counts[2] == file_stamps.size()) return;
-  // The only stamp in March, June or September ends a quarter or an incomplete season.
-  const auto is_in_december = [&](double stamp) { return calendar.get_date(stamp).month == 12; };
-  if (!has_quarters && counts[2] == 1 && file_stamps.size() < 3 &&
-      std::ranges::none_of(file_stamps, is_in_december)) {
-    for (RecordTime& record : times.records) record.may_be_season_or_quarter = true;
-    return;
-  }
-  const auto find_start_month = [&, offset = has_quarters ? 0 : 1](double stamp) {
-    return 3 * std::floor((calendar.convert_to_month_number(stamp) + offset) / 3) - offset;
-  };
-  std::set<double> start_months;
-  for (const double stamp : file_stamps) start_months.insert(find_start_month(stamp));
-  if (start_months.size() != (times.is_declared_climatology ? file_stamps.size() : 4)) return;
-  for (RecordTime& record : times.records) {
-    const double start_month = find_start_month(record.stamp);
-    record.bounds = {calendar.convert_from_month_number(start_month),
-                     calendar.convert_from_month_number(start_month + 3)};
-  }
-}
-
 // Keeps the date, unless one calendar has months of 30 days.
 double convert_day_number(const Calendar& source, const Calendar& target, double day_number) {
   if (source.get_kind() == target.get_kind()) return day_number;
@@ -194,8 +143,7 @@ double convert_day_number(const Calendar& source, const Calendar& target, double
 }  // namespace
 
 Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordinate& coordinate,
-                                      const InputOptions& options, size_t first_index,
-                                      size_t record_count) {
+                                      size_t first_index, size_t record_count) {
   const Variable& time = coordinate.time;
   const Result<std::vector<double>> values = time.read_all_values();
   RETURN_IF_ERROR(values);
@@ -212,63 +160,29 @@ Result<RecordTimes> read_record_times(const Variable& variable, const TimeCoordi
       .records = {},
       .first_date = calendar.get_date((first_stamp ? first_stamp : stamps)->day_numbers[0]),
       .max_file_record_count = values->size(),
-      .is_declared_climatology =
-          stamps->are_times_of_year || is_in_year_zero || is_declared_climatology(variable, time),
-      .constant_spacing_days = compute_constant_spacing(*values) * stamps->unit_days};
-  std::optional<Variable> bounds = time.find_bounds_variable("climatology");
-  if (!bounds) bounds = time.find_bounds_variable("bounds");
-  const double spacing_days =
-      values->size() < 2 ? 0 : std::abs((*values)[1] - values->front()) * stamps->unit_days;
-  TimeMethod method = identify_time_method(variable, time, options);
-  if (stamps->are_centres) {
-    method = TimeMethod::kInstant;
-  } else if (method == TimeMethod::kInstant && !bounds && !options.uses_earlier_rules &&
-             has_cdo_mean_of_spacing(variable, spacing_days)) {
-    method = TimeMethod::kGribInstant;
+      .are_centres = stamps->are_centres,
+      .is_cyclic_axis = stamps->are_times_of_year || time.has_attribute("modulo"),
+      .has_running_mean_history = has_history_of(variable, {"runmean,", "runavg,", "runsum,"}),
+      .has_climatology_history = has_history_of(
+          variable, {"ydaymean", "ydayavg", "ymonmean", "ymonavg", "yseasmean", "yseasavg"}),
+      .coordinate_source = "coordinate " + time.get_name(),
+      .climatology_source = find_climatology_attribute(variable, time)};
+  if (times.climatology_source.empty() && (stamps->are_times_of_year || is_in_year_zero)) {
+    times.climatology_source =
+        times.coordinate_source + (is_in_year_zero ? " in the year 0" : " of times of year");
   }
-  const StampConvention convention = identify_stamp_convention(variable, time);
-  const bool may_be_stale = may_have_stale_cell_methods(variable) ||
-                            (!stamps->are_centres && has_incomplete_cdo_history(variable));
-  const bool may_be_sample = has_sampling_of_spacing(variable, spacing_days);
-  const bool may_have_cdo_bounds = has_cdo_time_statistic(variable);
-  const int running_mean_count = find_running_mean_count(variable);
-  const SeasonStamps season_stamps = identify_season_stamps(variable);
-  const bool averages_month_starts =
-      season_stamps == SeasonStamps::kNone && has_mean_of_month_starts(variable, time);
-  const bool selects_month = has_month_selection(variable);
-  const bool lacks_cdo_bounds =
-      season_stamps == SeasonStamps::kNone && has_lost_bounds_of_cdo_mean(variable, time);
-  const bool averages_bounded_months = has_mean_of_bounded_months(variable);
-  const std::optional<MonthRange> averaged_months = find_averaged_months(variable);
-  const bool has_even_window = has_even_running_mean(variable);
-  for (const double stamp : stamps->day_numbers) {
-    times.records.push_back({stamp,
-                             {},
-                             method,
-                             convention,
-                             stamps->zone_days,
-                             may_be_stale,
-                             may_be_sample,
-                             may_have_cdo_bounds,
-                             running_mean_count,
-                             averages_month_starts,
-                             selects_month,
-                             lacks_cdo_bounds,
-                             averages_bounded_months,
-                             averaged_months,
-                             has_even_window});
-  }
-
-  if (!bounds && values->size() <= 4 && !options.time_stamp && !options.uses_earlier_rules &&
-      !stamps->are_centres && season_stamps != SeasonStamps::kNone) {
-    const Result<DecodedTimes> file_stamps = decode_stamps(coordinate, *values, 0, values->size());
-    add_season_bounds((file_stamps ? file_stamps : stamps)->day_numbers, season_stamps, times);
-  }
+  const TimeMethod method = identify_time_method(variable, time);
+  for (const double stamp : stamps->day_numbers)
+    times.records.push_back({stamp, {}, method, stamps->zone_days});
+  const char* attribute_name = time.find_bounds_variable("climatology") ? "climatology" : "bounds";
+  const std::optional<Variable> bounds = time.find_bounds_variable(attribute_name);
   if (!bounds) return times;
-  const Result<void> status = add_bounds(time, *bounds, first_index, times.records);
-  if (status || options.time_stamp || stamps->are_centres) return times;
-  return make_error(ErrorCode::kInvalidArgument, "the bounds \"{}\" are invalid: {}; {}",
-                    bounds->get_name(), status.error().message, kTimeStampAdvice);
+  times.bounds_source = describe_attribute(time, attribute_name);
+  if (const Result<void> status = add_bounds(time, *bounds, first_index, times.records); !status) {
+    times.bounds_error = fmt::format("the time bounds \"{}\" are invalid: {}", bounds->get_name(),
+                                     status.error().message);
+  }
+  return times;
 }
 
 RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
@@ -277,8 +191,12 @@ RecordTimes concatenate_times(std::span<const RecordTimes> parts) {
   for (const RecordTimes& part : parts) {
     if (times.calendar.get_kind() == Calendar::kNoLeap) times.calendar = part.calendar;
     times.max_file_record_count = std::max(times.max_file_record_count, part.max_file_record_count);
-    times.constant_spacing_days = std::max(times.constant_spacing_days, part.constant_spacing_days);
-    times.is_declared_climatology &= part.is_declared_climatology;
+    times.are_centres &= part.are_centres;
+    times.is_cyclic_axis &= part.is_cyclic_axis;
+    times.has_running_mean_history |= part.has_running_mean_history;
+    times.has_climatology_history |= part.has_climatology_history;
+    if (part.climatology_source.empty()) times.climatology_source.clear();
+    if (!part.bounds_error.empty()) times.bounds_error = part.bounds_error;
   }
   for (const RecordTimes& part : parts) {
     const auto convert_time = [&](double day_number) {

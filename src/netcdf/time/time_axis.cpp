@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "netcdf/time/stamp_series.h"
+#include "netcdf/time/time_bounds.h"
 
 namespace parareal::netcdf {
 namespace {
@@ -64,8 +64,10 @@ Axis sort_records(const std::vector<double>& years, const RecordCentres& centres
   return axis;
 }
 
-Result<void> check_gaps(const Axis& axis, const RecordCentres& centres,
-                        const InputOptions& options) {
+InputResult<void> check_gaps(const Axis& axis, const RecordCentres& centres,
+                             const InputOptions& options) {
+  InputResult<void> status;
+  double max_gap_days = options.max_gap_days + 1e-3;
   const double spacing_days = 365 * compute_median_spacing(axis.coordinates);
   for (size_t index = 1; index < axis.coordinates.size(); ++index) {
     const size_t earlier = axis.file_indexes[index - 1];
@@ -73,24 +75,30 @@ Result<void> check_gaps(const Axis& axis, const RecordCentres& centres,
     const double gap_days = 365 * (axis.coordinates[index] - axis.coordinates[index - 1]);
     // Bounds show a gap even if every gap is equal, as in the Januaries of several years. Those of
     // cdo end at the last averaged stamp, so short ones do not.
-    const double width_days =
-        std::max(centres.records[earlier].width_days, centres.records[later].width_days);
+    const double width_days = std::max(centres.records[earlier].get_width_days(),
+                                       centres.records[later].get_width_days());
     const double expected_days =
         width_days > 0.9 ? std::min(width_days, spacing_days) : spacing_days;
-    if (gap_days <= std::max(kMaxGapRatio * expected_days, options.max_gap_days + 1e-3)) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the records have a gap from {} to {}; expected one about every {:.3g} days: "
-                      "add the missing records to `path`, select others with time_index, or set "
-                      "max_gap_days = {:g} to interpolate across the gap",
-                      format_date(get_record_date(centres, earlier)),
-                      format_date(get_record_date(centres, later)), expected_days,
-                      std::ceil(gap_days - 1e-3));
+    if (gap_days <= std::max(kMaxGapRatio * expected_days, max_gap_days)) continue;
+    max_gap_days = gap_days;
+    status = InputError(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the records have a gap from {} to {}; expected one about every {:.3g} days",
+                   format_date(get_record_date(centres, earlier)),
+                   format_date(get_record_date(centres, later)), expected_days),
+        {options.make_choice("max_gap_days", fmt::format("{}", std::ceil(gap_days - 1e-3)),
+                             "the records on both sides of a gap cover it")},
+        "Otherwise add the absent records to `path`, or select others with time_index.");
   }
-  return {};
+  return status;
 }
 
-Result<Axis> make_annual_axis(std::vector<double> years, const RecordCentres& centres,
-                              const InputOptions& options) {
+KeyChoice make_dated_choice(const InputOptions& options) {
+  return options.make_choice("repeat", "false", "the records apply only at their dates");
+}
+
+InputResult<Axis> make_annual_axis(std::vector<double> years, const RecordCentres& centres,
+                                   const InputOptions& options) {
   const auto [first_year, last_year] = std::ranges::minmax(years);
   if (!centres.is_climatology && last_year - first_year > 1 - centres.spacing_days / 730) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -103,13 +111,16 @@ Result<Axis> make_annual_axis(std::vector<double> years, const RecordCentres& ce
   Axis closed_axis = axis;
   closed_axis.coordinates.push_back(axis.coordinates.front() + 1);
   closed_axis.file_indexes.push_back(axis.file_indexes.front());
-  const Result<void> status = check_gaps(closed_axis, centres, options);
+  const InputResult<void> status = check_gaps(closed_axis, centres, options);
   if (status) return axis;
-  return make_error(ErrorCode::kInvalidArgument, "as an annual cycle, {}", status.error().message);
+  InputError error = status.error();
+  error.message = "as an annual cycle, " + error.message;
+  if (!options.repeat && first_year >= 1) error.choices.push_back(make_dated_choice(options));
+  return error;
 }
 
-Result<Axis> make_dated_axis(const std::vector<double>& years, const RecordCentres& centres,
-                             const InputOptions& options) {
+InputResult<Axis> make_dated_axis(const std::vector<double>& years, const RecordCentres& centres,
+                                  const InputOptions& options) {
   Axis axis = sort_records(years, centres);
   if (axis.coordinates.front() < 1 || axis.coordinates.back() >= 10000 ||
       axis.coordinates.front() == axis.coordinates.back()) {
@@ -125,18 +136,36 @@ Result<Axis> make_dated_axis(const std::vector<double>& years, const RecordCentr
 
 }  // namespace
 
-Result<Axis> make_record_axis(const RecordCentres& centres, const InputOptions& options) {
+InputResult<Repetition> decide_repetition(const RecordTimes& times, const InputOptions& options) {
+  if (options.repeat) return Repetition{*options.repeat, options.key_sources.at("repeat")};
+  const double spacing_days = compute_median_spacing(list_stamps(times));
+  const bool may_be_cycle = fits_annual_cycle(times, spacing_days);
+  if (!times.climatology_source.empty()) {
+    if (may_be_cycle) return Repetition{true, times.climatology_source};
+    return InputError(make_error(ErrorCode::kInvalidArgument,
+                                 "the {} declares a climatology, but the files span several years",
+                                 times.climatology_source),
+                      {make_dated_choice(options)},
+                      "Otherwise select one year with time_index, and set repeat = true.");
+  }
+  if (!may_be_cycle ||
+      !(times.has_climatology_history || has_multiyear_bounds(times, spacing_days)))
+    return Repetition{false, "default"};
+  return InputError(
+      make_error(ErrorCode::kInvalidArgument, "no attribute declares a climatology, but the {} one",
+                 times.has_climatology_history ? "history names" : "time bounds resemble those of"),
+      {options.make_choice("repeat", "true", "the records apply in every year"),
+       make_dated_choice(options)});
+}
+
+InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
+                                   const InputOptions& options) {
   std::vector<double> years(centres.records.size());
   for (size_t index = 0; index < years.size(); ++index) {
     years[index] = convert_to_model_year(centres, index);
   }
-  if (!options.repeat.value_or(centres.is_climatology))
-    return make_dated_axis(years, centres, options);
-  Result<Axis> cycle = make_annual_axis(years, centres, options);
-  if (cycle || options.repeat) return cycle;
-  // Part of a climatology can still drive a run within its dates.
-  Result<Axis> dated_axis = make_dated_axis(years, centres, options);
-  return dated_axis ? dated_axis : cycle;
+  return is_annual ? make_annual_axis(years, centres, options)
+                   : make_dated_axis(years, centres, options);
 }
 
 std::string format_start_date(const Calendar& calendar, double day_number) {

@@ -10,10 +10,19 @@
 
 namespace parareal::netcdf {
 
+struct Repetition {
+  bool is_annual;
+  std::string source;  // As in Decision.
+};
+
+// Whether records with at least two distinct stamps are an annual cycle.
+InputResult<Repetition> decide_repetition(const RecordTimes& times, const InputOptions& options);
+
 // Returns the axis of records with at least two distinct stamps, in years of the model: an annual
 // cycle in [0, 1) if they repeat, and otherwise with their years. It has no gap. Duplicates have
 // equal coordinates, and daily or shorter records of 29 February are omitted.
-Result<Axis> make_record_axis(const RecordCentres& centres, const InputOptions& options);
+InputResult<Axis> make_record_axis(const RecordCentres& centres, bool is_annual,
+                                   const InputOptions& options);
 
 // Returns a valid model.start_date.
 std::string format_start_date(const Calendar& calendar, double day_number);

@@ -34,7 +34,7 @@ std::array<bool, 6> rank_coordinate(const Variable& variable, const Dimension* d
   return {
       has_dates, !is_forecast_start(coordinate),
       // In NEMO's files with both means and instants, the dimension dates only the means.
-      name == "time_instant" && has_instants(variable, coordinate),
+      name == "time_instant" && identify_time_method(variable, coordinate) == TimeMethod::kInstant,
       dimension != nullptr ? name == dimension->name : is_one_of(name, {"time", "time_counter"}),
       coordinate.get_normalized_attribute("standard_name") == "time", name != "time_instant"};
 }
@@ -63,8 +63,6 @@ std::optional<TimeCoordinate> choose_time_coordinate(const Variable& variable,
   };
   std::ranges::stable_sort(candidates, std::greater(), get_rank);
   TimeCoordinate result{candidates.front()};
-  result.has_lead_times =
-      forecast_period && dimension != nullptr && forecast_period->has_dimension(*dimension);
   if (is_forecast_start(result.time)) result.forecast_period = forecast_period;
   for (const Variable& other : std::span(candidates).subspan(1)) {
     if (get_rank(other) == get_rank(result.time)) result.alternatives.push_back(other);

@@ -15,7 +15,6 @@ struct TimeCoordinate {
   std::optional<Variable> forecast_period = {};
   // Coordinates that the attributes do not rank below `time`, and which must agree with it.
   std::vector<Variable> alternatives = {};
-  bool has_lead_times = false;  // The records are steps of forecasts.
 };
 
 // `coordinates` are those of `variable`, and `dimension` is its time dimension or null.

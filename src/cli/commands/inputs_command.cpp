@@ -1,0 +1,58 @@
+#include <fmt/ranges.h>
+
+#include "cli/client/connection.h"
+#include "cli/commands/commands.h"
+#include "cli/jobs/job_file.h"
+#include "cli/support/console.h"
+
+namespace parareal::cli {
+namespace {
+
+using nlohmann::json;
+
+json describe_missing_key(const netcdf::InputError& error) {
+  json choices = json::array();
+  for (const netcdf::KeyChoice& choice : error.choices) {
+    choices.push_back({{"table", choice.table},
+                       {"key", choice.key},
+                       {"value", json::parse(choice.value)},
+                       {"effect", choice.effect}});
+  }
+  return {{"cause", error.message}, {"choices", choices}, {"remedy", error.remedy}};
+}
+
+struct InputsCommand {
+  Connection connection;
+  MemberSelection member_selection;
+  std::string job_path;
+
+  void add_options(Command& command) {
+    command.add_required("JOB", job_path, "Job file");
+    member_selection.add_options(command);
+    connection.add_options(command);
+  }
+
+  Result<ExitCode> execute() {
+    const Result<LoadedJob> job = inspect_job_file(job_path, connection, member_selection);
+    RETURN_IF_ERROR(job);
+    const auto& sections = job->job.input_report();
+    const std::string text = sections.empty() ? "the job reads no input file"
+                                              : fmt::to_string(fmt::join(sections, "\n\n"));
+    json report{{"inputs", json::object()}, {"missing_keys", json::array()}, {"text", text}};
+    report.update(job->input_report);
+    for (const netcdf::InputError& error : job->missing_keys)
+      report["missing_keys"].push_back(describe_missing_key(error));
+    print_result(report, text);
+    if (job->missing_keys.empty()) return ExitCode::kSuccess;
+    return job->attribute_error(netcdf::refuse_missing_keys(job->missing_keys, {}));
+  }
+};
+
+}  // namespace
+
+void add_inputs_command(Command& parent) {
+  parent.add_command<InputsCommand>(
+      "inputs", "Show how a job's input files are read, and which keys it lacks");
+}
+
+}  // namespace parareal::cli
