@@ -92,6 +92,21 @@ def test_inputs_must_be_repeated_and_then_give_the_bits_of_one_solve(client, mak
     assert "initial_temperature would change" in client.run(*arguments, exit_code=2).stderr
 
 
+def test_omitted_edges_open_no_further_edge(client, make_job, tmp_path):
+    dataset = make_dataset(10, lat=np.arange(40.0, 46), lon=np.arange(10.0, 16))
+    dataset.to_netcdf(tmp_path / "input.nc")
+    inputs = {
+        "initial_temperature": make_input(),
+        "boundary_temperature": make_input(edges=["east"]),
+    }
+    job = JOB | {"model": {"inputs": inputs}}
+    client.run("serial", make_job(**job), "--restart", tmp_path / "restart.nc")
+    client.run("serial", make_job(**CONTINUATION | job), "--step", 401)
+    inputs["boundary_temperature"] = make_input()
+    process = client.run("serial", make_job(**CONTINUATION | job), "--step", 401, exit_code=2)
+    assert "edges" in process.stderr
+
+
 @pytest.mark.parametrize("sampling", [{}, {"sampling": "day"}])
 def test_output_is_inherited_with_only_an_explicit_sampling(client, make_job, tmp_path, sampling):
     job_path = make_job(**JOB, output={"means": "month"} | sampling)

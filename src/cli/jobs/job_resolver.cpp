@@ -57,6 +57,10 @@ Result<std::vector<std::string>> JobResolver::resolve_job(json document, const f
   std::vector<std::string> inherited_report;
   if (continuation->earlier_job)
     inherited_report = list_inherited_sections(*continuation->earlier_job);
+  if (const auto& earlier_job = continuation->earlier_job;
+      earlier_job && source->kind == Kind::kRestartFile) {
+    RETURN_IF_ERROR(require_open_edges(*earlier_job, given_document, document));
+  }
   RETURN_IF_ERROR(inherit_job(*source, *std::move(continuation), document, job));
   Result<std::vector<std::string>> warnings =
       validate_job(given_document, varied_keys, document, job);

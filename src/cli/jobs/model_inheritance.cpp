@@ -199,6 +199,21 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job) {
   return grid;
 }
 
+Result<void> require_open_edges(const LoadedJob& earlier_job, const json& given_document,
+                                const json& document) {
+  const json::json_pointer input("/model/inputs/boundary_temperature");
+  const json earlier_document = format_job(earlier_job.job);
+  if (!is_ocean_heat(earlier_job) || !earlier_document.contains(input) ||
+      !document.contains(input) || given_document.contains(input / "edges") ||
+      document[input] == earlier_document[input]) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "model.inputs.boundary_temperature differs from that of {}; expected its key "
+                    "edges, because a restart file does not record the open ones",
+                    earlier_job.source);
+}
+
 Result<void> keep_repeated_inputs(const json& inputs, LoadedJob& earlier_job) {
   pb::ModelSpecification& model = *earlier_job.job.mutable_problem()->mutable_model();
   KeySet missing_names;

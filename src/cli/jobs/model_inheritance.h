@@ -13,6 +13,11 @@ netcdf::InputArrays get_inherited_grid(const LoadedJob& earlier_job);
 // Gives a boundary_temperature of `document` without `edges` the open edges of `earlier_job`.
 void inherit_open_edges(const LoadedJob& earlier_job, nlohmann::json& document);
 
+// Replaces inherit_open_edges for a restart file, which does not record them. Fails if
+// `given_document` omits the `edges` of a boundary_temperature that differs in `document`.
+Result<void> require_open_edges(const LoadedJob& earlier_job, const nlohmann::json& given_document,
+                                const nlohmann::json& document);
+
 // For the job of a restart file, which has no arrays to inherit. Fails unless the table `inputs`
 // gives each input of `earlier_job` again, and removes the derived ones that it lacks.
 Result<void> keep_repeated_inputs(const nlohmann::json& inputs, LoadedJob& earlier_job);
