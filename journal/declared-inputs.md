@@ -52,3 +52,28 @@ in open water are now data, where the comparison with their neighbours used to r
   on the 16th. They are now compared by their intervals.
 - The bounds of a lone initial record cannot be trusted even if they are one calendar month, so well-formed files need a key too:
   `cdo timmean` of two first-of-month records writes exactly the bounds of one month.
+- `months-of-bounds` first refused a season of one month, whose bounds have no width. Seven random files thus had no key for their former bits.
+
+## Figures
+
+Random pipelines of one to three commands of cdo, NCO and xarray processed daily or monthly means, whose values gave their true middles.
+After the fix above, 500 new ones were read by this client and by 906f353:
+
+| Outcome | Files |
+|---|---|
+| Right without a key, within 6% of the spacing and 1.6 days | 123 |
+| Right with a line of the refusal | 340 |
+| Refused, and no line is true; among the first 500, these were strides, groups without usable bounds, and resampled end-stamped means | 35 |
+| Accepted 15 days off: `cdo --no_history runmean,4` with its bounds removed, which equals a file of mid-month means | 2 |
+
+All 1,584 offered lines gave an accepted job, at once or after one more refusal. No accepted file changed its bits, and each of the 192 that only
+906f353 accepted had a line that restores them. The two wrong ones are the price of reading mid-month stamps without a key.
+
+CPU seconds of `serial --step 1`, three alternating runs on a busy host, with equal results:
+
+| Job | 906f353 | Now |
+|---|---|---|
+| Levitus, etopo20 and COADS on 50 x 50 x 20 cells | 0.10 to 0.12 | 0.09 to 0.12 |
+| 8,760 hourly fluxes on 40 x 40 cells | 1.8 to 2.0 | 2.1 |
+| The same without its three keys, refused | 0.1, naming one | 1.5 to 1.7, naming all |
+| Seven inputs in 38 monthly files on 100 x 100 x 30 cells | 12.9 to 13.2 | 13.1 to 13.6 |

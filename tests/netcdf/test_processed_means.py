@@ -49,6 +49,7 @@ def assert_centred(solver, **advised_keys):
         ("--timestat_date last yearmonmean", "annual-means"),
         ("seasmean", "seasonal-means"),
         ("timselmean,3", "quarterly-means"),
+        ("seasmean", "months-of-bounds"),
         ("timselmean,2", "months-of-bounds"),
         ("runmean,2", "months-of-bounds"),
         ("runmean,12", "months-of-bounds"),

@@ -159,6 +159,11 @@ Result<RecordCentre> IntervalLocator::locate_record(const RecordTime& record,
         count * std::floor((find_month(record, record.stamp) - offset) / count) + offset;
     return locate_months(record, first_month, first_month + count);
   }
+  // cdo's first or last season may have one month.
+  if (reading == TimeReading::kMonthsOfBounds && record.has_point_bounds) {
+    const double month = std::floor(find_month(record, record.stamp));
+    return locate_months(record, month, month + 1);
+  }
   if (!record.bounds) {
     return make_error(ErrorCode::kInvalidArgument, "the record of {} has no time bounds",
                       format_day_number(times_.calendar, record.stamp));

@@ -17,7 +17,8 @@ struct RecordTime {
   double stamp;
   std::optional<Interval> bounds;
   TimeMethod method;
-  double zone_days;  // Local time minus UTC, in which the times are.
+  double zone_days;               // Local time minus UTC, in which the times are.
+  bool has_point_bounds = false;  // normalize_bounds removed them, because they had no width.
 
   bool has_bounds() const { return bounds.has_value(); }
 };

@@ -107,7 +107,8 @@ void normalize_bounds(bool is_climatology, double spacing_days, RecordTimes& tim
     if (!record.bounds) continue;
     if (is_climatology && spans_several_years(times.calendar, record, spacing_days))
       record.bounds->last = find_first_interval_end(times.calendar, *record.bounds);
-    if (record.bounds->last - record.bounds->first <= min_width_days) record.bounds.reset();
+    record.has_point_bounds = record.bounds->last - record.bounds->first <= min_width_days;
+    if (record.has_point_bounds) record.bounds.reset();
   }
 }
 
