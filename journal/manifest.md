@@ -21,3 +21,4 @@ With a list format for each, pinning, fetching, repair and validation would be w
 
 `manifest_test` replaces each byte of an encoding by eight values and truncates it there: each result is refused or encodes to the
 same bytes. It resolves 1,000 link targets on a real file system. Its two pinned digests came from a separate encoder in Python.
+A million inputs of `manifest_fuzzer` found nothing.

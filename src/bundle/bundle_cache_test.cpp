@@ -141,9 +141,8 @@ TEST_F(BundleCacheTest, ConcurrentUsersSeeWholeLayersDespiteEviction) {
 }
 
 TEST_F(BundleCacheTest, DetectsChangedFilesWithoutIsolation) {
-  write_file("installed", "old");
-  write_file("model/slab.bundle.toml",
-             fmt::format("paths = ['{}']", get_path("installed").string()));
+  run_shell("printf old > installed; ln -s installed alternative; ln -s alternative link");
+  write_file("model/slab.bundle.toml", fmt::format("paths = ['{}']", get_path("link").string()));
   const PackedBundle packed = pack_table("table");
   const auto get_error_after = [&](const std::string& command) {
     run_shell("printf old > installed; touch -d 2001-01-01 installed");
@@ -160,6 +159,8 @@ TEST_F(BundleCacheTest, DetectsChangedFilesWithoutIsolation) {
               HasSubstr("rewritten"));
   EXPECT_THAT(get_error_after("touch $layer/cache"),
               HasSubstr("cache is not in the model's bundle"));
+  EXPECT_THAT(get_error_after("ln -sf model/slab.so alternative"),
+              HasSubstr("alternative is missing or differs"));
 }
 
 TEST_F(BundleCacheTest, RefusesInvalidBundles) {

@@ -16,7 +16,7 @@ using Kind = ManifestEntry::Kind;
 
 bool is_in_scope(const ManifestEntry& entry, TreeScope scope) {
   return scope == TreeScope::kUnpackedLayer ||
-         (entry.is_file() && entry.path.find("/__pycache__/") == std::string::npos);
+         (entry.kind != Kind::kDirectory && entry.path.find("/__pycache__/") == std::string::npos);
 }
 
 Result<bool> has_equal_content(const ManifestEntry& entry, const fs::path& path) {
@@ -36,12 +36,16 @@ Result<bool> has_equal_content(const ManifestEntry& entry, const fs::path& path)
   return true;
 }
 
-Result<bool> matches_entry(const ManifestEntry& entry, const fs::path& path) {
+Result<bool> matches_entry(const ManifestEntry& entry, const fs::path& path, TreeScope scope) {
   struct stat status{};
   if (lstat(path.c_str(), &status) != 0) return false;
   if (entry.kind == Kind::kDirectory) return S_ISDIR(status.st_mode);
   std::error_code error;
-  if (entry.kind == Kind::kLink) return fs::read_symlink(path, error) == entry.link_target;
+  if (entry.kind == Kind::kLink) {
+    return scope == TreeScope::kUnpackedLayer
+               ? fs::read_symlink(path, error) == entry.link_target
+               : fs::equivalent(path, path.parent_path() / entry.link_target, error);
+  }
   if (!S_ISREG(status.st_mode) || status.st_size != entry.size_bytes ||
       ((status.st_mode & S_IXUSR) != 0) != (entry.kind == Kind::kExecutable)) {
     return false;
@@ -69,7 +73,7 @@ Result<void> verify_tree(const Manifest& manifest, const fs::path& root, TreeSco
   for (const ManifestEntry& entry : manifest.entries) {
     if (!is_in_scope(entry, scope)) continue;
     const fs::path path = root / entry.path;
-    const Result<bool> is_equal = matches_entry(entry, path);
+    const Result<bool> is_equal = matches_entry(entry, path, scope);
     RETURN_IF_ERROR(is_equal);
     if (!*is_equal) {
       return make_error(ErrorCode::kDataLoss, "{} is missing or differs from the model's bundle",
@@ -84,12 +88,17 @@ Digest compute_tree_signature(const Manifest& manifest, const fs::path& root, Tr
   DigestBuilder builder;
   const auto append_status = [&](const fs::path& path) {
     struct stat status{};
-    const int64_t return_value = lstat(path.c_str(), &status);
-    const std::array<int64_t, 7> fields = {
-        return_value,          static_cast<int64_t>(status.st_ino),
-        status.st_size,        status.st_mtim.tv_sec,
-        status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
-        status.st_mode};
+    struct stat target_status{};
+    // A missing path leaves zeros.
+    if (lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode))
+      stat(path.c_str(), &target_status);
+    const std::array<int64_t, 7> fields = {static_cast<int64_t>(target_status.st_ino),
+                                           static_cast<int64_t>(status.st_ino),
+                                           status.st_size,
+                                           status.st_mtim.tv_sec,
+                                           status.st_ctim.tv_sec,
+                                           status.st_ctim.tv_nsec,
+                                           status.st_mode};
     builder.append(std::as_bytes(std::span(fields)));
   };
   if (scope == TreeScope::kUnpackedLayer) append_status(root);

@@ -10,8 +10,8 @@ namespace parareal {
 
 enum class TreeScope {
   kUnpackedLayer,  // The directory has exactly the manifest's entries.
-  // The directory is a machine's root, which has the regular files of an environment layer. Links
-  // and Python bytecode are not compared, since bundling rewrites them.
+  // The directory is a machine's root, which has the files of an environment layer, except its
+  // generated Python bytecode. A link may reach its target through other links.
   kInstalledFiles,
 };
 

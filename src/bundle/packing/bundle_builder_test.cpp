@@ -172,7 +172,7 @@ TEST_F(BundleBuilderTest, ProgramsAndScriptInterpretersAreBundled) {
 
 TEST_F(BundleBuilderTest, RefusesSymbolThatLibcWouldReplace) {
   const std::string source =
-      "int daylight = 7; double gamma(double x) { return x; }"
+      "__thread int daylight = 7; double gamma(double x) { return x; }"
       "double get_value() { return gamma(daylight); }";
   compile_library("model/slab.so", source);
   EXPECT_THAT(get_packing_error(),
@@ -227,6 +227,11 @@ TEST_F(BundleBuilderTest, PythonEnvironmentHasOnlyThePackagesThatTheModelNames) 
   EXPECT_THAT(list_environment("def read():\n  from netCDF4 import Dataset"),
               AllOf(Contains(EndsWith("/cftime")), Contains(HasSubstr("/libnetcdf.so")),
                     Contains(EndsWith("/yaml")), Not(Contains(EndsWith("/scipy")))));
+  write_file("statistics.py", "from physics.mixing import RATE");
+  for (const char* path : {"physics/mixing.py", "plot.py", "json/result"}) write_file(path, "");
+  write_file("decay.model.py", "import json, statistics");
+  EXPECT_THAT(list_paths(pack_model("decay.model.py")->get_bundle().model_layer),
+              ElementsAre("decay.model.py", "physics", "physics/mixing.py", "statistics.py"));
   write_file("decay.bundle.toml", "python_packages = ['no_such_package']");
   EXPECT_THAT(get_packing_error("decay.model.py"), HasSubstr("'no_such_package'"));
 }

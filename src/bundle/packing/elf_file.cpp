@@ -64,6 +64,19 @@ std::string read_interpreter(Elf* elf) {
   return {text, strnlen(text, data->d_size)};
 }
 
+// Whether the loader searches the file itself before the global scope, as after -Bsymbolic.
+bool is_symbolic(Elf* elf) {
+  for (const Section& section : list_sections(elf, SHT_DYNAMIC)) {
+    GElf_Dyn entry;
+    for (int index = 0; gelf_getdyn(section.data, index, &entry) != nullptr; ++index) {
+      if (entry.d_tag == DT_SYMBOLIC ||
+          (entry.d_tag == DT_FLAGS && (entry.d_un.d_val & DF_SYMBOLIC) != 0))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<ElfDependencies> read_elf_dependencies(const std::filesystem::path& path) {
@@ -111,6 +124,9 @@ Result<ElfSymbols> read_elf_symbols(const std::filesystem::path& path) {
         }
       }
     }
+  }
+  if (is_symbolic(elf)) {
+    for (const std::string& name : symbols.exported_names) symbols.referenced_names.erase(name);
   }
   return symbols;
 }

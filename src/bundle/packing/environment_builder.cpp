@@ -48,13 +48,13 @@ class EnvironmentBuilder {
 
   Result<BundleSettings> build_layer(FileCache& cache) {
     RETURN_IF_ERROR(libraries_.add_host_libraries());
-    RETURN_IF_ERROR(libraries_.add_model_libraries());
     if (source_.is_python()) {
       RETURN_IF_ERROR(
           add_python(get_variable("PARAREAL_PYTHON", "python3"), /*needs_numpy=*/true, {}));
     }
     RETURN_IF_ERROR(add_declared_files());
     RETURN_IF_ERROR(add_script_interpreters());
+    RETURN_IF_ERROR(libraries_.add_model_libraries());
     RETURN_IF_ERROR(libraries_.add_environment_libraries(layer_));
     RETURN_IF_ERROR(add_open_mpi());
     if (python_) RETURN_IF_ERROR(add_bytecode(*python_, config_, cache, layer_));

@@ -48,9 +48,10 @@ Result<void> LibraryCollector::add_model_libraries() {
   RETURN_IF_ERROR(linked_files);
   bool has_model = source_.is_python();
   for (const auto& [file, dependencies, closure] : *linked_files) {
-    if (!dependencies.interpreter.empty()) continue;
+    const bool is_model = file.get_model_layer_path() == source_.file_name;
+    if (!is_model && !dependencies.interpreter.empty()) continue;
     RETURN_IF_ERROR(refuse_symbol_conflicts(file, closure.libraries, host_libraries_));
-    if (file.get_model_layer_path() != source_.file_name) continue;
+    if (!is_model) continue;
     has_model = true;
     if (closure.missing_names.empty()) continue;
     return make_error(ErrorCode::kInvalidArgument,

@@ -19,7 +19,7 @@ import re
 import site
 import sysconfig
 from collections.abc import Iterator
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import PathDistribution
 from importlib.util import find_spec
 from pathlib import Path
@@ -73,6 +73,26 @@ def get_locations(spec: ModuleSpec | None) -> list[Path]:
         return []
     files = [spec.origin] if spec.has_location and spec.origin else []
     return [Path(path) for path in spec.submodule_search_locations or files]
+
+
+def list_model_imports(
+    directory: str, source_paths: list[str]
+) -> tuple[list[str], dict[str, Path]]:
+    """Returns the names that the model imports, and its own modules in `directory` among them."""
+    names: list[str] = []
+    modules: dict[str, Path] = {}
+    pending_paths = [Path(path) for path in source_paths]
+    while pending_paths:
+        for name in list_imports(parse_source(pending_paths.pop()), [], includes_functions=True):
+            names.append(name)
+            top_name = name.partition(".")[0]
+            spec = None if top_name in modules else PathFinder.find_spec(top_name, [directory])
+            # Any installed module takes precedence over a directory without __init__.py.
+            if spec and (spec.has_location or not find_spec(top_name)):
+                path = modules[top_name] = get_locations(spec)[0]
+                paths = [path] if path.suffix == ".py" else path.rglob("*.py")
+                pending_paths += filter(Path.is_file, paths)
+    return names, modules
 
 
 def normalize_project_name(text: str) -> str:
@@ -192,17 +212,17 @@ def main() -> None:
     if sys.version_info < MINIMUM_VERSION or (request["needs_numpy"] and not find_spec("numpy")):
         sys.exit("it cannot run models; expected Python 3.10 or later with NumPy")
 
-    collector = PackageCollector(
-        {re.sub(r"(/__init__)?\.py$", "", path) for path in request["model_paths"]}
+    imported_names, model_modules = list_model_imports(
+        request["model_directory"], request["source_paths"]
     )
+    collector = PackageCollector(set(model_modules) - {"numpy"})
     if request["needs_numpy"]:
         collector.add_module("numpy")
     for name in request["packages"]:
         if not collector.add_module(name) and name not in collector.ignored_names:
             sys.exit(f"python_packages has '{name}', but no installed module has that name")
-    for source_path in request["source_paths"]:
-        for name in list_imports(parse_source(Path(source_path)), [], includes_functions=True):
-            collector.add_module(name)
+    for name in imported_names:
+        collector.add_module(name)
     environment_paths = list_environment_paths()
     site_directories = site.getsitepackages()
     is_self_contained = all(path.startswith(sys.prefix) for path in site_directories)
@@ -222,6 +242,7 @@ def main() -> None:
         "version": sys.version,
         "cache_tag": sys.implementation.cache_tag,
         "paths": sorted(str(path) for path in paths if path.exists()),
+        "model_file_names": [path.name for path in model_modules.values()],
         "excluded_paths": [
             str(path)
             for library in libraries

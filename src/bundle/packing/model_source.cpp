@@ -51,7 +51,9 @@ class ModelCollector {
     for (const fs::path& path : links_) {
       const fs::path target =
           fs::canonical(source_.directory / path, error).lexically_relative(canonical_directory);
-      if (error || (target != "." && !source_.tree.get_files().contains(target))) {
+      // A declared path beneath the link has made it a directory already.
+      if (error || source_.tree.get_files().contains(path) ||
+          (target != "." && !source_.tree.get_files().contains(target))) {
         external_links.push_back(path);
       } else {
         RETURN_IF_ERROR(source_.tree.add_link(
@@ -149,6 +151,12 @@ Result<ModelSource> read_model_source(const fs::path& source_path, const std::st
   RETURN_IF_ERROR(roots);
   RETURN_IF_ERROR(ModelCollector(source).add_roots(*roots));
   return source;
+}
+
+Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names) {
+  std::set<fs::path> roots(names.begin(), names.end());
+  std::erase_if(roots, [&](const fs::path& path) { return source.config.is_excluded(path); });
+  return ModelCollector(source).add_roots(roots);
 }
 
 }  // namespace parareal

@@ -21,4 +21,7 @@ struct ModelSource {
 Result<ModelSource> read_model_source(const std::filesystem::path& source_path,
                                       const std::string& model_name);
 
+// Adds files or directories at the top of the source's directory, unless they are excluded.
+Result<void> add_model_files(ModelSource& source, const std::vector<std::string>& names);
+
 }  // namespace parareal

@@ -56,18 +56,16 @@ Result<std::string> compile_modules(const PythonEnvironment& python, const Bundl
 }  // namespace
 
 Result<PythonEnvironment> add_python_environment(const std::string& program, bool needs_numpy,
-                                                 Strings script_paths, const ModelSource& source,
+                                                 Strings script_paths, ModelSource& source,
                                                  EnvironmentTree& environment) {
-  Strings model_paths;
   for (const auto& [path, file] : source.tree.get_files()) {
-    if (file.source_path.empty() || !path.ends_with(".py")) continue;
-    model_paths.push_back(path);
-    script_paths.push_back(file.source_path);
+    if (!file.source_path.empty() && path.ends_with(".py"))
+      script_paths.push_back(file.source_path);
   }
   const std::string request =
       format_json({{"needs_numpy", needs_numpy},
                    {"source_paths", script_paths},
-                   {"model_paths", model_paths},
+                   {"model_directory", source.directory.string()},
                    {"packages", source.config.python_packages},
                    {"search_paths", source.config.get_search_path("PYTHONPATH")}});
   // A wrapper such as pyenv's selects the interpreter from the inherited variables. -E makes that
@@ -88,6 +86,7 @@ Result<PythonEnvironment> add_python_environment(const std::string& program, boo
       environment.exclude_path(path);
     for (const std::string& path : response.at("paths").get<Strings>())
       RETURN_IF_ERROR(environment.add_path(path));
+    RETURN_IF_ERROR(add_model_files(source, response.at("model_file_names")));
     return PythonEnvironment{response.at("interpreter").get<std::string>(), response.at("version"),
                              response.at("cache_tag"), response.at("search_paths")};
   } catch (const nlohmann::json::exception& error) {

@@ -22,8 +22,7 @@ struct PythonEnvironment {
 // sources of the model whose names do not end in .py.
 Result<PythonEnvironment> add_python_environment(const std::string& program, bool needs_numpy,
                                                  std::vector<std::string> script_paths,
-                                                 const ModelSource& source,
-                                                 EnvironmentTree& environment);
+                                                 ModelSource& source, EnvironmentTree& environment);
 
 // Compiles the layer's modules. The machine's own bytecode is not used: whether it exists depends
 // on what was imported earlier, which must not change a bundle's digest.
