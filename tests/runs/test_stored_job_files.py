@@ -38,3 +38,23 @@ def test_continuation_inherits_inputs_that_were_regridded_without_a_margin(clust
     model = {"region": region, "inputs": inputs}
     write_job(job_path, **JOB, continue_from=run_id, model=model)
     assert "would change the coast" in cluster.run("submit", job_path, exit_code=2).stderr
+
+
+def test_overrides_digest_covers_repeated_layer_bounds(cluster, tmp_path):
+    """Stored continuations are recognized by such a digest once their predecessor is gone."""
+    dataset = make_dataset(10)
+    dataset["limits"] = (("depth", "nv"), [[0, 12]])
+    model = {"inputs": {"initial_temperature": make_input()}}
+
+    def submit_job(depth_attributes, **keys):
+        dataset.depth.attrs = {"units": "m"} | depth_attributes
+        dataset.to_netcdf(tmp_path / "input.nc")
+        run_id = cluster.complete_run(write_job(tmp_path / "job.toml", **JOB, model=model, **keys))
+        return cluster.send_request(0, "GET", f"/v1/runs/{run_id}?job=1").body
+
+    first_id = submit_job({"bounds": "limits"})["run_id"]
+    bounded, lost, absent = (
+        submit_job(attributes, continue_from=first_id)["overrides_sha256"]
+        for attributes in ({"bounds": "limits"}, {"bounds": "dropped"}, {})
+    )
+    assert bounded != lost == absent

@@ -168,7 +168,7 @@ InputResult<Layers> select_layers(const OceanField& reference, const Region& reg
   Layers midway_layers{
       {},
       {"they end midway between the levels", region.levels_m.empty() ? "default" : "key levels_m"}};
-  if (!region.levels_m.empty() || !reference.type.has_depth || !is_new_grid) return midway_layers;
+  if (!region.levels_m.empty() || !reference.type.has_depth) return midway_layers;
   const Result<Axis> axis = reference.source.read_axis(kDepth);
   if (!axis) return add_input_context(reference.options, axis.error());
   const auto refuse_layers = [&](const std::string& cause) {
@@ -192,7 +192,7 @@ InputResult<Layers> select_layers(const OceanField& reference, const Region& reg
         fmt::format("the layer of the first level, at {:g} m, does not cover the surface",
                     axis->coordinates[0]));
   }
-  if (axis->has_lost_bounds) {
+  if (axis->has_lost_bounds && is_new_grid) {
     return refuse_layers(
         "the file lacks the bounds variable that its depth axis names. If xarray or cdo dropped "
         "it, `ncks -A -v NAME` copies it from the original file");
