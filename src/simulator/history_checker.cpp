@@ -227,6 +227,7 @@ void HistoryChecker::check_outcome(const pb::RunStatus& status, const RunHistory
   loop_.require(!status.failure().code().empty(), "guarantee 5: run {} failed without an error",
                 status.run_id());
   loop_.require(run.reference->has_failure() || may_be_lost(status.run_id()) ||
+                    (run.may_lack_first_holders && status.failure().code() == "record_lost") ||
                     run.has_split_mismatch || has_predecessor_cause(status, run) ||
                     (run.worker_death_count >= kMinFatalWorkerDeathCount &&
                      run.worker_death_node_indexes.size() > 1),
@@ -306,6 +307,26 @@ void HistoryChecker::check_pin_release(const std::string& key, const pb::StoredP
   loop_.require(failure_domains.size() >= kRequiredCopyCount,
                 "guarantee 2: a release leaves blob {} of run {} pinned in {} domains",
                 ShortDigest{pin.digest()}, pin.run_id(), failure_domains.size());
+}
+
+void HistoryChecker::check_removal(const pb::Member& member) {
+  if (!removed_names_.insert(member.name()).second || !member.is_fenced()) return;
+  for (auto& [run_id, run] : runs_) {
+    run.may_lack_first_holders |= !run.knowledge.is_known && removed_names_.size() > 1;
+  }
+  for (const auto& [digest, slice] : saved_outputs_) {
+    const auto& [run_id, slice_index] = slice;
+    if (runs_[run_id].may_be_deleted || may_be_lost(run_id)) continue;
+    bool has_copy = false;
+    for (const auto& [name, entry] : disks_) {
+      has_copy |=
+          !removed_names_.contains(name) && (entry.disk->has_durable_blob(digest) ||
+                                             entry.disk->get_destroyed_copy_count(digest) > 0);
+    }
+    loop_.require(has_copy,
+                  "guarantee 2: the removal of {} retires the last copy of slice {} of run {}",
+                  member.name(), slice_index, run_id);
+  }
 }
 
 // Only a fault may leave a saved output with fewer than two fsynced copies.

@@ -42,6 +42,8 @@ class HistoryChecker {
     std::string predecessor_run_id;
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
+    // Several nodes were removed before its acknowledgement, perhaps most of its first holders.
+    bool may_lack_first_holders = false;
     bool has_split_mismatch = false;
     int worker_death_count = 0;
     std::set<int> worker_death_node_indexes;
@@ -71,6 +73,9 @@ class HistoryChecker {
   void check_blob_removal(const Digest& digest);
   // A node has erased the metadata row `key`, which pinned an intact blob.
   void check_pin_release(const std::string& key, const pb::StoredPin& pin);
+
+  // A node has stored this entry of a removed node. It has a fence, unless a test injected it.
+  void check_removal(const pb::Member& member);
 
   const std::map<std::string, RunHistory>& get_runs() const { return runs_; }
   // Whether any submitted job has this input.
@@ -103,6 +108,7 @@ class HistoryChecker {
   std::set<Digest> input_digests_;
   bool is_record_loss_allowed_ = false;
   std::set<std::string> exempt_run_ids_;
+  std::set<std::string> removed_names_;
 };
 
 }  // namespace parareal::simulator

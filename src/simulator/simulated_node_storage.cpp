@@ -19,6 +19,11 @@ void SimulatedNode::write_metadata(uint64_t batch_id, std::vector<MetadataWrite>
         !write.value && write.key.starts_with(kPinKeyPrefix) && rows.contains(write.key)) {
       erased_pins[write.key].ParseFromString(rows.at(write.key));
     }
+    if (pb::Member member; write.value && write.key.starts_with(kMemberKeyPrefix) &&
+                           member.ParseFromString(*write.value) &&
+                           member.mode() == pb::NODE_MODE_REMOVED) {
+      context_.checker.check_removal(member);
+    }
     loop_.require(!write.value || write.value->size() <= kMaxMessageSizeBytes,
                   "environment: metadata value exceeds {} bytes", kMaxMessageSizeBytes);
   }

@@ -89,10 +89,9 @@ Error make_mismatch_retryable(Error error) {
   return error;
 }
 
-// Returns the number of copies and records that a removal awaits, if that is the error.
-std::optional<int64_t> parse_remaining_count(const Error& error) {
+// Returns the number that follows kPendingRemovalPrefix.
+int64_t parse_remaining_count(const Error& error) {
   const std::string& message = error.message;
-  if (!message.starts_with(kPendingRemovalPrefix)) return std::nullopt;
   int64_t count = 0;
   std::from_chars(message.data() + kPendingRemovalPrefix.size(), message.data() + message.size(),
                   count);
@@ -156,71 +155,76 @@ struct ResumeCommand : NodeModeCommand {
   Result<ExitCode> execute() { return set_and_print_mode("active"); }
 };
 
-struct RemoveCommand {
-  Connection connection;
-  std::vector<std::string> node_names;
-  // Once the removal has started, they are not read again, so that a resume cancels it.
-  nlohmann::json mode_versions;
-  bool has_started = false;
-
+class RemoveCommand {
+ public:
   void add_options(Command& command) {
-    command.add_required("NODE", node_names, "Node names, as `cluster status` shows them");
-    connection.add_cluster_options(command);
+    command.add_required("NODE", node_names_, "Node names, as `cluster status` shows them");
+    connection_.add_cluster_options(command);
   }
 
   Result<ExitCode> execute() {
-    const Result<ClusterClient*> client = connection.get_client();
+    const Result<ClusterClient*> client = connection_.get_client();
     RETURN_IF_ERROR(client);
-    Result<void> last_outcome;
-    bool may_have_effect = false;
-    const Result<void> outcome =
-        (*client)->retry_on_nodes([&](const std::string& url) -> Result<void> {
-          const Result<nlohmann::json> cluster = (*client)->call_node(url, "GET", "/v1/cluster");
-          RETURN_IF_ERROR(cluster);
-          // A node always refuses its own removal, which would hide the reason of the others.
-          const bool is_leaving =
-              std::ranges::count(node_names, cluster->value("answering_node", "")) > 0;
-          if (is_leaving && !last_outcome) return last_outcome;
-          last_outcome = remove_nodes(**client, url, *cluster);
-          may_have_effect |= !last_outcome && !is_leaving &&
-                             last_outcome.error().code != ErrorCode::kNotFound &&
-                             !last_outcome.error().message.starts_with(kUnchangedModePrefix);
-          return last_outcome;
-        });
-    if (!outcome && may_have_effect) {
+    const Result<void> outcome = wait_until_removed(**client);
+    if (!outcome && may_have_effect_) {
       print_note(
           "some of the nodes may be draining or removed; check `parareal cluster status`. "
           "Repeat the command, or cancel it with `parareal cluster resume`");
     }
     RETURN_IF_ERROR(outcome);
-    for (const std::string& name : node_names) {
+    for (const std::string& name : node_names_) {
       print_result({{"name", name}, {"mode", "removed"}}, name + " is removed");
     }
     return ExitCode::kSuccess;
   }
 
-  // Repeats the request on one node for as long as its check makes progress.
-  Result<void> remove_nodes(const ClusterClient& client, const std::string& url,
-                            const nlohmann::json& cluster) {
-    if (!has_started) {
-      const Result<nlohmann::json> versions = select_mode_versions(cluster, node_names);
-      RETURN_IF_ERROR(versions);
-      mode_versions = *versions;
-    }
+ private:
+  Result<void> wait_until_removed(ClusterClient& client) {
     for (CopyProgress progress;;) {
-      const auto response = request_mode(client, url, node_names, "removed", mode_versions);
-      if (response) return {};
-      const std::optional<int64_t> count = parse_remaining_count(response.error());
-      if (!count) return has_started ? response.error() : make_mismatch_retryable(response.error());
-      has_started = true;
-      const double stall_s = progress.record_remaining_count(*count);
+      RETURN_IF_ERROR(client.retry_on_nodes(
+          [&](const std::string& url) { return request_removal(client, url); },
+          std::vector(checking_urls_)));
+      if (last_outcome_) return {};
+      const Error& error = last_outcome_.error();
+      const double stall_s = progress.record_remaining_count(parse_remaining_count(error));
       if (stall_s >= client.get_retry_timeout_s()) {
         return make_error(ErrorCode::kResourceExhausted, "no progress for {:.0f} s: {}", stall_s,
-                          response.error().message);
+                          error.message);
       }
-      RETURN_IF_ERROR(check_interrupt());
     }
   }
+
+  // Also succeeds while the removal awaits its check.
+  Result<void> request_removal(const ClusterClient& client, const std::string& url) {
+    const Result<nlohmann::json> cluster = client.call_node(url, "GET", "/v1/cluster");
+    RETURN_IF_ERROR(cluster);
+    // A node always refuses its own removal, which would hide the reason of the others.
+    const bool is_leaving =
+        std::ranges::count(node_names_, cluster->value("answering_node", "")) > 0;
+    if (is_leaving && !last_outcome_) return last_outcome_;
+    // After the start of the check, the versions stay fixed, so that a resume cancels the removal.
+    const bool has_started = !checking_urls_.empty();
+    if (!has_started) {
+      const Result<nlohmann::json> versions = select_mode_versions(*cluster, node_names_);
+      RETURN_IF_ERROR(versions);
+      mode_versions_ = *versions;
+    }
+    const auto response = request_mode(client, url, node_names_, "removed", mode_versions_);
+    if (response) return last_outcome_ = {};
+    const Error& error = response.error();
+    last_outcome_ = has_started ? error : make_mismatch_retryable(error);
+    may_have_effect_ |= !is_leaving && !error.message.starts_with(kUnchangedModePrefix);
+    if (!error.message.starts_with(kPendingRemovalPrefix)) return last_outcome_;
+    checking_urls_ = {url};
+    return {};
+  }
+
+  Connection connection_;
+  std::vector<std::string> node_names_;
+  nlohmann::json mode_versions_;
+  std::vector<std::string> checking_urls_;  // Of the node that last continued the check, if any.
+  Result<void> last_outcome_;
+  bool may_have_effect_ = false;
 };
 
 }  // namespace

@@ -104,35 +104,56 @@ void RunCopyCheck::start_verifications() {
 }
 
 void RunCopyCheck::advance_verification(const std::shared_ptr<Verification>& verification) {
-  Witnesses& witnesses = witnesses_by_digest_[verification->blob.request.digest()];
+  const RequiredBlob& blob = verification->blob;
+  Witnesses& witnesses = witnesses_by_digest_[blob.request.digest()];
   std::erase_if(witnesses, [&](const auto& witness) { return !is_valid_witness(witness); });
-  pb::Envelope message = make_envelope(run_id_);
-  pb::CopyRequest& request = *message.mutable_copy_request() = verification->blob.request;
-  if (!departure_.are_silent) request.add_source_names(context_.runtime.get_name());
   std::set<std::string> domains;
   for (const auto& [name, boot_id] : witnesses) {
     domains.insert(context_.membership.get_failure_domain(name));
-    request.add_source_names(name);
   }
   const bool is_verified = domains.size() >= (departure_.are_lost() ? 1 : kRequiredCopyCount);
   const std::string name = is_verified ? "" : find_candidate(*verification, domains);
   if (name.empty()) {
     --verification_count_;
-    if (!is_verified && (failure_count_++ == 0 || !verification->blob.has_listed_copies)) {
-      missing_blob_description_ = verification->blob.description;
+    if (!is_verified && (failure_count_++ == 0 || !blob.has_listed_copies)) {
+      missing_blob_description_ = blob.description;
     }
     return;
   }
   verification->called_names.insert(name);
+  pb::Envelope message = make_envelope(run_id_);
+  *message.mutable_copy_request() = make_request(*verification, witnesses, name);
   const auto handle_reply = [this, verification, &witnesses](const pb::Envelope* reply) {
     if (reply && reply->copy_result().is_stored() &&
         (departure_.are_lost() || !reply->copy_result().is_sender_draining())) {
       witnesses.emplace(reply->sender().name(), reply->sender().boot_id());
     }
+    // A recomputation outlasts its request, so the next attempt asks the same node again.
+    if (verification->phase == Phase::kRecomputation &&
+        !(reply && reply->copy_result().lacks_space())) {
+      verification->phase = Phase::kExhausted;
+    }
     advance_verification(verification);
     start_verifications();
   };
   requests_.call_node(name, std::move(message), guard_.wrap(handle_reply));
+}
+
+pb::CopyRequest RunCopyCheck::make_request(const Verification& verification,
+                                           const Witnesses& witnesses,
+                                           const std::string& recipient_name) const {
+  pb::CopyRequest request = verification.blob.request;
+  if (verification.phase == Phase::kRecomputation) {
+    // A node that is listed as a source only verifies its copy.
+    auto& names = *request.mutable_source_names();
+    names.erase(std::remove(names.begin(), names.end(), recipient_name), names.end());
+    return request;
+  }
+  request.clear_start_state();
+  request.set_may_replay(false);
+  if (!departure_.are_silent) request.add_source_names(context_.runtime.get_name());
+  for (const auto& [name, boot_id] : witnesses) request.add_source_names(name);
+  return request;
 }
 
 bool RunCopyCheck::may_be_witness(const std::string& name) const {
@@ -146,8 +167,8 @@ bool RunCopyCheck::is_valid_witness(const Witnesses::value_type& witness) const 
   return may_be_witness(name) && context_.membership.get_boot_id(name) == boot_id;
 }
 
-std::string RunCopyCheck::find_candidate(const Verification& verification,
-                                         const std::set<std::string>& excluded_domains) const {
+std::string RunCopyCheck::find_candidate(Verification& verification,
+                                         const std::set<std::string>& excluded_domains) {
   const auto find_first = [&](const auto& names) {
     const auto candidate = std::ranges::find_if(names, [&](const std::string& name) {
       return may_be_witness(name) && !verification.called_names.contains(name) &&
@@ -155,9 +176,24 @@ std::string RunCopyCheck::find_candidate(const Verification& verification,
     });
     return candidate == names.end() ? std::string() : *candidate;
   };
-  std::string name = find_first(verification.blob.request.source_names());
-  // The record's repair chooses the nodes for a slice's copies.
-  if (!name.empty() || verification.blob.has_listed_copies) return name;
+  if (verification.phase == Phase::kSources) {
+    std::string name = find_first(verification.blob.request.source_names());
+    if (!name.empty()) return name;
+    // The record's repair places a slice's copies, but lost nodes can block that until their
+    // removal.
+    if (!verification.blob.has_listed_copies) {
+      verification.phase = Phase::kSpareNodes;
+    } else if (departure_.are_lost()) {
+      verification.phase = Phase::kRecomputation;
+      verification.called_names.clear();
+      obstacle_ = DepartureObstacle::kMissingCopy;
+      if (missing_blob_description_.empty())
+        missing_blob_description_ = verification.blob.description;
+    } else {
+      verification.phase = Phase::kExhausted;
+    }
+  }
+  if (verification.phase == Phase::kExhausted) return "";
   return find_first(rank_eligible_nodes(context_.membership, run_id_, excluded_domains));
 }
 

@@ -29,7 +29,7 @@ class RunCopyCheck {
   void start_attempt(Callback handler);
   bool is_running() const { return handler_ != nullptr; }
 
-  // These describe the last attempt that has ended.
+  // kNone only after an attempt has passed.
   DepartureObstacle get_obstacle() const { return obstacle_; }
   const std::string& get_missing_blob_description() const { return missing_blob_description_; }
   // The copies and records that are known to await their move or their hash.
@@ -38,7 +38,10 @@ class RunCopyCheck {
 
  private:
   using Witnesses = std::set<std::pair<std::string, uint64_t>>;  // Node names and boot IDs.
+  // Which nodes a verification asks.
+  enum class Phase { kSources, kSpareNodes, kRecomputation, kExhausted };
   struct Verification {
+    Phase phase = Phase::kSources;
     RequiredBlob blob;
     std::set<std::string> called_names;
   };
@@ -49,11 +52,13 @@ class RunCopyCheck {
   void start_verifications();
   // Asks the next node, or ends the verification.
   void advance_verification(const std::shared_ptr<Verification>& verification);
+  pb::CopyRequest make_request(const Verification& verification, const Witnesses& witnesses,
+                               const std::string& recipient_name) const;
   bool may_be_witness(const std::string& name) const;
   bool is_valid_witness(const Witnesses::value_type& witness) const;
   // Returns an empty string if no node outside `excluded_domains` is left to ask.
-  std::string find_candidate(const Verification& verification,
-                             const std::set<std::string>& excluded_domains) const;
+  std::string find_candidate(Verification& verification,
+                             const std::set<std::string>& excluded_domains);
   void end_attempt(DepartureObstacle obstacle);
 
   NodeContext& context_;

@@ -21,8 +21,6 @@ std::vector<RequiredBlob> list_required_blobs(const pb::Register& value,
     if (slice.revision() == 0) continue;
     for (const BlobRole role : list_blob_roles(slice.certificate())) {
       pb::CopyRequest request = make_copy_request(slice, role);
-      request.clear_start_state();
-      request.set_may_replay(false);
       blobs.push_back({fmt::format("an array of slice {}", slice.certificate().slice_index()),
                        std::move(request), /*has_listed_copies=*/true});
     }

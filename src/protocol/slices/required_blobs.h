@@ -10,7 +10,7 @@ namespace parareal {
 
 struct RequiredBlob {
   std::string description;
-  // Copies the blob without recomputing it. Its sources are the nodes that should have the blob.
+  // Its sources are the nodes that should have the blob.
   pb::CopyRequest request;
   // The sources are a slice's listed copies. Otherwise they are the record's holders.
   bool has_listed_copies = false;

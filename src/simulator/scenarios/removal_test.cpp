@@ -268,6 +268,17 @@ TEST(RemovalTest, LostNodesWithBothCopiesAreRemovedOnceTheOutputIsRecomputed) {
   EXPECT_GE(count_running_copies(scenario, output.digest), 1);
 }
 
+TEST(RemovalTest, LostOutputIsRecomputedAlthoughItsRecordAwaitsTheRemoval) {
+  Scenario scenario({.node_count = 3, .solve_duration = 30s});
+  const SavedOutput output = store_output(scenario);
+  scenario.get_node(1).get_disk().corrupt_blob(output.digest);
+  stop_nodes(scenario, {"n1", "n2"});
+  scenario.get_node(1).start();  // It cannot catch up without n2.
+  wait_until_removed(scenario, {"n2"});
+  wait_for_recovery(scenario.get_cluster(), {"n2"});
+  EXPECT_EQ(scenario.get_violation(), "");
+}
+
 TEST(RemovalTest, HolderThatMissedARunReplacesAnotherOnlyOnceItHasTheRecord) {
   Scenario scenario({.node_count = 3});
   SimulatedCluster& cluster = scenario.get_cluster();
