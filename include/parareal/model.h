@@ -2,8 +2,8 @@
  *
  * A model advances a flat array of doubles. The service owns vector arithmetic, norms,
  * serialization and scheduling. A process holds at most one instance and calls it from one
- * thread, so a model may keep global state. Functions that return int32_t return 0 on success.
- * Optional functions may be NULL. model.f90 mirrors these structures for Fortran. */
+ * thread, so a model may keep global state. Functions that return int32_t return 0 on success, and
+ * see PARAREAL_REJECTED for failures. Optional functions may be NULL. model.f90 mirrors these structures for Fortran. */
 #ifndef PARAREAL_MODEL_H
 #define PARAREAL_MODEL_H
 
@@ -13,8 +13,14 @@
 extern "C" {
 #endif
 
-/* Each version appends members to the structures of the last one. The service loads all. */
-#define PARAREAL_MODEL_ABI_VERSION 3
+/* A version only appends members to the structures of the last one. The service loads all. */
+#define PARAREAL_MODEL_ABI_VERSION 4
+/* Since version 4. The status with which a function declares that its arguments fail on every
+ * machine, as if a solver diverges or a mass is negative. The run goes on without that value if it
+ * can. Any other nonzero status, a non-finite value in an output state and a crash may be faults of
+ * the machine: the call is repeated in new processes and on other nodes, and finally fails the run.
+ */
+#define PARAREAL_REJECTED 0x52454A
 #define PARAREAL_MAX_RANK 4
 #define PARAREAL_MAX_COARSE_SOLVER_COUNT 8
 #define PARAREAL_MAX_ACCURACY_LEVEL_COUNT 16

@@ -4,12 +4,12 @@
 
 #include "common/artificial_cost.h"
 #include "common/cpu_time.h"
+#include "common/host_cpu_time.h"
 
 namespace parareal {
 namespace {
 
-// Includes the programs that the model ran and waited for.
-double get_solver_cpu_time_s() { return get_thread_cpu_time_s() + get_cpu_time_s(RUSAGE_CHILDREN); }
+double get_solver_cpu_time_s() { return get_thread_cpu_time_s() + host_cpu_time_s; }
 
 }  // namespace
 

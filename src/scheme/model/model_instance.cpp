@@ -186,7 +186,8 @@ Result<void> check_scales_read(const ConfigHost& host) {
 }
 
 Result<void> validate_model(const PararealModel& model, const pb::Problem& problem) {
-  if (model.abi_version < 1 || model.abi_version > PARAREAL_MODEL_ABI_VERSION) {
+  if (ModelProxy::find_proxy(model) == nullptr &&
+      (model.abi_version < 1 || model.abi_version > PARAREAL_MODEL_ABI_VERSION)) {
     return make_error(ErrorCode::kModelFailure, "model {} has abi_version={}; expected 1 to {}",
                       problem.model().name(), model.abi_version, PARAREAL_MODEL_ABI_VERSION);
   }
@@ -216,12 +217,6 @@ Result<void> resolve_slots_per_solve(const pb::Problem& problem, PararealModelIn
   return make_error(ErrorCode::kInvalidArgument,
                     "slots_per_solve={} is invalid; expected {}, which model {} always uses",
                     problem.slots_per_solve(), info.slots_per_solve, problem.model().name());
-}
-
-Result<double> validate_work(double work, std::string_view function_name) {
-  if (std::isfinite(work) && work >= 0) return work;
-  return make_error(ErrorCode::kModelFailure, "{} reported work={}; expected a finite number >= 0",
-                    function_name, work);
 }
 
 // The table of ABI version 1 ends before `estimate_coarse`.
@@ -308,6 +303,12 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
   instance->input_store_ =
       InputStore(problem, reader ? std::move(reader) : make_memory_reader(inputs));
 
+  if (const ModelProxy* proxy = ModelProxy::find_proxy(model)) {
+    Result<std::unique_ptr<ProxyInstance>> proxy_instance = proxy->start_instance();
+    RETURN_IF_ERROR(proxy_instance);
+    instance->proxy_instance_ = *std::move(proxy_instance);
+    instance->instance_ = instance->proxy_instance_.get();
+  }
   const PararealConfig config = make_config(host, problem);
   const int32_t status = call_model(model, ModelCallKind::kCreation, model.create, &config,
                                     &instance->info_, &instance->instance_);
@@ -430,11 +431,44 @@ Result<void> ModelInstance::set_initial_state(const PararealArray& state) {
   return {};
 }
 
-Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name) const {
-  if (status == 0) return {};
+Result<void> ModelInstance::check_status(int32_t status, std::string_view function_name,
+                                         std::span<const double> output) {
+  if (status == 0) {
+    if (proxy_instance_ && !is_within_range(output)) {
+      record_fault(make_error(ErrorCode::kModelFailure,
+                              "{} of model {} gave a non-finite value; expected finite values, or a "
+                              "declared rejection (PARAREAL_REJECTED, or rejection_errors in "
+                              "Python) if the solver diverges",
+                              function_name, model_.name));
+    }
+    return {};
+  }
   has_failed_call_ = true;
-  return make_error(ErrorCode::kModelFailure, "{} of model {} returned status={}", function_name,
-                    model_.name, status);
+  if (!proxy_instance_) {
+    return make_error(ErrorCode::kModelFailure, "{} of model {} returned status={}", function_name,
+                      model_.name, status);
+  }
+  Error error = proxy_instance_->describe_failure(function_name, status);
+  return status == PARAREAL_REJECTED ? error : record_fault(std::move(error));
+}
+
+Error ModelInstance::record_fault(Error error) {
+  if (proxy_instance_ && !fault_) fault_ = error;
+  return error;
+}
+
+Result<double> ModelInstance::validate_work(double work, std::string_view function_name) {
+  if (std::isfinite(work) && work >= 0) return work;
+  return record_fault(make_error(ErrorCode::kModelFailure,
+                                 "{} reported work={}; expected a finite number >= 0",
+                                 function_name, work));
+}
+
+Result<void> ModelInstance::check_results() {
+  if (!proxy_instance_) return {};
+  const std::optional<Error> fault = std::exchange(fault_, std::nullopt);
+  RETURN_IF_ERROR(proxy_instance_->check_files());
+  return fault ? *fault : Result<void>();
 }
 
 const PararealModelInfo& ModelInstance::get_info() const { return info_; }
@@ -462,7 +496,7 @@ Result<void> ModelInstance::write_initial_state(std::span<double> state) {
     return {};
   }
   return check_status(call_solver(model_, model_.write_initial_state, instance_, state.data()),
-                      "write_initial_state");
+                      "write_initial_state", state);
 }
 
 Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_step_index,
@@ -471,7 +505,7 @@ Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_
   if (step_count == 0) return {};
   return check_status(call_solver(model_, model_.advance_fine, instance_, state.data(),
                                   first_step_index, step_count),
-                      "advance_fine");
+                      "advance_fine", state);
 }
 
 Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,
@@ -479,7 +513,7 @@ Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double>
   double work = 0;
   RETURN_IF_ERROR(check_status(call_solver(model_, model_.advance_coarse, instance_, solver_index,
                                            state.data(), first_step_index, step_count, &work),
-                               "advance_coarse"));
+                               "advance_coarse", state));
   return validate_work(work, "advance_coarse");
 }
 
@@ -513,8 +547,8 @@ Result<CoarseEstimate> ModelInstance::estimate_coarse(int solver_index, int64_t 
                    "estimate_coarse"));
   RETURN_IF_ERROR(validate_work(work, "estimate_coarse"));
   if (std::isfinite(defect) && defect >= 0) return CoarseEstimate{work, defect};
-  return make_error(ErrorCode::kModelFailure,
-                    "estimate_coarse reported defect={}; expected a finite number >= 0", defect);
+  return record_fault(make_error(ErrorCode::kModelFailure,
+                    "estimate_coarse reported defect={}; expected a finite number >= 0", defect));
 }
 
 bool ModelInstance::can_split_solver(int solver_index) const {
@@ -543,7 +577,7 @@ Result<std::vector<double>> ModelInstance::restrict_state(int solver_index,
   RETURN_IF_ERROR(
       check_status(call_model(model_, ModelCallKind::kOther, model_.restrict_state, instance_,
                               solver_index, state.data(), reduced_state.data()),
-                   "restrict_state"));
+                   "restrict_state", reduced_state));
   return reduced_state;
 }
 
@@ -553,7 +587,7 @@ Result<std::vector<double>> ModelInstance::prolong_state(int solver_index,
   RETURN_IF_ERROR(
       check_status(call_model(model_, ModelCallKind::kOther, model_.prolong_state, instance_,
                               solver_index, reduced_state.data(), state.data()),
-                   "prolong_state"));
+                   "prolong_state", state));
   return state;
 }
 

@@ -13,6 +13,7 @@
 #include "common/result.h"
 #include "scheme/certificate/certificate.h"
 #include "scheme/model/input_store.h"
+#include "scheme/model/model_proxy.h"
 #include "scheme/problem/model_field.h"
 #include "scheme/problem/parameter_reader.h"
 #include "scheme/problem/state_algebra.h"
@@ -96,6 +97,13 @@ class ModelInstance {
   void set_solver_check(std::function<void()> check) { solver_check_ = std::move(check); }
   void check_solver() const { solver_check_(); }
 
+  // Whatever was computed from the calls since the last check, their failures included, counts only
+  // if this succeeds. It fails after a fault, which is any failure or non-finite output of a plug-in
+  // except PARAREAL_REJECTED, and if the plug-in's files have changed.
+  Result<void> check_results();
+  // Whether a plug-in's process has ended, so that all calls fail.
+  bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }
+
   // Whether a function of the model has ever returned a failure status.
   bool has_failed_call() const { return has_failed_call_; }
   const PararealModel& get_model() const { return model_; }
@@ -110,7 +118,11 @@ class ModelInstance {
   Result<void> validate_info() const;
   Result<void> validate_tiling() const;
   Result<void> set_initial_state(const PararealArray& state);
-  Result<void> check_status(int32_t status, std::string_view function_name) const;
+  Result<void> check_status(int32_t status, std::string_view function_name,
+                            std::span<const double> output = {});
+  // Returns `error`.
+  Error record_fault(Error error);
+  Result<double> validate_work(double work, std::string_view function_name);
 
   const PararealModel& model_;
   // Owns the strings that get_text returned, which the model may keep.
@@ -120,9 +132,11 @@ class ModelInstance {
   PararealModelInfo info_{};
   std::vector<double> initial_state_;  // Empty unless an input gives it.
   std::function<void()> solver_check_ = [] {};
+  std::unique_ptr<ProxyInstance> proxy_instance_;  // Null if the model runs in this process.
+  std::optional<Error> fault_;
   void* instance_ = nullptr;
   bool is_created_ = false;
-  mutable bool has_failed_call_ = false;
+  bool has_failed_call_ = false;
 };
 
 }  // namespace parareal

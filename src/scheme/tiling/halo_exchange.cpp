@@ -12,11 +12,6 @@ namespace {
 constexpr int64_t kMaxDepth = 4096;
 constexpr int64_t kValueSizeBytes = sizeof(double);
 
-PararealTile expand_tile(const PararealTile& tile, int64_t depth_y, int64_t depth_x) {
-  return {{tile.begin[0] - depth_y, tile.begin[1] - depth_x},
-          {tile.end[0] + depth_y, tile.end[1] + depth_x}};
-}
-
 PararealTile shift_tile(const PararealTile& tile, int64_t shift_y, int64_t shift_x) {
   return {{tile.begin[0] + shift_y, tile.begin[1] + shift_x},
           {tile.end[0] + shift_y, tile.end[1] + shift_x}};
@@ -45,9 +40,23 @@ Error make_mismatch_error() {
 
 }  // namespace
 
-HaloExchange::HaloExchange(GangChannel& channel, std::span<const PararealTile> tiles,
-                           int member_index)
-    : channel_(channel), tiles_(tiles), member_index_(member_index) {
+HaloRegions list_halo_regions(std::span<const PararealTile> tiles, int member_index,
+                              const PararealHalo& halo) {
+  HaloRegions regions;
+  if (!validate_halo(halo)) return regions;
+  HaloPlanner planner(tiles, member_index);
+  const HaloPlanner::Plan& plan = planner.get_plan(halo);
+  for (const HaloPlanner::Transfer& transfer : plan.outgoing)
+    std::ranges::copy(transfer.source_regions, std::back_inserter(regions.sent));
+  for (const HaloPlanner::Transfer& transfer : plan.incoming) {
+    std::ranges::copy(transfer.source_regions, std::back_inserter(regions.received_sources));
+    std::ranges::copy(transfer.halo_regions, std::back_inserter(regions.received));
+  }
+  return regions;
+}
+
+HaloPlanner::HaloPlanner(std::span<const PararealTile> tiles, int member_index)
+    : tiles_(tiles), member_index_(member_index) {
   for (const PararealTile& tile : tiles) {
     for (const int axis : {0, 1}) {
       state_extents_[axis] = std::max(state_extents_[axis], tile.end[axis]);
@@ -57,7 +66,7 @@ HaloExchange::HaloExchange(GangChannel& channel, std::span<const PararealTile> t
 
 Result<void> HaloExchange::start(const PararealHalo& halo) {
   RETURN_IF_ERROR(validate_halo(halo));
-  pending_exchanges_.push_back({&get_plan(halo), {}});
+  pending_exchanges_.push_back({&planner_.get_plan(halo), {}});
   PendingExchange& exchange = pending_exchanges_.back();
   for (const Transfer& transfer : exchange.plan->outgoing) {
     RETURN_IF_ERROR(resize_buffer(halo, transfer));
@@ -75,7 +84,7 @@ Result<void> HaloExchange::start(const PararealHalo& halo) {
 
 Result<void> HaloExchange::check_oldest_exchange(const PararealHalo& halo) {
   RETURN_IF_ERROR(validate_halo(halo));
-  if (is_pending() && pending_exchanges_.front().plan == &get_plan(halo)) return {};
+  if (is_pending() && pending_exchanges_.front().plan == &planner_.get_plan(halo)) return {};
   return make_mismatch_error();
 }
 
@@ -110,7 +119,7 @@ Result<void> HaloExchange::finish(const PararealHalo& halo) {
   return {};
 }
 
-const HaloExchange::Plan& HaloExchange::get_plan(const PararealHalo& halo) {
+const HaloPlanner::Plan& HaloPlanner::get_plan(const PararealHalo& halo) {
   const auto [entry, is_new] = plans_.try_emplace(
       {halo.depth[0], halo.depth[1], halo.is_periodic[0], halo.is_periodic[1], halo.omits_corners});
   Plan& plan = entry->second;
@@ -125,7 +134,7 @@ const HaloExchange::Plan& HaloExchange::get_plan(const PararealHalo& halo) {
   return plan;
 }
 
-HaloExchange::Transfer HaloExchange::plan_transfer(const PararealHalo& halo, int sender_index,
+HaloPlanner::Transfer HaloPlanner::plan_transfer(const PararealHalo& halo, int sender_index,
                                                    int receiver_index) const {
   Transfer transfer{sender_index == member_index_ ? receiver_index : sender_index, {}, {}};
   const auto get_max_shift = [&](int axis) {

@@ -1,0 +1,141 @@
+#include "host/isolation.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+#include "host/channel.h"
+#include "host/child_process.h"
+#include "host/scratch_directory.h"
+
+namespace parareal {
+namespace host {
+namespace {
+
+namespace fs = std::filesystem;
+using Arguments = std::vector<std::string>;
+using Variables = std::map<std::string, std::string>;
+
+constexpr const char* kSandboxModelDirectory = "/model";
+constexpr const char* kSandboxScratchDirectory = "/tmp";
+
+void append_arguments(Arguments& arguments, const Arguments& suffix) {
+  arguments.insert(arguments.end(), suffix.begin(), suffix.end());
+}
+
+// The user and the host name are fixed, so that no result depends on the node's.
+Arguments list_sandbox_arguments() {
+  return {"bwrap",      "--unshare-all", "--unshare-user", "--uid", "1000", "--gid", "1000",
+          "--hostname", "localhost",     "--cap-drop",     "ALL", "--as-pid-1"};
+}
+
+Arguments list_kernel_mounts() { return {"--proc", "/proc", "--dev", "/dev"}; }
+
+// The layer has no mount points, so its entries are mounted one by one.
+Result<void> mount_entries(const fs::path& directory, const fs::path& target_directory,
+                           Arguments& arguments) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const fs::path target = target_directory / entry->path().filename();
+    if (target == kSandboxScratchDirectory && !entry->is_symlink(error)) {
+      RETURN_IF_ERROR(mount_entries(*entry, target, arguments));
+    } else if (entry->is_symlink(error)) {
+      append_arguments(arguments, {"--symlink", fs::read_symlink(*entry, error), target});
+    } else {
+      append_arguments(arguments, {"--ro-bind", entry->path(), target});
+    }
+    if (error) break;
+  }
+  if (!error) return {};
+  return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.string(), error.message());
+}
+
+Variables list_variables(const ModelImage& image, const fs::path& scratch_directory) {
+  Variables variables = image.variables;
+  variables.insert({
+      {"PATH", "/usr/local/bin:/usr/bin:/bin"},
+      // The bits of a reduction depend on the threads, so only the job may choose them.
+      {"OMP_NUM_THREADS", "1"},
+      // The iteration order of a set of strings, and so the bits of a sum over it, depend on it.
+      {"PYTHONHASHSEED", "0"},
+      {"PYTHONDONTWRITEBYTECODE", "1"},
+      // Each launcher binds from the first core on, and so puts concurrent solves on the same cores.
+      {"OMPI_MCA_hwloc_base_binding_policy", "none"},     // Open MPI 4.
+      {"PRTE_MCA_hwloc_default_binding_policy", "none"},  // Open MPI 5.
+      {"HYDRA_BINDING", "none"},                          // MPICH.
+      {"I_MPI_PIN", "0"},
+      // Open MPI counts cores, whereas a solve slot may be a hardware thread.
+      {"OMPI_MCA_rmaps_base_oversubscribe", "1"},
+      {"PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe"},
+      // All ranks are local, but the default launcher would require ssh.
+      {"OMPI_MCA_plm", "isolated"},
+  });
+  if (image.isolation == pb::ISOLATION_NAMESPACE) {
+    variables.insert({{"TMPDIR", kSandboxScratchDirectory}, {"HOME", kSandboxScratchDirectory}});
+    return variables;
+  }
+  // A sandbox hides that the node runs as root, and has its own /dev/shm.
+  variables.insert({{"OMPI_ALLOW_RUN_AS_ROOT", "1"}, {"OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"}});
+  const fs::path shared_memory_path = get_shared_memory_path(scratch_directory);
+  if (std::error_code ignored_error; !fs::exists(shared_memory_path, ignored_error))
+    return variables;
+  for (const char* component : {"btl_vader", "btl_sm", "osc_sm", "osc_rdma"})
+    variables.emplace(fmt::format("OMPI_MCA_{}_backing_directory", component), shared_memory_path);
+  return variables;
+}
+
+Arguments list_host_arguments(const ModelImage& image, const fs::path& model_directory) {
+  const std::string executable = fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
+  if (image.interpreter.empty())
+    return {executable, "library", model_directory / (image.name + ".so")};
+  const std::string program =
+      fmt::format("exec(compile(open({}, 'rb').read(), '<parareal>', 'exec'))",
+                  int{kPythonAdapterDescriptor});
+  return {executable, "program", image.interpreter, "-u",
+          "-c",       program,   image.name,        model_directory / (image.name + ".model.py")};
+}
+
+}  // namespace
+
+Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& scratch_directory) {
+  const Variables variables = list_variables(image, scratch_directory);
+  if (image.isolation == pb::ISOLATION_NONE) {
+    HostCommand command{list_host_arguments(image, fs::absolute(image.model_directory)), {}};
+    for (const auto& [name, value] : variables)
+      command.environment.push_back(fmt::format("{}={}", name, value));
+    return command;
+  }
+  Arguments arguments = list_sandbox_arguments();
+  append_arguments(arguments, list_kernel_mounts());
+  append_arguments(arguments, {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
+                               "--bind", scratch_directory, kSandboxScratchDirectory});
+  // The fixed mounts come first, so that no link of the bundle can redirect them.
+  RETURN_IF_ERROR(mount_entries(fs::absolute(image.root_directory), "/", arguments));
+  append_arguments(arguments, {"--remount-ro", "/", "--chdir", kSandboxScratchDirectory});
+  // In bubblewrap's own environment, LD_PRELOAD would act outside the sandbox.
+  for (const auto& [name, value] : variables) append_arguments(arguments, {"--setenv", name, value});
+  arguments.emplace_back("--");
+  append_arguments(arguments, list_host_arguments(image, kSandboxModelDirectory));
+  return HostCommand{arguments, {}};
+}
+
+}  // namespace host
+
+Result<void> check_isolation(pb::Isolation isolation) {
+  if (isolation == pb::ISOLATION_NONE) return {};
+  host::HostCommand command{host::list_sandbox_arguments(), {}};
+  host::append_arguments(command.arguments, {"--ro-bind", "/", "/"});
+  host::append_arguments(command.arguments, host::list_kernel_mounts());
+  command.arguments.emplace_back("/bin/true");
+  const Result<void> outcome = host::run_command(command);
+  if (outcome) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "cannot isolate models on this host: {}; expected bubblewrap and unprivileged user "
+      "namespaces. To run models with your own permissions instead, pass --no-isolation to a local "
+      "command, or set isolation = \"none\" on a node",
+      outcome.error().message);
+}
+
+}  // namespace parareal
