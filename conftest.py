@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from support.harness import Client, Cluster, write_job
+from support.isolation import ISOLATED_ENVIRONMENT, UNISOLATED_ENVIRONMENT
 
 
 @contextlib.contextmanager
@@ -54,9 +55,16 @@ def model_directory(tmp_path):
 
 
 @pytest.fixture
-def model_environment(model_directory):
+def isolation():
+    """That of model_environment. Most of its models signal to their tests through files."""
+    return "none"
+
+
+@pytest.fixture
+def model_environment(model_directory, isolation):
     """The `environment` of a Client or Cluster that uses the models in model_directory."""
-    return {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
+    environment = {"PARAREAL_MODEL_DIRECTORY": model_directory, "PARAREAL_PYTHON": sys.executable}
+    return environment | (UNISOLATED_ENVIRONMENT if isolation == "none" else ISOLATED_ENVIRONMENT)
 
 
 @pytest.fixture

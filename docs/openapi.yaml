@@ -559,6 +559,7 @@ components:
           type: object
           additionalProperties: { type: number, minimum: 1.0e-30, maximum: 1.0e+30 }
         retention_days: { type: number, minimum: 0.000001, maximum: 36500 }
+        create_timeout_s: { type: number, minimum: 0, maximum: 2592000, default: 600 }
         solve_timeout_s: { type: number, minimum: 0.001, maximum: 2592000, default: 86400 }
         model:
           type: object

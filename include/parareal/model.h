@@ -3,7 +3,8 @@
  * A model advances a flat array of doubles. The service owns vector arithmetic, norms,
  * serialization and scheduling. A process holds at most one instance and calls it from one
  * thread, so a model may keep global state. Functions that return int32_t return 0 on success, and
- * see PARAREAL_REJECTED for failures. Optional functions may be NULL. model.f90 mirrors these structures for Fortran. */
+ * see PARAREAL_REJECTED for failures. Optional functions may be NULL. model.f90 mirrors these
+ * structures for Fortran. */
 #ifndef PARAREAL_MODEL_H
 #define PARAREAL_MODEL_H
 

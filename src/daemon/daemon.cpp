@@ -21,11 +21,11 @@
 #include "daemon/model_monitor.h"
 #include "daemon/mount_record.h"
 #include "daemon/process_settings.h"
+#include "host/scratch_directory.h"
 #include "protocol/core/metadata_writer.h"
 #include "storage/data_directory.h"
 #include "transport/credentials.h"
 #include "transport/tls_context.h"
-#include "worker/loader/model_environment.h"
 #include "worker/process/nice_values.h"
 
 namespace parareal {

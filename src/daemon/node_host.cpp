@@ -195,7 +195,7 @@ void NodeHost::remove_blob(const Digest& digest) { services_.store.remove(digest
 void NodeHost::prepare_model(const std::shared_ptr<const pb::Job>& job) {
   // Its chain does not wait for this node, and the preparation would delay a member's whole gang.
   if (has_split_chain(*job)) return;
-  services_.worker_pool.prepare_worker(job->problem(), job->state_description());
+  services_.worker_pool.prepare_worker(*job);
   services_.store.get_spare_files().expect_size(job->problem().state_size_bytes());
 }
 

@@ -55,10 +55,8 @@ pb::Problem make_probe_problem(const pb::Problem& problem, int slice_index) {
 class AttemptSolver final : private GangChannel {
  public:
   AttemptSolver(ModelInstance& model, const pb::Problem& problem, MemberAttempt& attempt,
-                TaskMeter& meter, MemberHistory& history, int session_socket,
-                std::function<void()> check_split_solver)
+                TaskMeter& meter, MemberHistory& history, int session_socket)
       : model_(model),
-        check_split_solver_(std::move(check_split_solver)),
         problem_(problem),
         attempt_(attempt),
         meter_(meter),
@@ -207,10 +205,6 @@ class AttemptSolver final : private GangChannel {
     const Result<double> work = execute_tile_task(model_, get_problem(command), command.task(),
                                                   *gang_, state_, &diagnostics_);
     RETURN_IF_ERROR(work);
-    if (command.task().kind() == pb::TASK_KIND_FINE && !command.is_probe()) {
-      if (!meter_.is_overdue()) meter_.restart_timeout();
-      check_split_solver_();
-    }
     report.set_work(*work);
     return {};
   }
@@ -218,17 +212,10 @@ class AttemptSolver final : private GangChannel {
   Result<void> solve_unsplit(const pb::GangControl::Command& command,
                              pb::GangControl::Report& report) {
     const std::span<const double> input = state_;
-    const StepRange steps = get_step_range(get_problem(command), command.task().slice_index());
-    const auto advance_fine = [&](std::span<double> state, int64_t step_index, int64_t step_count) {
-      Result<void> outcome = advance_unsplit(state, step_index, step_count);
-      // ModelInstance::check_solver follows, which is no part of the solve.
-      if (step_index + step_count == steps.first_step_index + steps.step_count &&
-          !meter_.is_overdue())
-        meter_.restart_timeout();
-      return outcome;
-    };
-    TaskOutput output = execute_task(model_, get_problem(command), command.task(),
-                                     std::span(&input, 1), advance_fine);
+    TaskOutput output =
+        execute_task(model_, get_problem(command), command.task(), std::span(&input, 1),
+                     std::bind_front(&AttemptSolver::advance_unsplit, this));
+    RETURN_IF_ERROR(output.validity);
     if (output.arrays.empty()) return Error{ErrorCode::kModelFailure, output.result.failure()};
     state_ = std::move(output.arrays[0]);
     if (output.arrays.size() > 1) diagnostics_ = std::move(output.arrays[1]);
@@ -302,7 +289,6 @@ class AttemptSolver final : private GangChannel {
   }
 
   ModelInstance& model_;
-  const std::function<void()> check_split_solver_;
   const pb::Problem& problem_;
   MemberAttempt& attempt_;
   TaskMeter& meter_;
@@ -326,18 +312,19 @@ GangMember::GangMember(const pb::GangMemberSettings& settings, FileDescriptor se
       meter_(settings),
       network_(settings.member_id(), session_socket_.get(), options, meter_) {}
 
-void GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem,
-                                const std::function<void()>& check_split_solver) {
+Result<void> GangMember::serve_attempts(ModelInstance& model, const pb::Problem& problem) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNs);
   SessionPacket event;
   event.message.mutable_model_ready();
   send_packet(session_socket_.get(), event);
   MemberHistory history;
   while (const std::shared_ptr<MemberAttempt> attempt = network_.wait_for_attempt()) {
-    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get(),
-                         check_split_solver);
-    attempt->report_solve_failure(solver.solve_commands().error());
+    AttemptSolver solver(model, problem, *attempt, meter_, history, session_socket_.get());
+    Error error = solver.solve_commands().error();
+    if (model.has_ended()) return error;
+    attempt->report_solve_failure(error);
   }
+  return {};
 }
 
 }  // namespace parareal

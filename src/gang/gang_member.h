@@ -13,9 +13,8 @@ class GangMember {
              const GangLinkOptions& options);
 
   // Solves the commands of one attempt after another, until the daemon closes the session socket.
-  // `check_split_solver` is the counterpart of ModelInstance::check_solver for split fine solves.
-  void serve_attempts(ModelInstance& model, const pb::Problem& problem,
-                      const std::function<void()>& check_split_solver);
+  // Fails if the model's process ends first.
+  Result<void> serve_attempts(ModelInstance& model, const pb::Problem& problem);
 
  private:
   const FileDescriptor session_socket_;

@@ -19,10 +19,6 @@ void TaskMeter::start_task() {
   start_phase(start_time_s_);
   paid_cost_s_ = 0;
   last_cpu_time_s_ = get_solver_cpu_time_s();
-  restart_timeout();
-}
-
-void TaskMeter::restart_timeout() {
   if (settings_.solve_timeout_s() > 0)
     deadline_s_ = get_steady_time_s() + settings_.solve_timeout_s();
 }

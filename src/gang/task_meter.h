@@ -22,7 +22,6 @@ class TaskMeter {
   explicit TaskMeter(pb::GangMemberSettings settings) : settings_(std::move(settings)) {}
 
   void start_task();
-  void restart_timeout();
   pb::TileMeasurement get_measurement() const;
   pb::TileMeasurement finish_task();
 

@@ -9,7 +9,7 @@ target_link_options(parareal-host PRIVATE -fno-sanitize=all -static-libstdc++ -s
                     LINKER:--gc-sections LINKER:--no-as-needed)
 set_target_properties(parareal-host PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
-parareal_add_component(host DEPENDS parareal_scheme)
+parareal_add_component(host DEPENDS parareal_scheme TEST_DEPENDS parareal_ocean_heat)
 
 set(host_executable_path ${CMAKE_CURRENT_BINARY_DIR}/parareal-host)
 set(python_adapter_path ${CMAKE_CURRENT_SOURCE_DIR}/python_adapter.py)

@@ -78,8 +78,11 @@ std::optional<Message> receive_message(int socket) {
           kMaxElementCount) {
     return std::nullopt;
   }
-  Message message{header.kind, std::vector<int64_t>(header.integer_count),
-                  std::vector<double>(header.number_count), {}, header.cpu_time_ns};
+  Message message{header.kind,
+                  std::vector<int64_t>(header.integer_count),
+                  std::vector<double>(header.number_count),
+                  {},
+                  header.cpu_time_ns};
   std::string texts(header.text_size_bytes, '\0');
   if (!receive_bytes(socket, message.integers) || !receive_bytes(socket, message.numbers) ||
       !receive_bytes(socket, texts)) {
@@ -102,9 +105,10 @@ std::byte* SharedBuffer::map_bytes(int64_t size_bytes) {
       (status.st_size < size_bytes && ftruncate(descriptor_, size_bytes) != 0)) {
     return nullptr;
   }
-  void* address = mapping_.empty()
-                      ? mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0)
-                      : mremap(mapping_.data(), mapping_.size(), size_bytes, MREMAP_MAYMOVE);
+  void* address =
+      mapping_.empty()
+          ? mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0)
+          : mremap(mapping_.data(), mapping_.size(), size_bytes, MREMAP_MAYMOVE);
   if (address == MAP_FAILED) return nullptr;
   mapping_ = {static_cast<std::byte*>(address), static_cast<size_t>(size_bytes)};
   return mapping_.data();

@@ -27,6 +27,9 @@ enum HostDescriptor : int {
   kHostDescriptorCount
 };
 
+// In /proc, of the process whose first child runs the model.
+inline constexpr const char* kHostProcessName = "parareal-host";
+
 // A sandbox's first process cannot die of its model's signal, and exits with its number plus this.
 inline constexpr int kSignalExitCodeOffset = 128;
 

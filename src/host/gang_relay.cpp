@@ -121,7 +121,8 @@ std::optional<Message> GangRelay::exchange_halo(const PararealGang& gang, const 
   for (size_t index = 0; index < sources.size(); ++index) {
     const int64_t size_bytes = request.get_integer(kHaloIntegerCount + index);
     // The gang gives equal regions buffers of equal sizes.
-    if (packed.source_sizes.emplace(get_key(sources[index]), size_bytes).first->second != size_bytes)
+    if (packed.source_sizes.emplace(get_key(sources[index]), size_bytes).first->second !=
+        size_bytes)
       return std::nullopt;
     packed.entries[get_key(copied_regions[index])] = {offset, size_bytes};
     offset += get_padded_size(size_bytes);

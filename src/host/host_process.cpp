@@ -25,7 +25,8 @@ constexpr size_t kOutputChunkSizeBytes = size_t{64} << 10;
 Result<FileDescriptor> create_memory_file(const char* name,
                                           std::span<const std::byte> content = {}) {
   FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (file.get() < 0 || !write_exactly(file.get(), content) || lseek(file.get(), 0, SEEK_SET) != 0 ||
+  if (file.get() < 0 || !write_exactly(file.get(), content) ||
+      lseek(file.get(), 0, SEEK_SET) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL) != 0) {
     return make_errno_error("create the memory file", name);
   }
@@ -102,8 +103,8 @@ Result<Message> HostProcess::receive_message() {
   while (!poll_socket(/*timeout_ms=*/-1)) continue;
   std::optional<Message> message = host::receive_message(socket_.get());
   if (message) {
-    host_cpu_time_s += 1e-9 * (static_cast<double>(message->cpu_time_ns) -
-                              static_cast<double>(cpu_time_ns_));
+    host_cpu_time_s +=
+        1e-9 * (static_cast<double>(message->cpu_time_ns) - static_cast<double>(cpu_time_ns_));
     cpu_time_ns_ = message->cpu_time_ns;
     return *std::move(message);
   }
@@ -121,7 +122,8 @@ Result<Message> HostProcess::exchange_messages(const Message& message) {
 }
 
 void HostProcess::request_exit() {
-  if (end_error_ || !is_own_child() || !send_message(socket_.get(), {MessageKind::kDestroy})) return;
+  if (end_error_ || !is_own_child() || !send_message(socket_.get(), {MessageKind::kDestroy}))
+    return;
   const double deadline_s = get_steady_time_s() + kExitTimeoutS;
   for (double time_s = get_steady_time_s(); time_s < deadline_s; time_s = get_steady_time_s()) {
     if (poll_socket(static_cast<int>(1000 * (deadline_s - time_s)) + 1)) return;
@@ -147,7 +149,8 @@ void HostProcess::forward_output() {
   std::array<std::byte, kOutputChunkSizeBytes> buffer;
   const ssize_t size_bytes = read(child_->output_pipe.get(), buffer.data(), buffer.size());
   if (size_bytes == 0) child_->output_pipe = FileDescriptor();
-  if (size_bytes > 0) std::ignore = write_exactly(STDERR_FILENO, std::span(buffer).first(size_bytes));
+  if (size_bytes > 0)
+    std::ignore = write_exactly(STDERR_FILENO, std::span(buffer).first(size_bytes));
 }
 
 int HostProcess::reap_child() {

@@ -19,8 +19,6 @@ Message make_call(MessageKind kind, HostedInstance::Steps steps) {
   return call;
 }
 
-const char* get_text_or_null(const char* text) { return *text == '\0' ? nullptr : text; }
-
 }  // namespace
 
 std::string format_declaration_hint(std::string_view name) {
@@ -78,11 +76,11 @@ int32_t HostedInstance::execute_array_call(Message call, std::span<const double>
 
 int32_t HostedInstance::create(const PararealConfig& config, PararealModelInfo& info) {
   config_ = config;
-  int32_t status = execute_call(
-      {MessageKind::kCreate,
-       {config.step_count, config.first_step_index, config.slots_per_solve},
-       {config.tolerance}},
-      [&](const Message& request) { return answer_config_callback(config, request); });
+  int32_t status =
+      execute_call({MessageKind::kCreate,
+                    {config.step_count, config.first_step_index, config.slots_per_solve},
+                    {config.tolerance}},
+                   [&](const Message& request) { return answer_config_callback(config, request); });
   if (status == 0 && !decode_model_info()) {
     process_->terminate("has invalid tiling.column_costs");
     status = kHostEndedStatus;
@@ -177,8 +175,8 @@ bool HostedInstance::decode_model_info() {
   solver_names_.resize(PARAREAL_MAX_COARSE_SOLVER_COUNT);
   for (int index = 0; index < PARAREAL_MAX_COARSE_SOLVER_COUNT; ++index) {
     const size_t integer_index = kModelInfoIntegerCount + 2 * index;
-    info_.coarse_solvers[index] = {get_text_or_null(solver_names_[index].c_str()),
-                                   reply_.get_number(3 + index), reply_.get_integer(integer_index)};
+    info_.coarse_solvers[index] = {solver_names_[index].c_str(), reply_.get_number(3 + index),
+                                   reply_.get_integer(integer_index)};
     tiling.can_split_coarse_solver[index] = reply_.get_int32(integer_index + 1);
   }
   const int64_t cost_count = reply_.get_integer(kColumnCostCount);
@@ -197,7 +195,7 @@ int32_t HostedInstance::describe_fields(PararealFieldCallback callback, void* co
     if (request.kind != MessageKind::kAddField || role < 0 || role > PARAREAL_FIELD_START_TIME)
       return std::nullopt;
     PararealField field{static_cast<PararealFieldRole>(role),
-                        get_text_or_null(request.get_text(0)),
+                        request.get_text(0),
                         request.get_text(1),
                         request.get_text(2),
                         {},

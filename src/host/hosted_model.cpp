@@ -99,16 +99,19 @@ class HostedModel final : public ModelProxy {
     set_function(kGetErrorBounds, get_error_bounds,
                  [](void* self, int64_t step_index, int64_t step_count, double* lipschitz_bound,
                     double* rounding_bound) {
-                   return get_instance(self).query_numbers(
-                       kGetErrorBounds, {0, step_index, step_count}, lipschitz_bound, rounding_bound);
+                   return get_instance(self).query_numbers(kGetErrorBounds,
+                                                           {0, step_index, step_count},
+                                                           lipschitz_bound, rounding_bound);
                  });
     set_function(kRestrictState, restrict_state,
                  [](void* self, int32_t solver_index, const double* input, double* output) {
-                   return get_instance(self).convert_state(kRestrictState, solver_index, input, output);
+                   return get_instance(self).convert_state(kRestrictState, solver_index, input,
+                                                           output);
                  });
     set_function(kProlongState, prolong_state,
                  [](void* self, int32_t solver_index, const double* input, double* output) {
-                   return get_instance(self).convert_state(kProlongState, solver_index, input, output);
+                   return get_instance(self).convert_state(kProlongState, solver_index, input,
+                                                           output);
                  });
     set_function(kDescribeFields, describe_fields,
                  [](void* self, PararealFieldCallback callback, void* context) {

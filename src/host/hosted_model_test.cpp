@@ -65,7 +65,8 @@ void expect_equal_split_solves(const PararealModel& hosted_model,
   ASSERT_TRUE(reference->write_initial_state(state));
   const std::span<const double> input = state;
   std::vector tasks = {make_fine_task(1, {})};
-  if (reference->can_split_solver(0)) tasks.push_back(make_chain_task(pb::TASK_KIND_COARSE, 1, {}, 0));
+  if (reference->can_split_solver(0))
+    tasks.push_back(make_chain_task(pb::TASK_KIND_COARSE, 1, {}, 0));
   uint64_t seed = 0;
   for (const pb::Task& task : tasks) {
     const TaskOutput expected = execute_task(*reference, problem, task, std::span(&input, 1));
@@ -105,7 +106,8 @@ TEST(HostedModelTest, CompletesTheSameProblemAndFields) {
 TEST(HostedModelTest, RunWithReducedStatesHasTheSameCertificates) {
   const pb::Problem problem = make_test_problem({.schedule = pb::SCHEDULE_LATENCY});
   const auto model = load_plugin(TEST_RING_PATH);
-  const InProcessRun actual = *run_in_process(*model, problem, {}, {.thread_count = 3});
+  const InProcessRun actual =
+      *run_in_process(*model, problem, {}, {.thread_count = 3, .on_accepted = nullptr});
   const InProcessRun expected = *run_in_process(get_test_model(), problem, {}, {});
   ASSERT_EQ(std::ssize(actual.certificates), problem.slice_count());
   EXPECT_TRUE(std::ranges::equal(actual.certificates, expected.certificates, {},
@@ -119,7 +121,8 @@ TEST(HostedModelTest, RunWithReducedStatesHasTheSameCertificates) {
 
 TEST(HostedModelTest, PackedHalosGiveTheUnsplitBits) {
   const PararealModel& reference = ocean_heat::get_model();
-  expect_equal_split_solves(*load_plugin(OCEAN_HEAT_PATH), reference, make_ocean_problem(reference));
+  expect_equal_split_solves(*load_plugin(OCEAN_HEAT_PATH), reference,
+                            make_ocean_problem(reference));
 }
 
 TEST(HostedModelTest, PeriodicArrayHalosGiveTheUnsplitBits) {

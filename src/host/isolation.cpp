@@ -25,8 +25,8 @@ void append_arguments(Arguments& arguments, const Arguments& suffix) {
 
 // The user and the host name are fixed, so that no result depends on the node's.
 Arguments list_sandbox_arguments() {
-  return {"bwrap",      "--unshare-all", "--unshare-user", "--uid", "1000", "--gid", "1000",
-          "--hostname", "localhost",     "--cap-drop",     "ALL", "--as-pid-1"};
+  return {"bwrap", "--unshare-all", "--unshare-user", "--uid",      "1000", "--gid",
+          "1000",  "--hostname",    "localhost",      "--cap-drop", "ALL",  "--as-pid-1"};
 }
 
 Arguments list_kernel_mounts() { return {"--proc", "/proc", "--dev", "/dev"}; }
@@ -60,7 +60,8 @@ Variables list_variables(const ModelImage& image, const fs::path& scratch_direct
       // The iteration order of a set of strings, and so the bits of a sum over it, depend on it.
       {"PYTHONHASHSEED", "0"},
       {"PYTHONDONTWRITEBYTECODE", "1"},
-      // Each launcher binds from the first core on, and so puts concurrent solves on the same cores.
+      // Each launcher binds from the first core on, and so puts concurrent solves on the same
+      // cores.
       {"OMPI_MCA_hwloc_base_binding_policy", "none"},     // Open MPI 4.
       {"PRTE_MCA_hwloc_default_binding_policy", "none"},  // Open MPI 5.
       {"HYDRA_BINDING", "none"},                          // MPICH.
@@ -89,9 +90,8 @@ Arguments list_host_arguments(const ModelImage& image, const fs::path& model_dir
   const std::string executable = fmt::format("/proc/self/fd/{}", int{kExecutableDescriptor});
   if (image.interpreter.empty())
     return {executable, "library", model_directory / (image.name + ".so")};
-  const std::string program =
-      fmt::format("exec(compile(open({}, 'rb').read(), '<parareal>', 'exec'))",
-                  int{kPythonAdapterDescriptor});
+  const std::string program = fmt::format(
+      "exec(compile(open({}, 'rb').read(), '<parareal>', 'exec'))", int{kPythonAdapterDescriptor});
   return {executable, "program", image.interpreter, "-u",
           "-c",       program,   image.name,        model_directory / (image.name + ".model.py")};
 }
@@ -108,13 +108,15 @@ Result<HostCommand> make_host_command(const ModelImage& image, const fs::path& s
   }
   Arguments arguments = list_sandbox_arguments();
   append_arguments(arguments, list_kernel_mounts());
-  append_arguments(arguments, {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
-                               "--bind", scratch_directory, kSandboxScratchDirectory});
+  append_arguments(arguments,
+                   {"--ro-bind", fs::absolute(image.model_directory), kSandboxModelDirectory,
+                    "--bind", scratch_directory, kSandboxScratchDirectory});
   // The fixed mounts come first, so that no link of the bundle can redirect them.
   RETURN_IF_ERROR(mount_entries(fs::absolute(image.root_directory), "/", arguments));
   append_arguments(arguments, {"--remount-ro", "/", "--chdir", kSandboxScratchDirectory});
   // In bubblewrap's own environment, LD_PRELOAD would act outside the sandbox.
-  for (const auto& [name, value] : variables) append_arguments(arguments, {"--setenv", name, value});
+  for (const auto& [name, value] : variables)
+    append_arguments(arguments, {"--setenv", name, value});
   arguments.emplace_back("--");
   append_arguments(arguments, list_host_arguments(image, kSandboxModelDirectory));
   return HostCommand{arguments, {}};

@@ -371,7 +371,9 @@ class ModelServer:
             text = f"raised {format_error(error)}"
             if isinstance(error, self._rejection_errors):
                 return Message(Kind.RETURN, [REJECTED_STATUS], texts=[text])
-            text += "; expected an exception of Model.rejection_errors if these arguments always fail"
+            text += (
+                "; expected an exception of Model.rejection_errors if these arguments always fail"
+            )
             return Message(Kind.RETURN, [FAILED_STATUS], texts=[text])
 
 

@@ -275,6 +275,7 @@ Result<pb::Job> parse_job(const json& document) {
   // An explicit 0 is refused: in a pb::Job it means "keep", the opposite of what it reads as.
   job.set_retention_days(
       reader.get_number("retention_days", kMinRetentionDays, kMaxRetentionDays, 0));
+  job.set_create_timeout_s(reader.get_number("create_timeout_s", 0, kMaxSolveTimeoutS, 0));
   job.set_solve_timeout_s(reader.get_number("solve_timeout_s", kMinSolveTimeoutS, kMaxSolveTimeoutS,
                                             kDefaultSolveTimeoutS));
   job.set_max_gang_size(static_cast<int>(reader.get_integer("max_gang_size", 1, kMaxSlotCount, 0)));
@@ -323,6 +324,8 @@ json format_job(const pb::Job& job) {
   if (problem.slots_per_solve() > 0) document["slots_per_solve"] = problem.slots_per_solve();
   if (job.max_gang_size() > 0) document["max_gang_size"] = job.max_gang_size();
   if (job.retention_days() > 0) document["retention_days"] = format_number(job.retention_days());
+  if (job.create_timeout_s() > 0)
+    document["create_timeout_s"] = format_number(job.create_timeout_s());
   if (job.solve_timeout_s() > 0) document["solve_timeout_s"] = format_number(job.solve_timeout_s());
   for (const pb::VariableTolerance& variable : problem.variable_tolerances()) {
     document["tolerances"][variable.name()] = variable.tolerance();

@@ -1,29 +1,11 @@
 file(GLOB loader_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
-     fingerprint/*.cpp python/*.cpp loader/*.cpp)
+     fingerprint/*.cpp loader/*.cpp)
 parareal_add_component(worker DEPENDS parareal_model_loader parareal_gang
-                       LAYERS fingerprint python loader process gang EXCLUDE ${loader_sources})
-
-# The programs embed this library, which an uninstrumented interpreter loads.
-add_library(open_tracer MODULE fingerprint/open_tracer.c)
-target_compile_options(open_tracer PRIVATE -fno-sanitize=all)
-target_link_options(open_tracer PRIVATE -fno-sanitize=all)
-target_link_libraries(open_tracer PRIVATE ${CMAKE_DL_LIBS})
-set_target_properties(open_tracer PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-set(open_tracer_path ${CMAKE_CURRENT_BINARY_DIR}/libopen_tracer.so)
-set_source_files_properties(${PROJECT_BINARY_DIR}/generated/python_adapter.cpp
-                            PROPERTIES OBJECT_DEPENDS ${open_tracer_path})
-
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS python/python_adapter.py)
-file(READ python/python_adapter.py python_adapter_source)
-configure_file(python/python_adapter.cpp.in ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp @ONLY)
+                       LAYERS fingerprint loader process gang EXCLUDE ${loader_sources})
 
 # The client loads models too, and needs nothing else of this directory.
-add_library(parareal_model_loader STATIC ${loader_sources}
-            ${PROJECT_BINARY_DIR}/generated/python_adapter.cpp)
-add_dependencies(parareal_model_loader open_tracer)
-target_link_options(parareal_model_loader INTERFACE LINKER:--export-dynamic-symbol=__gmon_start__)
-target_link_libraries(parareal_model_loader PUBLIC parareal_scheme parareal_ocean_heat ${CMAKE_DL_LIBS}
-                      PRIVATE nlohmann_json::nlohmann_json)
+add_library(parareal_model_loader STATIC ${loader_sources})
+target_link_libraries(parareal_model_loader PUBLIC parareal_bundle parareal_host parareal_ocean_heat)
 
 if(PARAREAL_BUILD_TESTS)
   set(test_model_directory ${PROJECT_BINARY_DIR}/test_models)

@@ -24,7 +24,7 @@ constexpr int kMaxRunningComparisonCountPerModel = 2;
 // After this time, the requesting node has given up or repeated its request.
 constexpr std::chrono::seconds kMaxComparisonQueueTime{250};
 
-enum class QueryEnd { kAnswer, kAnswerAfterFailedProbe, kWorkerDeath, kTimeout };
+enum class QueryEnd { kAnswer, kWorkerDeath, kTimeout };
 using QueryHandler = std::function<void(Result<pb::WorkerResponse>, QueryEnd)>;
 
 std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executor& executor,
@@ -35,28 +35,6 @@ std::shared_ptr<asio::steady_timer> start_query_timer(const asio::any_io_executo
     if (!error) worker->terminate(fmt::format("did not answer within {} s", timeout.count()));
   });
   return timer;
-}
-
-// Adds the probes that `worker` finishes in the time of its ProbeWatchdog to `response`, and ends
-// the worker. Only a failure from the initial state gives kAnswerAfterFailedProbe, since a valid
-// solver may reject the state samples.
-void add_probe_digests(WorkerProcess& worker, const std::shared_ptr<asio::steady_timer>& timer,
-                       const pb::WorkerResponse& response, const QueryHandler& handle_response,
-                       bool uses_state_samples = false) {
-  pb::WorkerRequest request;
-  request.mutable_probe_solver()->set_uses_state_samples(uses_state_samples);
-  worker.send_request(request, [=, &worker](const Result<pb::WorkerResponse>& probe) {
-    pb::WorkerResponse merged_response = response;
-    if (probe) merged_response.MergeFrom(*probe);
-    if (probe && !uses_state_samples)
-      return add_probe_digests(worker, timer, merged_response, handle_response, true);
-    const bool has_timed_out = timer->cancel() == 0;
-    const bool has_failed =
-        !uses_state_samples && !has_timed_out && probe.error().code == ErrorCode::kModelFailure;
-    worker.terminate();
-    handle_response(std::move(merged_response),
-                    has_failed ? QueryEnd::kAnswerAfterFailedProbe : QueryEnd::kAnswer);
-  });
 }
 
 // Replaces the fingerprint of `response` if `worker` computes the initial state in time, and ends
@@ -95,23 +73,24 @@ void query_worker(const asio::any_io_executor& executor, const WorkerCommand& co
   }
   const bool describes_initial_state = requests.back().complete_problem().describes_initial_state();
   // The worker calls its handlers, so it outlives them.
-  worker->send_request(requests.back(), [executor, worker = worker.get(), timer,
-                                         describes_initial_state,
-                                         handle_response](Result<pb::WorkerResponse> response) {
-    const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
-    const QueryEnd end = worker->is_running() ? QueryEnd::kAnswer : failure;
-    if (response && response->has_problem() && !has_proved_model(response->problem())) {
-      if (describes_initial_state) {
-        return add_initial_state_description(
-            *worker, start_query_timer(executor, *worker, kCompletionTimeout), *response,
-            handle_response);
-      }
-      return add_probe_digests(*worker, start_query_timer(executor, *worker, kCompletionTimeout),
-                               *response, handle_response);
-    }
-    worker->terminate();
-    handle_response(std::move(response), end);
-  });
+  worker->send_request(
+      requests.back(), [executor, worker = worker.get(), timer, describes_initial_state,
+                        handle_response](Result<pb::WorkerResponse> response) {
+        const QueryEnd failure = timer->cancel() == 0 ? QueryEnd::kTimeout : QueryEnd::kWorkerDeath;
+        // The model refuses a job with kInvalidArgument. Its other failures may be faults of this
+        // node.
+        const bool has_fault = !response && response.error().code == ErrorCode::kModelFailure;
+        const QueryEnd end = worker->is_running() && !has_fault ? QueryEnd::kAnswer : failure;
+        if (response && response->has_problem() && !has_proved_model(response->problem())) {
+          if (describes_initial_state) {
+            return add_initial_state_description(
+                *worker, start_query_timer(executor, *worker, kCompletionTimeout), *response,
+                handle_response);
+          }
+        }
+        worker->terminate();
+        handle_response(std::move(response), end);
+      });
 }
 
 Result<CompletedProblem> extract_problem(const Result<pb::WorkerResponse>& response) {
@@ -177,17 +156,8 @@ void ModelComparer::compare_files(const pb::Problem& problem,
   *files.mutable_programs() = fingerprint.programs();
   *files.mutable_data_files() = fingerprint.data_files();
   files.set_listing_hash(fingerprint.listing_hash());
-  // The handlers' copies of `inputs` keep their files.
-  const Result<std::vector<BlobHandle>> inputs = find_inputs(store_, problem);
-  enqueue_query({request}, [=, this](const Result<pb::WorkerResponse>& response) {
-    if (!response) return callback(response.error());
-    if (!response->needs_constructor() || fingerprint.accepts_any_model()) return callback({});
-    if (!inputs) return callback(inputs.error());
-    enqueue_query({make_creation_request(store_, problem, *inputs), request},
-                  [inputs, callback](const Result<pb::WorkerResponse>& result) {
-                    const bool is_conflict = !result && result.error().code == ErrorCode::kConflict;
-                    callback(is_conflict ? result.error() : Result<void>());
-                  });
+  enqueue_query({request}, [callback](const Result<pb::WorkerResponse>& response) {
+    callback(response ? Result<void>() : response.error());
   });
 }
 
@@ -274,13 +244,6 @@ void ProblemCompleter::start_attempt(const Submission& submission) {
   const auto handle_response = [this, submission](const Result<pb::WorkerResponse>& response,
                                                   QueryEnd end) {
     if (end == QueryEnd::kWorkerDeath) return handle_worker_death(submission, response.error());
-    // The cause may be a fault of the host. A solver that also fails in a new worker is left to
-    // fail the run, which reports the slice and retries elsewhere.
-    if (end == QueryEnd::kAnswerAfterFailedProbe && !submission.has_failed_probe) {
-      Submission repetition = submission;
-      repetition.has_failed_probe = true;
-      return start_attempt(repetition);
-    }
     finish_submission(submission, end == QueryEnd::kTimeout
                                       ? Error{ErrorCode::kUnavailable, response.error().message}
                                       : extract_problem(response));

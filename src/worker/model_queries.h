@@ -88,7 +88,6 @@ class ProblemCompleter {
     Callback callback;
     bool describes_initial_state;
     int worker_death_count = 0;
-    bool has_failed_probe = false;
   };
 
   void start_submissions();

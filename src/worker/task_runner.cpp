@@ -6,17 +6,12 @@
 #include <boost/asio/post.hpp>
 #include <cmath>
 
-#include "scheme/selection/task_repetition.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {
 
 namespace asio = boost::asio;
-
-bool is_fine_solve_or_probe(const pb::Task& task) {
-  return task.kind() == pb::TASK_KIND_FINE || task.kind() == pb::TASK_KIND_PROBE;
-}
 
 bool is_valid_task_response(const pb::WorkerResponse& response) {
   return response.output_checksums_size() == response.result().outputs_size() &&
@@ -32,20 +27,6 @@ TaskFailure classify_error(const Error& error) {
                         error.code == ErrorCode::kResourceExhausted ||
                         error.code == ErrorCode::kUnavailable;
   return is_local ? TaskFailure::kLocal : TaskFailure::kWorkerDied;
-}
-
-// Validation has created the model and probed its solver, so a later failure of these has a cause
-// on the host.
-bool may_lack_mount(const Error& error, const WorkerProcess& worker) {
-  // A Python constructor's exception need not name a file, as after listing an empty directory.
-  if (error.code == ErrorCode::kInvalidArgument &&
-      error.message.find(".model.py:") != std::string::npos) {
-    return true;
-  }
-  // A running worker reports the failure of a solve as a result, and that of a probe as an error.
-  return (worker.is_running() || worker.is_creating_or_probing()) &&
-         (error.message.find("FileNotFoundError") != std::string::npos ||
-          error.message.find("No such file or directory") != std::string::npos);
 }
 
 bool has_full_state_output(const pb::Task& task) {
@@ -80,17 +61,15 @@ std::vector<Result<BlobHandle>> commit_output_files(BlobStore& store,
 struct TaskRunner::ActiveTask {
   TaskId task_id;
   std::shared_ptr<const pb::Job> job;
-  pb::Task description;
   SuspendableTimer timer;  // First the timeout, then the artificial cost.
   std::shared_ptr<WorkerProcess> worker{};
   std::vector<BlobHandle> inputs{};  // Those of the task, then those of the job.
   std::string output_path_prefix{};
   std::shared_ptr<const void> refill_pause{};
-  pb::TaskResult result{};  // Of the latest execution.
+  pb::TaskResult result{};
   std::vector<Result<BlobHandle>> outputs{};
   // After the worker's response, the commit of the outputs overlaps the artificial cost.
   int pending_stage_count = 0;
-  int repetition_count = 0;
   bool has_ended = false;
 };
 
@@ -110,7 +89,7 @@ TaskRunner::~TaskRunner() {
 void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
                             const pb::Task& task) {
   const auto active_task =
-      std::make_shared<ActiveTask>(task_id, std::move(job), task, SuspendableTimer(event_loop_));
+      std::make_shared<ActiveTask>(task_id, std::move(job), SuspendableTimer(event_loop_));
   CHECK(tasks_.emplace(task_id, active_task).second, "task_id={} was started twice", task_id);
   if (const auto outcome = dispatch_task(active_task, task); !outcome) {
     asio::post(event_loop_, [this, active_task, message = outcome.error().message] {
@@ -119,8 +98,7 @@ void TaskRunner::start_task(TaskId task_id, std::shared_ptr<const pb::Job> job,
   }
 }
 
-Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description,
-                                       bool needs_new_worker) {
+Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& description) {
   const pb::Problem& problem = task->job->problem();
   RETURN_IF_ERROR(store_.check_free_space(problem.state_size_bytes()));
   for (const pb::Blob& input : description.inputs()) {
@@ -135,29 +113,22 @@ Result<void> TaskRunner::dispatch_task(const TaskPointer& task, const pb::Task& 
   const auto problem_inputs = find_problem_inputs(store_, problem);
   RETURN_IF_ERROR(problem_inputs);
   task->inputs.insert(task->inputs.end(), problem_inputs->begin(), problem_inputs->end());
-  const auto worker = pool_.acquire_worker(problem, task->job->state_description(),
-                                           /*first_request=*/nullptr, needs_new_worker);
+  const auto worker = pool_.acquire_worker(*task->job);
   RETURN_IF_ERROR(worker);
   task->worker = *worker;
-  // Neither a failure nor a probe writes an output.
-  if (task->repetition_count == 0) choose_output_path(*task, description);
+  choose_output_path(*task, description);
   request.mutable_run_task()->set_output_path_prefix(task->output_path_prefix);
   task->worker->send_request(request, std::bind_front(&TaskRunner::handle_response, this, task));
 
-  const double timeout_s = task->job->solve_timeout_s();
-  task->worker->take_input_wait_time();  // That of earlier tasks.
-  start_timeout(*task, timeout_s > 0 ? Seconds(timeout_s) : Seconds::max());
-  return {};
-}
-
-// Waits for inputs and solver probes are no part of the solve, and extend the timeout.
-void TaskRunner::start_timeout(ActiveTask& task, Seconds duration) {
-  task.timer.start(duration, [&task] {
-    const Seconds wait_time = task.worker->take_input_wait_time();
-    if (wait_time > Seconds::zero()) return start_timeout(task, wait_time);
-    task.worker->terminate(
-        fmt::format("computed for longer than solve_timeout_s={}", task.job->solve_timeout_s()));
+  task->worker->call_after_creation([weak_task = std::weak_ptr(task)] {
+    const TaskPointer task = weak_task.lock();
+    if (task == nullptr || task->has_ended) return;
+    const double timeout_s = task->job->solve_timeout_s();
+    task->worker->start_timeout(
+        task->timer, timeout_s > 0 ? Seconds(timeout_s) : Seconds::max(),
+        fmt::format("computed for longer than solve_timeout_s={}", timeout_s));
   });
+  return {};
 }
 
 // Only the chain waits for every write, so the spare files are kept for it.
@@ -175,34 +146,9 @@ void TaskRunner::handle_response(const TaskPointer& task, Result<pb::WorkerRespo
     response = make_error(ErrorCode::kModelFailure, "the model corrupted its worker's response");
   }
   if (!response) return diagnose_failure(task, response.error());
-  const bool must_repeat =
-      !task->has_ended &&
-      needs_repetition(task->job->problem(), response->result(), response->has_ignored_failure(),
-                       task->repetition_count, task->result);
   task->result = response->result();
-  if (must_repeat) return repeat_task(task);
-  if (task->repetition_count > 0 && !task->result.failure().empty() &&
-      !is_fine_solve_or_probe(task->description)) {
-    std::erase_if(jobs_with_coarse_failure_, [](const auto& job) { return job.expired(); });
-    jobs_with_coarse_failure_.insert(task->job);
-  }
   commit_outputs(task, *response);
   charge_cost(task, *response);
-}
-
-void TaskRunner::repeat_task(const TaskPointer& task) {
-  ++task->repetition_count;
-  // The fault may last in this worker and in the idle ones. A coarse solver that really fails does
-  // so too often for a new worker each time.
-  const bool needs_new_worker =
-      is_fine_solve_or_probe(task->description) || !jobs_with_coarse_failure_.contains(task->job);
-  if (needs_new_worker) task->worker->terminate();
-  release_worker(*task);
-  const std::vector<BlobHandle> pinned_inputs = std::exchange(task->inputs, {});
-  if (const auto outcome = dispatch_task(task, task->description, needs_new_worker); !outcome) {
-    return fail_task(task, TaskFailure::kLocal, outcome.error().message);
-  }
-  if (task->timer.is_suspended()) task->worker->suspend();
 }
 
 void TaskRunner::commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response) {
@@ -267,14 +213,12 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
   if (error.code == ErrorCode::kIo || error.code == ErrorCode::kResourceExhausted) {
     store_.record_write_failure(task->job->problem().state_size_bytes());
   }
-  const bool awaits_mount =
-      task->worker && pool_.may_await_mount() && may_lack_mount(error, *task->worker);
+  if (error.code == ErrorCode::kModelFailure) pool_.end_idle_workers(task->job->problem());
   if (task->worker) {
     task->worker->terminate();
     if (const BlobHandle& input = task->worker->get_provided_input()) task->inputs.push_back(input);
   }
-  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, awaits_mount,
-                              inputs = task->inputs,
+  asio::post(file_executor_, [this, weak_task = std::weak_ptr(task), error, inputs = task->inputs,
                               output_path_prefix = task->output_path_prefix] {
     remove_output_files(output_path_prefix);
     if (weak_task.expired()) return;
@@ -282,9 +226,9 @@ void TaskRunner::diagnose_failure(const TaskPointer& task, const Error& error) {
     for (const BlobHandle& input : inputs) {
       if (const auto outcome = store_.verify(input); !outcome) cause = outcome.error();
     }
-    asio::post(event_loop_, [this, weak_task, cause, awaits_mount] {
+    asio::post(event_loop_, [this, weak_task, cause] {
       if (const TaskPointer task = weak_task.lock()) {
-        fail_task(task, awaits_mount ? TaskFailure::kLocal : classify_error(cause), cause.message);
+        fail_task(task, classify_error(cause), cause.message);
       }
     });
   });
@@ -299,7 +243,7 @@ bool TaskRunner::end_task(ActiveTask& task) {
   if (std::exchange(task.has_ended, true)) return false;
   task.timer.cancel();
   // The worker's response handler holds the task, so keeping the worker would form a cycle.
-  if (task.worker) pool_.end_worker(std::exchange(task.worker, nullptr));
+  if (task.worker) std::exchange(task.worker, nullptr)->terminate();
   tasks_.erase(task.task_id);
   return true;
 }

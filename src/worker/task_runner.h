@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "protocol/node.h"
@@ -40,12 +39,9 @@ class TaskRunner {
   struct ActiveTask;
   using TaskPointer = std::shared_ptr<ActiveTask>;
 
-  Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description,
-                             bool needs_new_worker = false);
-  static void start_timeout(ActiveTask& task, Seconds duration);
+  Result<void> dispatch_task(const TaskPointer& task, const pb::Task& description);
   void choose_output_path(ActiveTask& task, const pb::Task& description);
   void handle_response(const TaskPointer& task, Result<pb::WorkerResponse> response);
-  void repeat_task(const TaskPointer& task);
   void commit_outputs(const TaskPointer& task, const pb::WorkerResponse& response);
   void charge_cost(const TaskPointer& task, const pb::WorkerResponse& response);
   void release_worker(ActiveTask& task);
@@ -62,8 +58,6 @@ class TaskRunner {
   const double cost_scale_;
   const Handlers handlers_;
   std::map<TaskId, TaskPointer> tasks_;
-  // A task of each, other than a fine solve or a probe, has also failed in a new worker.
-  std::set<std::weak_ptr<const pb::Job>, std::owner_less<>> jobs_with_coarse_failure_;
 };
 
 }  // namespace parareal

@@ -17,6 +17,7 @@
 #include "transport/test_peer.h"
 #include "worker/loader/model_loader.h"
 #include "worker/process/suspendable_timer.h"
+#include "worker/testing/test_models.h"
 
 namespace parareal {
 namespace {
@@ -143,18 +144,15 @@ class TaskRunnerTest : public testing::Test, protected TestStore {
   std::map<TaskId, Failure> failures_;
 };
 
-TEST_F(TaskRunnerTest, OnlyJobWithoutFingerprintInheritsThreadCount) {
+TEST_F(TaskRunnerTest, ModelDoesNotInheritTheThreadCount) {
   const auto job = make_job("exit-with-thread-count");
   setenv("OMP_NUM_THREADS", "5", /*replace=*/1);
-  expect_failure(start_task(job), TaskFailure::kWorkerDied, "exited with code 5");
-  pool_->prepare_worker(job->problem());
-  job->mutable_state_description()->mutable_fingerprint();
   expect_failure(start_task(job), TaskFailure::kWorkerDied, "exited with code 1");
   unsetenv("OMP_NUM_THREADS");
 }
 
 TEST_F(TaskRunnerTest, PreparedWorkerServesConsecutiveTasks) {
-  pool_->prepare_worker(make_job()->problem());
+  pool_->prepare_worker(*make_job());
   expect_result(start_task(make_job()));
   expect_result(start_task(make_job()));
   EXPECT_EQ(pool_->get_statistics().started_process_total, 1);
@@ -164,15 +162,15 @@ TEST_F(TaskRunnerTest, PreparedWorkerServesConsecutiveTasks) {
 TEST_F(TaskRunnerTest, WorkerIsPreparedBesideABusyOne) {
   const auto job = make_job("hang");
   start_task(job);
-  pool_->prepare_worker(job->problem());
-  pool_->prepare_worker(job->problem());
+  pool_->prepare_worker(*job);
+  pool_->prepare_worker(*job);
   EXPECT_EQ(pool_->get_statistics().started_process_total, 2);
 }
 
 TEST_F(TaskRunnerTest, PreparationProtectsAnIdleWorkerFromEviction) {
   configure_runner({.max_idle_count = 2});
   for (const char* name : {"a", "b"}) expect_result(start_task(make_job(name)));
-  pool_->prepare_worker(make_job("a")->problem());
+  pool_->prepare_worker(*make_job("a"));
   for (const char* name : {"c", "a"}) expect_result(start_task(make_job(name)));
   EXPECT_EQ(pool_->get_statistics().started_process_total, 3);
 }
@@ -329,6 +327,26 @@ TEST_F(TaskRunnerTest, HangEndsAtTheTimeoutUnlessSuspended) {
   expect_failure(task_id, TaskFailure::kWorkerDied, "solve_timeout_s=0.02");
 }
 
+TEST_F(TaskRunnerTest, CreationHasItsOwnTimeoutUnlessSuspended) {
+  const auto job = make_job("hang-on-create");
+  job->set_solve_timeout_s(0.001);
+  job->set_create_timeout_s(0.05);
+  const TaskId task_id = start_task(job);
+  runner_->suspend_task(task_id);
+  run_for(100ms);
+  EXPECT_TRUE(failures_.empty());
+  runner_->resume_task(task_id);
+  expect_failure(task_id, TaskFailure::kWorkerDied, "create_timeout_s=0.05");
+}
+
+TEST_F(TaskRunnerTest, OnlyADeclaredFailureIsAValue) {
+  expect_failure(start_task(make_job("status")), TaskFailure::kWorkerDied, "returned status=1");
+  expect_failure(start_task(make_job("nan")), TaskFailure::kWorkerDied, "non-finite");
+  const TaskId task_id = start_task(make_job("reject"));
+  wait_for_end(task_id);
+  EXPECT_THAT(results_[task_id].failure(), HasSubstr("returned PARAREAL_REJECTED"));
+}
+
 TEST_F(TaskRunnerTest, SuspensionAndCancellationReachGrandchildren) {
   const TaskId task_id = start_task(make_job("fork"));
   const pid_t grandchild_id = wait_for_grandchild();
@@ -344,7 +362,7 @@ TEST_F(TaskRunnerTest, SuspensionAndCancellationReachGrandchildren) {
 
 TEST_F(TaskRunnerTest, OnlyAWorkerThatAnotherProgramStopsIsReplaced) {
   const TaskId task_id = start_task(make_job("fork"));
-  const pid_t worker_id = getpgid(wait_for_grandchild());
+  const pid_t worker_id = find_worker_id(wait_for_grandchild());
   const TaskId suspended_task_id = start_task(make_job());
   runner_->suspend_task(suspended_task_id);
   run_for(20 * kHeartbeatInterval);
@@ -369,11 +387,11 @@ TEST_F(TaskRunnerTest, GrandchildThatMissesTheResumptionContinues) {
 
 TEST_F(TaskRunnerTest, OneSigcontResumesAChildThatIsBeingForked) {
   start_task(make_job("fork-loop"));
-  const pid_t worker_id = getpgid(wait_for_grandchild());
-  ASSERT_GT(worker_id, 1);
+  const pid_t host_id = getpgid(wait_for_grandchild());
+  ASSERT_GT(host_id, 1);
   for (int count = 0; count < 100; ++count) {
-    ASSERT_EQ(kill(-worker_id, SIGSTOP), 0);
-    ASSERT_EQ(kill(-worker_id, SIGCONT), 0);
+    ASSERT_EQ(kill(-host_id, SIGSTOP), 0);
+    ASSERT_EQ(kill(-host_id, SIGCONT), 0);
     std::filesystem::remove(pid_file_);
     ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(pid_file_); })) << count;
   }

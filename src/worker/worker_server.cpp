@@ -16,20 +16,18 @@
 #include "common/artificial_cost.h"
 #include "common/input_parts.h"
 #include "common/utf8.h"
+#include "host/scratch_directory.h"
 #include "scheme/model/state_description.h"
 #include "scheme/model/task_execution.h"
 #include "scheme/problem/problem.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/problem_completion.h"
 #include "worker/gang/gang_roles.h"
-#include "worker/loader/model_environment.h"
 #include "worker/loader/model_loader.h"
 #include "worker/loader/ocean_job_checks.h"
 #include "worker/loader/solver_probe.h"
-#include "worker/loader/symbol_binding.h"
 #include "worker/process/daemon_channel.h"
 #include "worker/process/nice_values.h"
-#include "worker/process/probe_watchdog.h"
 #include "worker/process/process_tree.h"
 #include "worker/process/worker_channel.h"
 #include "worker/solver_sampling.h"
@@ -132,16 +130,17 @@ InputReader make_file_reader(const WorkerInputs& inputs, DaemonChannel& channel)
 
 class WorkerServer {
  public:
-  WorkerServer(std::filesystem::path model_directory, std::filesystem::path temporary_directory,
+  WorkerServer(std::filesystem::path model_directory, std::filesystem::path bundle_cache_directory,
                DaemonChannel& channel)
       : model_directory_(std::move(model_directory)),
-        temporary_directory_(std::move(temporary_directory)),
+        bundle_cache_directory_(std::move(bundle_cache_directory)),
         channel_(channel) {}
 
   Result<void> handle_request(const pb::WorkerRequest& request, pb::WorkerResponse& response) {
     switch (request.request_case()) {
       case pb::WorkerRequest::kCreateModel:
         creation_request_ = request.create_model();
+        if (!creation_request_.problem().has_model()) return {};  // For a gang's coordinator.
         model_ = create_model(creation_request_);
         RETURN_IF_ERROR(model_);
         return {};
@@ -150,10 +149,7 @@ class WorkerServer {
           model_->reset();  // Two instances may not fit in memory.
           model_ = create_model(creation_request_);
         }
-        verify_fingerprint();
         return run_task(request.run_task(), response);
-      case pb::WorkerRequest::kProbeSolver:
-        return probe_solver(request.probe_solver(), response);
       case pb::WorkerRequest::kDescribeInitialState:
         return describe_initial_state(response);
       case pb::WorkerRequest::kCompleteProblem:
@@ -167,16 +163,12 @@ class WorkerServer {
       case pb::WorkerRequest::kIdentifiedModelName:
         return identify_model(request.identified_model_name(), response);
       case pb::WorkerRequest::kCompareModel:
-        return compare_model(request.compare_model(), response);
+        return compare_model(request.compare_model());
       case pb::WorkerRequest::kStartMember:
         gang_roles_.start_member(request.start_member());
         return {};
       case pb::WorkerRequest::kServeMember:
-        verify_fingerprint();
-        return gang_roles_.serve_member(model_, problem_, [this] {
-          // Each member repeats the steps of the whole state, which can take longer than its solve.
-          if (probe_ && probe_->has_used_files()) exit_on_failure(check_probe());
-        });
+        return gang_roles_.serve_member(model_, problem_);
       case pb::WorkerRequest::kCoordinateGang:
         return gang_roles_.serve_coordinator(request.coordinate_gang());
       case pb::WorkerRequest::kProvidedInput:
@@ -190,19 +182,13 @@ class WorkerServer {
   Result<std::unique_ptr<ModelInstance>> create_model(
       const pb::WorkerRequest::CreateModel& request) {
     problem_ = request.problem();
-    expected_fingerprint_ = request.expected_fingerprint();
-    must_verify_fingerprint_ = request.has_expected_fingerprint();
-    // A gang's coordinator has no model.
-    if (problem_.has_model() && needs_temporary_directories(problem_.model().name()) &&
-        !temporary_directory_.empty()) {
-      if (const Result<void> created = create_temporary_directory(temporary_directory_); !created)
-        return Error{ErrorCode::kUnavailable, created.error().message};
-      use_temporary_directories(temporary_directory_);
-    }
     const auto model =
-        load_unedited_model(problem_.model(), model_directory_,
-                            request.inherits_thread_variables() ? ThreadVariables::kInherited
-                                                                : ThreadVariables::kFixed);
+        problem_.model().has_bundle()
+            ? load_bundled_model(problem_.model(), bundle_cache_directory_,
+                                 problem_.model().bundle().isolation())
+            : load_unedited_model(problem_.model(), model_directory_,
+                                  request.inherits_thread_variables() ? ThreadVariables::kInherited
+                                                                      : ThreadVariables::kFixed);
     RETURN_IF_ERROR(model);
     auto inputs = map_inputs(request.inputs(), find_later_parts(problem_));
     RETURN_IF_ERROR(inputs);
@@ -233,35 +219,12 @@ class WorkerServer {
     Result<pb::StateDescription> description = describe_state(**model_);
     RETURN_IF_ERROR(description);
     *response.mutable_state_description() = *std::move(description);
+    RETURN_IF_ERROR((*model_)->check_results());
     if (has_proved_model(problem_)) return {};
     for (const std::string& assignment : (*model_)->list_omitted_defaults())
       response.add_omitted_defaults(assignment);
     *response.mutable_state_description()->mutable_fingerprint() =
         compute_file_fingerprint((*model_)->get_model());
-    response.mutable_state_description()->mutable_fingerprint()->set_listing_hash(
-        compute_listing_hash((*model_)->get_model()).value_or(0));
-    return {};
-  }
-
-  Result<void> probe_solver(const pb::WorkerRequest::ProbeSolver& request,
-                            pb::WorkerResponse& response) {
-    RETURN_IF_ERROR(model_);
-    if (!probe_watchdog_) probe_watchdog_.emplace(model_directory_, temporary_directory_);
-    SolverProbe probe(**model_, problem_, probe_watchdog_->get_deadline());
-    Result<pb::ModelFingerprint> fingerprint = pb::ModelFingerprint();
-    probe_watchdog_->watch_probe(
-        [&] {
-          fingerprint = request.uses_state_samples() ? probe.probe_state_samples()
-                                                     : probe.probe_initial_state();
-        },
-        [this] {
-          // The daemon ends the worker and its descendants after a failed probe.
-          pb::WorkerResponse failure;
-          failure.set_error_code(static_cast<int>(ErrorCode::kUnavailable));
-          channel_.write_response(failure);
-        });
-    RETURN_IF_ERROR(fingerprint);
-    *response.mutable_state_description()->mutable_fingerprint() = *std::move(fingerprint);
     return {};
   }
 
@@ -279,37 +242,7 @@ class WorkerServer {
     return {};
   }
 
-  void report_probing(bool is_probing) const {
-    pb::WorkerResponse notification;
-    notification.set_is_probing(is_probing);
-    channel_.write_response(notification);
-  }
-
-  Result<void> check_probe() {
-    if (!probe_) return {};
-    report_probing(true);
-    Result<void> outcome = probe_->check_solver(expected_fingerprint_);
-    report_probing(false);
-    return outcome;
-  }
-
-  // Replaces a model that differs by the error. The probe is a solve, so it waits for the first
-  // request that has solve slots.
-  void verify_fingerprint() {
-    if (!std::exchange(must_verify_fingerprint_, false) || !model_ ||
-        expected_fingerprint_.accepts_any_model()) {
-      return;
-    }
-    if (!expected_fingerprint_.probe_digest().empty()) probe_.emplace(**model_, problem_);
-    // A solver may run or read a file that is not watched.
-    (*model_)->set_solver_check([this] { exit_on_failure(check_probe()); });
-    Result<void> outcome = check_file_fingerprint((*model_)->get_model(), expected_fingerprint_);
-    if (outcome) outcome = check_probe();
-    if (!outcome) model_ = outcome.error();
-  }
-
   Result<void> identify_model(const std::string& name, pb::WorkerResponse& response) const {
-    ignore_symbol_conflicts();
     const auto model = load_model(name, model_directory_);
     RETURN_IF_ERROR(model);
     const ModelIdentity identity = get_model_identity(**model);
@@ -318,19 +251,9 @@ class WorkerServer {
     return {};
   }
 
-  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request,
-                             pb::WorkerResponse& response) const {
-    ignore_symbol_conflicts();
+  Result<void> compare_model(const pb::WorkerRequest::CompareModel& request) const {
     const auto model = load_model(request.model_name(), model_directory_);
     RETURN_IF_ERROR(model);
-    // A constructor that has refused the job has reported its files too.
-    if (problem_.has_model())
-      return compare_inputs(**model, request.fingerprint(), static_cast<bool>(model_));
-    const std::optional<uint64_t> listing_hash = compute_listing_hash(**model);
-    response.set_needs_constructor(listing_hash &&
-                                   (*listing_hash == 0 ||
-                                    *listing_hash != request.fingerprint().listing_hash() ||
-                                    has_other_caches(**model, request.fingerprint())));
     return compare_source_files(**model, request.fingerprint());
   }
 
@@ -347,7 +270,8 @@ class WorkerServer {
     RETURN_IF_ERROR(model_);
     // A fine solve depends only on the model's version, which ModelInstance::create has checked.
     const std::string model_id = get_model_id((*model_)->get_model());
-    if (request.task().kind() != pb::TASK_KIND_FINE && get_model_id(problem_) != model_id) {
+    if (request.task().kind() != pb::TASK_KIND_FINE && !problem_.model().has_bundle() &&
+        get_model_id(problem_) != model_id) {
       return make_error(ErrorCode::kConflict, "the run has model_id={}; this node has {}",
                         get_model_id(problem_), model_id);
     }
@@ -360,8 +284,7 @@ class WorkerServer {
     response.set_wall_time_s(std::chrono::duration<double>(Clock::now() - start_time).count());
     response.set_cpu_time_s(measure_process_tree().cpu_time_s - start_cpu_time_s);
     RETURN_IF_ERROR(verify_inputs(*inputs));
-    if (request.task().kind() == pb::TASK_KIND_INITIAL_STATE)
-      RETURN_IF_ERROR(check_initial_state(output.result, expected_fingerprint_));
+    RETURN_IF_ERROR(output.validity);
 
     for (int index = 0; index < std::ssize(output.arrays); ++index) {
       const auto checksum = write_blob_file(get_output_path(request.output_path_prefix(), index),
@@ -370,21 +293,16 @@ class WorkerServer {
       response.add_output_checksums(*checksum);
     }
     *response.mutable_result() = std::move(output.result);
-    response.set_has_ignored_failure(output.has_ignored_failure);
     return {};
   }
 
   const std::filesystem::path model_directory_;
-  const std::filesystem::path temporary_directory_;
+  const std::filesystem::path bundle_cache_directory_;
   DaemonChannel& channel_;
   pb::Problem problem_;
-  pb::ModelFingerprint expected_fingerprint_;
-  bool must_verify_fingerprint_ = false;
   pb::WorkerRequest::CreateModel creation_request_;
   Result<std::unique_ptr<ModelInstance>> model_ =
       make_error(ErrorCode::kInvalidArgument, "the worker has no model");
-  std::optional<SolverProbe> probe_;  // Use it only while `model_` is valid.
-  std::optional<ProbeWatchdog> probe_watchdog_;
   GangRoles gang_roles_;
 };
 
@@ -422,11 +340,13 @@ void configure_process() {
 }  // namespace
 
 int serve_worker_requests(const std::filesystem::path& model_directory,
-                          const std::filesystem::path& temporary_directory) {
+                          const std::filesystem::path& bundle_cache_directory,
+                          const std::filesystem::path& scratch_prefix) {
   configure_process();
+  if (!scratch_prefix.empty()) set_scratch_prefix(scratch_prefix);
   install_terminate_handler();
   DaemonChannel channel;
-  WorkerServer server(model_directory, temporary_directory, channel);
+  WorkerServer server(model_directory, bundle_cache_directory, channel);
   bool is_first_request = true;
   for (pb::WorkerRequest request; channel.read_request(request);) {
     if (std::exchange(is_first_request, false)) std::ignore = nice(get_nice_increment(request));

@@ -6,8 +6,9 @@
 namespace parareal {
 
 // Answers the requests on kWorkerChannelDescriptor until it closes. Returns the exit code.
-// `temporary_directory` does not exist yet, and becomes the TMPDIR of a model that is not built in.
+// `scratch_prefix` is empty or the argument of set_scratch_prefix.
 int serve_worker_requests(const std::filesystem::path& model_directory,
-                          const std::filesystem::path& temporary_directory);
+                          const std::filesystem::path& bundle_cache_directory,
+                          const std::filesystem::path& scratch_prefix);
 
 }  // namespace parareal

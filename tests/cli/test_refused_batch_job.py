@@ -1,19 +1,20 @@
 """`run` writes the results of the acknowledged runs if a node refuses another job of the batch."""
 
-import sys
-
 import pytest
 from support.harness import Client, wait_until
-from support.model_builders import SLAB_JOB, write_slab_python_model
+from support.model_builders import PYTHON_NODE_HEADER, SLAB_JOB, write_slab_python_model
 from support.slurm import MOCKS, start_night
 
 # The job passes the client's validation, which precedes the first submission.
-REFUSING_HEADER = """
+REFUSING_HEADER = (
+    PYTHON_NODE_HEADER
+    + """
 def check_license(config):
-    is_worker = os.readlink(f"/proc/{os.getppid()}/exe").endswith("parareald")
+    is_worker = os.readlink(f"/proc/{get_parent_id(os.getppid())}/exe").endswith("parareald")
     if config.get_number("license_count", 0, 0, 1) and is_worker:
         raise ValueError("no license is available")
 """
+)
 
 
 @pytest.fixture
@@ -33,12 +34,9 @@ def test_temporary_cluster_outlasts_the_acknowledged_run(job_paths, model_enviro
     assert [path.name for path in tmp_path.glob("*.nc")] == ["accepted.nc"]
 
 
-def test_allocation_outlasts_the_acknowledged_run(job_paths, model_directory, tmp_path, capfd):
+def test_allocation_outlasts_the_acknowledged_run(job_paths, model_environment, tmp_path, capfd):
     mocks = MOCKS | {"scancel": f"touch {tmp_path}/ended"}
-    variables = {
-        "PARAREAL_MODEL_DIRECTORY": str(model_directory),
-        "PARAREAL_PYTHON": sys.executable,
-    }
+    variables = {name: str(value) for name, value in model_environment.items()}
     with start_night(tmp_path, mocks, job_paths, **variables):
         wait_until((tmp_path / "ended").exists)
     log = capfd.readouterr().err

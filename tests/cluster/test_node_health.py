@@ -7,7 +7,7 @@ import time
 
 from execution_benchmark.link_proxies import list_child_pids
 from support.harness import poll_until, wait_until
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import C_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 from support.scenarios import (
     HEARTBEAT_OPTIONS,
     get_member,
@@ -43,9 +43,9 @@ def test_slow_node_is_not_blamed_for_model_fault(
     """One node takes 300 s for the third slice, and its hedge starts 4 s late on the other."""
     pid_path = tmp_path / "slow-node.pid"
     fine_body = f"""FILE* file = first_step_index == 4 ? fopen("{pid_path}", "wx") : NULL;
-                    if (file) fprintf(file, "%d", getppid()), fclose(file);
+                    if (file) fprintf(file, "%d", get_node_id()), fclose(file);
                     usleep(file ? 300000000 : 300000);"""
-    compile_slab_plugin(model_directory, fine_body)
+    compile_slab_plugin(model_directory, fine_body, header=C_NODE_HEADER)
     cluster = start_cluster(2, environment=model_environment)
     submit_to_node(cluster, 0, SLAB_JOB | {"steps": 2000, "slices": 1000})
     slow_pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))

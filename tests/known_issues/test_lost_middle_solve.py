@@ -3,7 +3,7 @@
 import os
 
 from support.harness import wait_until
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import C_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 from support.scenarios import HEARTBEAT_OPTIONS, assert_promise, known_issue
 
 SLICE_STEP_COUNT = 10
@@ -21,20 +21,20 @@ CREATE_BODY = f"""
 
 def make_solver_header(directory):
     """The first middle solve that reaches the end of a whole segment hangs there."""
-    return f"""
+    return f"""{C_NODE_HEADER}
 static int32_t advance_coarse(void* instance, int32_t solver_index, double* state,
                               int64_t first_step_index, int64_t step_count, double* work) {{
   static int64_t end_step_index, consecutive_step_count;
   *work = step_count * (solver_index ? {MIDDLE_RELATIVE_COST} : 0.01);
   if (solver_index) {{
     FILE* file = fopen("{directory}/middle.log", "a");
-    fprintf(file, "%d %ld %ld %a\\n", getppid(), first_step_index, step_count, state[0]);
+    fprintf(file, "%d %ld %ld %a\\n", get_node_id(), first_step_index, step_count, state[0]);
     fclose(file);
     if (first_step_index != end_step_index) consecutive_step_count = 0;
     consecutive_step_count += step_count;
     end_step_index = first_step_index + step_count;
     char node_pid[16];
-    sprintf(node_pid, "%d", getppid());
+    sprintf(node_pid, "%d", get_node_id());
     if (consecutive_step_count >= {SEGMENT_SLICE_COUNT * SLICE_STEP_COUNT} &&
         symlink(node_pid, "{directory}/node_pid") == 0)
       sleep(1000);

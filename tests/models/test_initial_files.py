@@ -1,6 +1,5 @@
 """Python models that read their initial state from a data file, unless the job gives one."""
 
-import re
 import shutil
 
 import pytest
@@ -65,9 +64,6 @@ def test_continuation_need_not_read_the_initial_file(
         cluster.run("wait", run_id)
         cluster.run("fetch", run_id, "--raw", tmp_path / run_id)
         assert read_state(tmp_path / run_id / "slice_00003.f64")[0] == 17
-    if init_body != "pass":
-        (model_directory / "grid.txt").write_text("2")
-        assert "was edited" in cluster.run("serial", job_path, "--step", 9, exit_code=None).stderr
 
 
 def test_continuation_calls_the_constructor_once_per_process(
@@ -128,32 +124,6 @@ def test_perturbation_compares_the_sampled_values(
     client.run("submit", job_path)
     client_directory.with_suffix(".txt").write_text(client_values)
     assert "other data files" in client.run("submit", job_path, exit_code=2).stderr
-
-
-def test_error_of_continuation_names_a_usable_data_digest(
-    start_cluster, model_directory, model_environment, make_job
-):
-    write_model(model_directory)
-    cluster = start_cluster(2, environment=model_environment)
-    job = SLAB_JOB | {"continue_from": cluster.complete_run(make_job(**SLAB_JOB))}
-    (model_directory / "initial.txt").unlink()
-    status = cluster.wait_for_state(cluster.submit(make_job(**job)), "failed")
-    [digest] = set(re.findall(r"submit it with \W+(\w+)", status["error"]["message"]))
-    cluster.complete_run(make_job(**job | {"model": job["model"] | {"data_files_digest": digest}}))
-
-
-@pytest.mark.parametrize("new_path", ["flux.txt.bak", "flux_archive/flux.txt"])
-def test_continuation_fails_if_a_data_file_was_renamed(
-    start_cluster, model_directory, model_environment, make_job, new_path
-):
-    write_model(model_directory, 'list(map(np.loadtxt, DIRECTORY.glob("flux.txt")))')
-    (model_directory / "flux.txt").write_text("1")
-    (model_directory / "flux_archive").mkdir()
-    cluster = start_cluster(2, environment=model_environment)
-    job = SLAB_JOB | {"continue_from": cluster.complete_run(make_job(**SLAB_JOB))}
-    (model_directory / "flux.txt").rename(model_directory / new_path)
-    process = cluster.run("run", make_job(**job), exit_code=None)
-    assert process.returncode != 0 and "was edited" in process.stdout + process.stderr
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ import numpy as np
 class Model:
     version = "1"
     coarse_relative_cost = 0.01
+    rejection_errors = (ValueError,)
 
     def __init__(self, config):
         self.initial_values = np.tile([1e-4, 0, config.get_number("other_value", 0, -1, 1)], 20)

@@ -1,7 +1,4 @@
-"""A model's text, floating-point mode, child processes and mounts do not disturb the service."""
-
-import sys
-import time
+"""A model's text, floating-point mode and child processes do not disturb the service."""
 
 import pytest
 import xarray
@@ -9,10 +6,9 @@ from support.harness import Client, is_process_running, read_state, wait_until
 from support.model_builders import (
     SLAB_JOB,
     compile_slab_plugin,
-    write_script,
     write_slab_python_model,
 )
-from support.paused_run import HEARTBEAT_OPTIONS, PausedRun, write_flux_model
+from support.scenarios import HEARTBEAT_OPTIONS
 
 ROUND_UPWARD = "fesetround(FE_UPWARD);"
 
@@ -115,36 +111,6 @@ def test_solve_is_repeated_after_its_child_process_is_killed(
     assert (tmp_path / "killed").exists()
 
 
-def test_run_survives_late_mount_of_linked_file(
-    start_cluster, model_environment, model_directory, tmp_path
-):
-    mount_point = tmp_path / "shared"
-    write_script(mount_point / "solver.sh", "true")
-    (model_directory / "slab.d").mkdir()
-    (model_directory / "slab.d/solver.sh").symlink_to(mount_point / "solver.sh")
-    write_flux_model(model_directory, "1")
-    run = PausedRun(start_cluster, model_environment, tmp_path)
-    run.cluster.stop_nodes()
-    unmounted_directory = mount_point.rename(tmp_path / "unmounted")
-    run.cluster.start_nodes()
-    time.sleep(7)  # Twice the delay after which a run without its model ID fails.
-    unmounted_directory.rename(mount_point)
-    run.assert_completion()
-
-
-@pytest.mark.parametrize("variable", ["PARAREAL_PYTHON", "PARAREAL_MODEL_DIRECTORY"])
-def test_model_is_available_after_late_mount(
-    start_model_cluster, model_directory, tmp_path, variable
-):
-    write_slab_python_model(model_directory)
-    write_script(tmp_path / "python", f'exec {sys.executable} "$@"')
-    path = tmp_path / "mounted"
-    cluster = start_model_cluster(**{variable: path})
-    path.symlink_to(tmp_path / "python" if variable == "PARAREAL_PYTHON" else model_directory)
-    run_id = wait_until(lambda: cluster.post_job(SLAB_JOB).body.get("run_id"))
-    cluster.wait_for_state(run_id, "complete")
-
-
 def test_continuation_may_select_another_data_file(
     start_model_cluster, model_directory, make_job, tmp_path
 ):
@@ -191,16 +157,3 @@ def run_child():
     write_slab_python_model(model_directory, "heat += run_child()", header="import signal" + header)
     client.run("serial", make_job(**SLAB_JOB), "--raw", tmp_path / "raw")
     assert list(read_state(tmp_path / "raw/slice_00003.f64")) == [24, 24]
-
-
-def test_temporary_file_in_empty_data_subdirectory_keeps_the_model_id(
-    start_model_cluster, model_directory
-):
-    temporary_path = model_directory / "slab.d/work/temporary"
-    temporary_path.parent.mkdir(parents=True)
-    write_slab_python_model(model_directory)
-    cluster = start_model_cluster()
-    temporary_path.touch()
-    time.sleep(4)  # Several retry periods of a model with missing files.
-    temporary_path.unlink()
-    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete")

@@ -5,8 +5,13 @@ import subprocess
 
 import netCDF4
 import pytest
-from support.harness import Client, read_state, write_job
-from support.model_builders import SLAB_JOB, compile_slab_plugin, write_slab_python_model
+from support.harness import Client, read_state, wait_until, write_job
+from support.model_builders import (
+    C_NODE_HEADER,
+    SLAB_JOB,
+    compile_slab_plugin,
+    write_slab_python_model,
+)
 
 LOCAL_SOLVES = [["serial"], ["run", "--in-process"]]
 # Aborts if another instance has used its TMPDIR, or the parent of that.
@@ -45,7 +50,9 @@ def test_each_instance_of_the_client_has_a_private_tmpdir(
     client, start_cluster, model_directory, model_environment, job_path, tmp_path
 ):
     compile_slab_plugin(model_directory, create_body=CLAIM_TMPDIR)
-    client.config_path = start_cluster(2, environment=model_environment).config_path
+    client.config_path = start_cluster(
+        2, environment=model_environment | {"TMPDIR": tmp_path}
+    ).config_path
     run_id = client.complete_run(job_path)
     client.run("fetch", run_id, "--every", 1, "--parallel", 4, "--raw", tmp_path / "raw")
     values = [read_state(path)[0] for path in sorted((tmp_path / "raw").iterdir())]
@@ -65,14 +72,16 @@ def test_worker_without_a_private_tmpdir_runs_no_model(
     assert response.status == 503
     assert "TMPDIR" in response.body["error"]["message"]
     (tmp_path / "absent").mkdir()
-    cluster.wait_for_state(cluster.submit_by_http(SLAB_JOB), "complete")
+    cluster.wait_for_state(
+        wait_until(lambda: cluster.post_job(SLAB_JOB).body.get("run_id")), "complete"
+    )
 
 
 def test_regenerated_states_must_lead_to_the_saved_output(
     start_cluster, model_directory, model_environment, job_path, tmp_path
 ):
-    fine_body = 'state[0] += step_count * (getenv("SLAB_IS_FAULTY") ? 2 : 1);'
-    compile_slab_plugin(model_directory, fine_body)
+    fine_body = 'state[0] += step_count * (has_node_variable("SLAB_IS_FAULTY") ? 2 : 1);'
+    compile_slab_plugin(model_directory, fine_body, header=C_NODE_HEADER)
     cluster = start_cluster(2, environment=model_environment)
     run_id = cluster.complete_run(job_path)
     client = Client(cluster.config_path, model_environment | {"SLAB_IS_FAULTY": 1})
@@ -174,3 +183,17 @@ def test_crash_ends_the_command_although_a_forked_process_lives(
                    _exit(0);"""
     compile_slab_plugin(model_directory, fine_body)
     assert "died of signal 6" in client.run("serial", job_path, "--step", 1, exit_code=1).stderr
+
+
+def test_unix_socket_fits_under_any_tmpdir(client, model_directory, job_path, tmp_path):
+    init_body = "import multiprocessing; multiprocessing.Manager().shutdown()"
+    write_slab_python_model(model_directory, init_body=init_body)
+    client.environment["TMPDIR"] = tmp_path / ("x" * 120)
+    client.environment["TMPDIR"].mkdir()
+    client.run("run", job_path, "--nodes", 2)
+
+
+def test_slow_solver_delays_no_submission(start_cluster, model_environment, model_directory):
+    compile_slab_plugin(model_directory, 'fopen("solver.log", "a"); sleep(20);')
+    cluster = start_cluster(2, environment=model_environment)
+    assert cluster.post_job(SLAB_JOB, timeout_s=15).status == 200

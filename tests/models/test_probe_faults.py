@@ -7,16 +7,17 @@ JOB = SLAB_JOB | {"steps": 1600, "slices": 16, "tolerance": 1e-3}
 # The fault lasts in the worker, like the death of a persistent child process.
 HEADER = """
 def call_solver(model):
-    with open(os.environ["CALL_LOG_PATH"], "a") as file:
+    with open(TEST_DIRECTORY / "calls", "a") as file:
         file.write(".")
         call_number = file.tell()
-    if call_number == int(pathlib.Path(os.environ["FAULT_PATH"]).read_text()):
+    if call_number == int((TEST_DIRECTORY / "fault").read_text()):
         model.has_fault = True
     if model.has_fault:
         raise RuntimeError("the solver was killed")
 """
 MEMBERS = """
     coarse_relative_cost = 0.01
+    rejection_errors = (AssertionError,)
     has_fault = False
 
     def advance_coarse(self, state, first_step_index, step_count):
@@ -35,8 +36,7 @@ class FaultyModel:
     def __init__(self, start_cluster, environment, directory):
         self.call_log_path = directory / "calls"
         self.fault_path = directory / "fault"
-        paths = {"CALL_LOG_PATH": self.call_log_path, "FAULT_PATH": self.fault_path}
-        self.cluster = start_cluster(2, environment=environment | paths)
+        self.cluster = start_cluster(2, environment=environment)
 
     def get_call_count(self):
         return self.call_log_path.stat().st_size
@@ -53,7 +53,8 @@ class FaultyModel:
 def start_model(start_cluster, model_environment, model_directory, tmp_path):
     def start_faulty_model(step_body, coarse_body="pass"):
         members = MEMBERS.replace("COARSE_BODY", coarse_body)
-        write_slab_python_model(model_directory, step_body, header=HEADER, members=members)
+        header = f'TEST_DIRECTORY = pathlib.Path("{tmp_path}"){HEADER}'
+        write_slab_python_model(model_directory, step_body, header=header, members=members)
         return FaultyModel(start_cluster, model_environment, tmp_path)
 
     return start_faulty_model
@@ -65,7 +66,6 @@ def test_fault_in_a_probe_does_not_change_the_work(start_model, rejects_perturba
     model = start_model(f"if {IS_PROBE}: call_solver(self); {check}")
     expected = model.run_job()
     assert expected["state"] == "complete"
-    # A probe with a rejected perturbation runs twice, so the second fault is in its repetition.
     for failing_call_number in (1, model.get_call_count() // 2 + 1):
         status = model.run_job(failing_call_number)
         for key in ("state", "work_ratio", "error_bound"):

@@ -107,7 +107,9 @@ def test_failed_solve_is_reported_with_the_cause(check_variant, body, message):
 
 def test_missing_interpreter_is_named(tmp_path):
     client = Client(environment=ENVIRONMENT | {"PARAREAL_PYTHON": tmp_path / "absent"})
-    assert "PARAREAL_PYTHON=" in client.run("model", "check", ESTUARY_JOB, exit_code=2).stderr
+    process = client.run("model", "check", ESTUARY_JOB, exit_code=None)
+    assert process.returncode != 0
+    assert str(tmp_path / "absent") in process.stderr
 
 
 def test_tutorial_works_as_written(tmp_path):

@@ -12,7 +12,7 @@ def test_worker_inherits_no_credential_and_no_metadata_descriptor(
     cluster = start_cluster(2, environment=model_environment)
     cluster.complete_run(make_job(**SLAB_JOB))
     report = report_path.read_text(errors="replace")
-    assert "--worker" in report
+    assert "slab.so" in report
     assert "socket:" in report
     key_path = cluster.directory / "cluster.key"
     secrets = [cluster.get_token(), key_path.read_text().splitlines()[1]]

@@ -85,12 +85,21 @@ def test_early_slices_are_saved_while_later_ones_iterate(cluster, make_job):
     assert 0 < status["accepted_count"] < 100
 
 
-@pytest.mark.parametrize("behavior", ["wrong", "noise", "nan", "error", "absent"])
+@pytest.mark.parametrize("behavior", ["wrong", "noise", "error", "absent"])
 @parametrize_splitting
 def test_bad_coarse_solver_never_gives_wrong_result(start_cluster, make_job, tmp_path, behavior):
     cluster = start_cluster(3, environment=TEST_MODEL_ENVIRONMENT)
     job = make_job(model={"name": "test-ring", "coarse_behavior": behavior})
     assert_within_bounds(cluster, job, cluster.complete_run(job), tmp_path, 1e-3)
+
+
+@parametrize_splitting
+def test_undeclared_divergence_of_the_coarse_solver_fails_the_run(start_cluster, make_job):
+    cluster = start_cluster(3, environment=TEST_MODEL_ENVIRONMENT)
+    run_id = cluster.submit(make_job(model={"name": "test-ring", "coarse_behavior": "nan"}))
+    message = cluster.wait_for_state(run_id, "failed")["error"]["message"]
+    assert "advance_coarse of model test-ring gave a non-finite value" in message
+    assert "PARAREAL_REJECTED" in message
 
 
 @parametrize_splitting

@@ -5,15 +5,17 @@ import sys
 import parareal
 import pytest
 from support.harness import BINARY_DIRECTORY, SLOW_JOB, read_state, wait_until
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import PYTHON_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 
 pytestmark = pytest.mark.filterwarnings("ignore::parareal.SubmissionWarning")
 
 # Lasts at least 5 s, during which the continuations are submitted.
 FIRST_JOB = SLOW_JOB | {"steps": 250, "slices": 25}
 LATER_JOB = {"steps": 400, "slices": 4, "model": {}}
-COUNTER_MODEL = """
-import os
+COUNTER_MODEL = (
+    PYTHON_NODE_HEADER
+    + """
+import os, pathlib
 
 import numpy as np
 
@@ -24,9 +26,9 @@ class Model:
     def __init__(self, config):
         config.add_variable("count", {"x": 1})
         state = config.get_input("initial_state")
-        if os.environ["NODE_FAULT"] == "crash" or (state is not None and state[0] == 14):
+        if get_node_variable("NODE_FAULT") == "crash" or (state is not None and state[0] == 14):
             os.kill(os.getpid(), 9)
-        if os.environ["NODE_FAULT"] == "refusal" or (state is not None and state[0] == 13):
+        if get_node_variable("NODE_FAULT") == "refusal" or (state is not None and state[0] == 13):
             raise ValueError("the counter cannot start")
 
     def get_initial_state(self):
@@ -35,6 +37,7 @@ class Model:
     def advance_fine(self, state, first_step_index, step_count):
         return {"count": state["count"] + step_count}
 """
+)
 
 
 def submit_queued_job(cluster, job_path, *options):

@@ -2,7 +2,7 @@
 
 import pytest
 from support.harness import poll_until, wait_until
-from support.model_builders import SLAB_JOB, compile_slab_plugin
+from support.model_builders import C_NODE_HEADER, SLAB_JOB, compile_slab_plugin
 from support.scenarios import assert_promise, get_member, submit_to_node
 
 # Far below the duration of the runs that would otherwise reserve the slots.
@@ -47,7 +47,10 @@ def test_fault_of_one_model_does_not_shrink_gangs_of_another(
     start_cluster, model_directory, model_environment
 ):
     compile_slab_plugin(
-        model_directory, 'if (getenv("IS_FAULTY")) _exit(1); usleep(10000 * step_count);'
+        model_directory,
+        "if (is_faulty) _exit(1); usleep(10000 * step_count);",
+        'is_faulty = has_node_variable("IS_FAULTY");',
+        f"static int is_faulty;{C_NODE_HEADER}",
     )
     cluster = start_cluster(3, environment=model_environment)
     cluster.kill_node(2)

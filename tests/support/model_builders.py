@@ -6,6 +6,33 @@ from support.harness import REPOSITORY
 
 SLAB_JOB = {"steps": 8, "slices": 4, "tolerance": 0, "model": {"name": "slab"}}
 
+# Without isolation, these identify a model's node or client, so that a test can give it a fault. A
+# model's parent is its host, whose parent is a worker or the client.
+C_NODE_HEADER = r"""
+static int get_parent_id(int pid) {
+  char path[64];
+  sprintf(path, "/proc/%d/stat", pid);
+  FILE* file = fopen(path, "r");
+  if (fscanf(file, "%*d %*s %*c %d", &pid) != 1) abort();
+  fclose(file);
+  return pid;
+}
+static int get_node_id(void) { return get_parent_id(get_parent_id(getppid())); }
+static int has_node_variable(const char* name) {
+  char command[256];
+  sprintf(command, "grep -qz '^%s=' /proc/%d/environ", name, get_parent_id(getppid()));
+  return system(command) == 0;
+}
+"""
+PYTHON_NODE_HEADER = r"""
+def get_parent_id(pid):
+    return pathlib.Path(f"/proc/{pid}/stat").read_text().split()[3]
+
+def get_node_variable(name):
+    text = pathlib.Path(f"/proc/{get_parent_id(os.getppid())}/environ").read_text()
+    return dict(entry.partition("=")[::2] for entry in text.split("\0")).get(name)
+"""
+
 
 def compile_library(path, source, *options):
     command = ["cc", "-shared", "-fPIC", f"-I{REPOSITORY}/include", "-xc", "-", "-o", path]

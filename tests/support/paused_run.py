@@ -4,11 +4,11 @@ from support.harness import read_state, wait_until
 from support.model_builders import SLAB_JOB, write_slab_python_model
 
 HEARTBEAT_OPTIONS = ("--heartbeat-interval-ms", 250)
-# The second half of SLAB_JOB waits while the file $PAUSE_PATH exists.
+# The second half of SLAB_JOB waits while the file "paused" exists beside the model directory.
 PYTHON_HEADER = """
 def wait_until_resumed(step_index):
-    while step_index >= 4 and os.path.exists(os.environ["PAUSE_PATH"]):
-        open(os.environ["PAUSE_PATH"] + ".reached", "w").close()
+    while step_index >= 4 and os.path.exists(PAUSE_PATH):
+        open(PAUSE_PATH + ".reached", "w").close()
         time.sleep(0.01)
 """
 
@@ -18,6 +18,7 @@ def write_flux_model(directory, flux="self.flux", header="", first_step_index=4,
     step_body = (
         f"wait_until_resumed(step_index); heat += {flux} if step_index >= {first_step_index} else 1"
     )
+    header += f'\nPAUSE_PATH = "{directory.parent}/paused"'
     write_slab_python_model(directory, step_body, header=header + PYTHON_HEADER, **options)
 
 
@@ -27,7 +28,6 @@ class PausedRun:
     def __init__(self, start_cluster, environment, directory):
         self._pause_path = directory / "paused"
         self._pause_path.touch()
-        environment = environment | {"PAUSE_PATH": self._pause_path}
         self.cluster = start_cluster(2, *HEARTBEAT_OPTIONS, environment=environment)
         self._run_id = self.cluster.submit_by_http(SLAB_JOB | {"slices": 8})
         self.cluster.wait_for_slices(self._run_id, 4)

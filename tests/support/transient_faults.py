@@ -6,8 +6,6 @@ from support.model_builders import SLAB_JOB, write_slab_python_model
 
 JOB = SLAB_JOB | {"steps": 1600, "slices": 16, "tolerance": 1e-3}
 HEADER = """
-FAULT_DIRECTORY = DIRECTORY.parent / "faults"
-
 def count_global_faults():
     return len(list(FAULT_DIRECTORY.glob("global-*")))
 
@@ -27,6 +25,7 @@ def initialize_model(model):
 """
 MEMBERS = """
     coarse_relative_cost = 0.01
+    rejection_errors = (ZeroDivisionError,)
 
     def advance_coarse(self, state, first_step_index, step_count):
         heat = state["heat"]
@@ -47,12 +46,13 @@ NAN_SCREENING_BODY = (
 
 def write_faulty_model(model_directory, scope, step_body="pass", coarse_body="pass"):
     """`scope` is what one fault affects: "call", "instance" or "all instances"."""
-    (model_directory.parent / "faults").mkdir()
+    fault_directory = model_directory.parent / "faults"
+    fault_directory.mkdir()
     write_slab_python_model(
         model_directory,
         step_body,
         "initialize_model(self)",
-        f"SCOPE = {scope!r}{HEADER}",
+        f'SCOPE = {scope!r}; FAULT_DIRECTORY = pathlib.Path("{fault_directory}"){HEADER}',
         MEMBERS.replace("COARSE_BODY", coarse_body),
     )
 
@@ -78,14 +78,3 @@ def summarize_status(status):
 def run_job(cluster, job=JOB):
     run_id = cluster.submit_by_http(job)
     return summarize_status(cluster.wait_for_state(run_id, "complete", "failed"))
-
-
-def write_model_with_changing_file(model_directory):
-    """Step 5 of SLAB_JOB changes a file that only the check of the first steps covers."""
-    (model_directory.parent / "flux").write_text("1")
-    write_faulty_model(
-        model_directory,
-        "instance",
-        'assert not has_fault(self, True); path = DIRECTORY.parent / "flux"; '
-        'step_index == 5 and path.write_text("2"); heat += float(path.read_text())',
-    )

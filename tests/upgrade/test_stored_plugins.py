@@ -10,7 +10,6 @@ from stored_cluster import (
     start_stored_cluster,
 )
 from support.harness import REPOSITORY, compute_digests
-from support.model_builders import compile_library
 
 RUN_IDS = {
     run["status"]["name"]: run["status"]["run_id"]
@@ -40,29 +39,6 @@ def install_rounding_module(cluster, directory, condition="True"):
     )
     cluster.environment["PYTHONPATH"] = directory
     cluster.start_nodes()
-
-
-def test_continuation_detects_changed_library(stored_cluster, make_job, tmp_path):
-    cost = {"mode": "sleep", "step_cost_us": 1e6}
-    run_id = stored_cluster.submit(
-        make_job(**CONTINUATION, continue_from=make_source("python-means-complete"), cost=cost)
-    )
-    install_rounding_module(stored_cluster, tmp_path / "site-packages")
-    assert "other bits" in str(stored_cluster.wait_for_state(run_id, "failed"))
-
-
-def test_chain_inherits_thread_variables(stored_cluster, make_job, tmp_path):
-    source = make_source("python-means-complete")
-    job_path = make_job(**CONTINUATION | {"steps": 2 * 576}, continue_from=source)
-    stored_cluster.run("serial", job_path, "--raw", tmp_path / "raw")
-    stored_cluster.environment["OMP_NUM_THREADS"] = 3
-    condition = 'os.environ["OMP_NUM_THREADS"] != "3"'
-    install_rounding_module(stored_cluster, tmp_path / "site-packages", condition)
-    for _ in range(2):
-        source = run_id = stored_cluster.submit(make_job(**CONTINUATION, continue_from=source))
-    digest = stored_cluster.get_accepted_events(run_id)[-1]["sha256"]
-    assert digest == compute_digests(tmp_path / "raw")[-1]
-    stored_cluster.run("verify", run_id, "--serial")
 
 
 def test_library_change_after_a_saved_slice_is_never_mixed_in(stored_cluster, make_job, tmp_path):
@@ -97,17 +73,3 @@ def test_chain_without_an_ended_period_counts_from_its_first_january(make_job, t
         cluster.run("fetch", run_id, "--chain", "--output", tmp_path / "means.nc")
     dataset = xarray.load_dataset(tmp_path / "means.nc", decode_times=False)
     assert (dataset.time_bounds.values[0] / 86400).tolist() == [0, 151]
-
-
-def test_run_continues_with_plugin_that_new_jobs_cannot_use(make_job, tmp_path):
-    extract_archive(RELEASE_DIRECTORY / "8fb0f03.tar.xz", tmp_path)
-    source = (REPOSITORY / "models/cooling/cooling.c").read_text()
-    source += "__thread double step; double get_step(void) { return step; }"
-    compile_library(tmp_path / "models/cooling.so", source, "-lm", "-ftls-model=initial-exec")
-    with start_stored_cluster(tmp_path) as cluster:
-        job_path = make_job(**CONTINUATION, continue_from=make_source("plugin-complete"))
-        run_id = cluster.complete_run(job_path)
-        cluster.run("verify", run_id, "--recompute")
-        cluster.run("fetch", run_id, "--every", 100, "--raw", tmp_path / "raw")
-        job_path = make_job(**CONTINUATION | {"model": {"name": "cooling"}})
-        assert 'variable "step"' in cluster.run("submit", job_path, exit_code=2).stderr

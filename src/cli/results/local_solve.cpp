@@ -128,6 +128,7 @@ Result<nlohmann::json> write_serial_result(LoadedJob& job, ResultOutput& output)
   RETURN_IF_ERROR(model);
   const pb::Problem& problem = job.get_problem();
   RETURN_IF_ERROR(write_serial_states(**model, problem, output));
+  RETURN_IF_ERROR((*model)->check_results());
   // A serial solve has no jump, so its only error is the inherited one.
   std::vector<pb::Certificate> certificates(
       job.job.inherited_error_bound() > 0 ? problem.slice_count() : 0);

@@ -27,6 +27,7 @@ Result<void> serve_requests(LoadedJob job, int socket) {
   while (read_exactly(socket, std::as_writable_bytes(std::span(&header, 1))) &&
          read_exactly(socket, bytes)) {
     RETURN_IF_ERROR((*model)->advance_fine(state, header.first_step_index, header.step_count));
+    RETURN_IF_ERROR((*model)->check_results());
     if (!write_exactly(socket, bytes)) break;
   }
   return {};

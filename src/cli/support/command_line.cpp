@@ -23,8 +23,11 @@ struct NumberType<std::optional<Number>> {
   using Type = Number;
 };
 
-void add_json_flag(CLI::App& app) {
+void add_global_flags(CLI::App& app) {
   app.add_flag_callback("--json", enable_json_output, "Print JSON on standard output");
+  app.add_flag_callback(
+      "--no-isolation", [] { setenv(kNoIsolationVariable, "1", /*replace=*/1); },
+      "Run models here, and on a new local cluster, without a sandbox");
 }
 
 }  // namespace
@@ -60,7 +63,7 @@ ExitCode get_exit_code(ErrorCode code) {
 
 Command Command::add_group(const std::string& name, const std::string& description) {
   CLI::App& group = *app_.add_subcommand(name, description)->require_subcommand(1);
-  add_json_flag(group);
+  add_global_flags(group);
   return {group, selected_action_};
 }
 
@@ -69,7 +72,7 @@ Command Command::add_command(const std::string& name, const std::string& descrip
   CLI::App& command = *app_.add_subcommand(name, description);
   command.callback(
       [&selected = selected_action_, action = std::move(action)] { selected = action; });
-  add_json_flag(command);
+  add_global_flags(command);
   return {command, selected_action_};
 }
 
@@ -141,7 +144,7 @@ int run_command_line(int argument_count, char** arguments,
   app.footer(
       "Exit codes: 0 success, 1 the run or a check failed or the run was cancelled,\n"
       "2 invalid input or refusal, 3 cluster unreachable.");
-  add_json_flag(app);
+  add_global_flags(app);
   // Every command also takes --config, and its own value has precedence over the environment.
   app.add_option_function<std::string>(
       "--config", [](const std::string& path) { setenv("PARAREAL_CONFIG", path.c_str(), 1); },

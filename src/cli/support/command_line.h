@@ -15,6 +15,9 @@ class App;
 
 namespace parareal::cli {
 
+// The option --no-isolation sets it to 1.
+inline constexpr const char* kNoIsolationVariable = "PARAREAL_NO_ISOLATION";
+
 enum class ExitCode {
   kSuccess = 0,
   kFailure = 1,  // The run failed or was cancelled, or a check failed.

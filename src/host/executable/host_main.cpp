@@ -65,9 +65,11 @@ int run_model(char** arguments) {
 int wait_for_model(pid_t model_id, const sigset_t& child_signal) {
   std::array requests = {pollfd{signalfd(-1, &child_signal, 0), POLLIN, 0},
                          pollfd{kLifetimeDescriptor, POLLIN, 0}};
-  while (requests[0].fd >= 0 && TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0) {
+  while (requests[0].fd >= 0 &&
+         TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0) {
     signalfd_siginfo signal_info;
-    if (requests[0].revents != 0) std::ignore = read(requests[0].fd, &signal_info, sizeof(signal_info));
+    if (requests[0].revents != 0)
+      std::ignore = read(requests[0].fd, &signal_info, sizeof(signal_info));
     int status = 0;
     for (pid_t child_id = 0; (child_id = waitpid(-1, &status, WNOHANG)) > 0;) {
       if (child_id == model_id) return status;
@@ -96,7 +98,7 @@ int exit_with_status(int wait_status) {
 }
 
 int run_host(char** arguments) {
-  prctl(PR_SET_NAME, "parareal-host");
+  prctl(PR_SET_NAME, kHostProcessName);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   drop_inherited_state();
   name_scratch_directory();

@@ -46,7 +46,8 @@ const PararealArray* get_input(Config config, const char* name) {
   const ServiceLink link;
   InputArrays& inputs = *static_cast<InputArrays*>(config->host);
   if (const auto entry = inputs.find(name); entry != inputs.end()) return &entry->second.array;
-  const std::vector shape = link.exchange_messages({MessageKind::kGetInput, {}, {}, {name}}).integers;
+  const std::vector shape =
+      link.exchange_messages({MessageKind::kGetInput, {}, {}, {name}}).integers;
   if (shape.empty()) return nullptr;
   const int64_t value_count = *count_values(shape);
   const auto* values =
@@ -129,10 +130,10 @@ Message encode_model_info(const PararealModelInfo& info, const ServiceLink& link
   copy_to_service(tiling.column_costs, cost_count, link);
   Message message{MessageKind::kReturn,
                   {0, info.value_count, info.coarse_solver_count, info.middle_solver_index,
-                   info.relaxation_solver_index, info.accuracy_level_count, info.slots_per_solve, info.permits_daily_sampling,
-                   tiling.shape[0], tiling.shape[1], tiling.shape[2], tiling.shape[3],
-                   tiling.min_tile_size[0], tiling.min_tile_size[1], tiling.alignment[0],
-                   tiling.alignment[1], cost_count},
+                   info.relaxation_solver_index, info.accuracy_level_count, info.slots_per_solve,
+                   info.permits_daily_sampling, tiling.shape[0], tiling.shape[1], tiling.shape[2],
+                   tiling.shape[3], tiling.min_tile_size[0], tiling.min_tile_size[1],
+                   tiling.alignment[0], tiling.alignment[1], cost_count},
                   {info.minimum_value, info.maximum_value, info.step_duration_s}};
   const int solver_count = std::min(info.coarse_solver_count, PARAREAL_MAX_COARSE_SOLVER_COUNT);
   for (int index = 0; index < solver_count; ++index) {
@@ -149,10 +150,11 @@ void add_field(void* /*host*/, const PararealField* field) {
   const PararealArray& array = field->array;
   const std::span shape(array.shape, std::clamp(array.rank, 0, PARAREAL_MAX_RANK));
   const bool has_values = array.values != nullptr && field->role != PARAREAL_FIELD_STATE;
-  Message message{MessageKind::kAddField,
-                  {field->role, has_values, array.rank},
-                  {},
-                  {copy_text(field->name), copy_text(field->units), copy_text(field->standard_name)}};
+  Message message{
+      MessageKind::kAddField,
+      {field->role, has_values, array.rank},
+      {},
+      {copy_text(field->name), copy_text(field->units), copy_text(field->standard_name)}};
   for (size_t axis = 0; axis < shape.size(); ++axis) {
     message.integers.push_back(shape[axis]);
     message.texts.push_back(copy_text(field->dimension_names[axis]));
@@ -170,7 +172,8 @@ class LibraryServer {
   void serve_calls() {
     Message call = call_service(describe_model());
     while (call.kind != MessageKind::kDestroy)
-      call = call.kind == MessageKind::kCreate ? serve_creation(call) : call_service(execute_call(call));
+      call = call.kind == MessageKind::kCreate ? serve_creation(call)
+                                               : call_service(execute_call(call));
     if (is_created_ && model_.destroy != nullptr) model_.destroy(instance_);
   }
 
@@ -258,7 +261,8 @@ class LibraryServer {
 };
 
 int report_load_failure(const std::string& message, bool may_lack_file = false) {
-  std::ignore = send_message(kSocketDescriptor, {MessageKind::kLoadFailed, {may_lack_file}, {}, {message}});
+  std::ignore =
+      send_message(kSocketDescriptor, {MessageKind::kLoadFailed, {may_lack_file}, {}, {message}});
   return EXIT_FAILURE;
 }
 
@@ -266,7 +270,8 @@ int report_load_failure(const std::string& message, bool may_lack_file = false) 
 
 int serve_library(const char* path) {
   close(kPythonAdapterDescriptor);
-  for (const int descriptor : {kSocketDescriptor, kStateBufferDescriptor, kTransferBufferDescriptor})
+  for (const int descriptor :
+       {kSocketDescriptor, kStateBufferDescriptor, kTransferBufferDescriptor})
     fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   std::setvbuf(stdout, nullptr, _IONBF, 0);  // abort() does not flush.
 
@@ -281,7 +286,8 @@ int serve_library(const char* path) {
   }
   PararealModel model{};
   // The table of ABI version 1 ends before `advance_tile`.
-  std::memcpy(&model, table, abi_version == 1 ? offsetof(PararealModel, advance_tile) : sizeof(model));
+  std::memcpy(&model, table,
+              abi_version == 1 ? offsetof(PararealModel, advance_tile) : sizeof(model));
   if (!model.name || !model.version || !model.create || !model.write_initial_state ||
       !model.advance_fine) {
     return report_load_failure(

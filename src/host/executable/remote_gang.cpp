@@ -113,7 +113,8 @@ const HaloRegions& RemoteGang::get_regions(const ServiceLink& link, const Parare
   const std::vector<PararealTile> regions = decode_tiles(reply.get_integers_from(2));
   const auto sources = regions.begin() + reply.get_integer(1);
   const auto destinations = sources + (regions.end() - sources) / 2;
-  entry->second = {{regions.begin(), sources}, {sources, destinations}, {destinations, regions.end()}};
+  entry->second = {
+      {regions.begin(), sources}, {sources, destinations}, {destinations, regions.end()}};
   return entry->second;
 }
 

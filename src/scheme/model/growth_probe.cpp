@@ -67,18 +67,6 @@ Result<State> solve_coarse(ModelInstance& model, int solver_index, StepRange ste
   return is_reduced ? model.prolong_state(solver_index, *state) : state;
 }
 
-// Repeats a solve with a non-finite output once, since its cause may be a fault of the host. Only
-// the last solve counts in `total_work`.
-Result<State> solve_coarse_with_repetition(ModelInstance& model, int solver_index, StepRange steps,
-                                           std::span<const double> start_state,
-                                           double& total_work) {
-  const double previous_work = total_work;
-  Result<State> state = solve_coarse(model, solver_index, steps, start_state, total_work);
-  if (!state || is_within_range(*state)) return state;
-  total_work = previous_work;
-  return solve_coarse(model, solver_index, steps, start_state, total_work);
-}
-
 class GrowthProbe {
  public:
   GrowthProbe(ModelInstance& model, const pb::Problem& problem, int slice_index,
@@ -226,11 +214,10 @@ GrowthProbeResult screen_growth(ModelInstance& model, const pb::Problem& problem
   }
   clamp_state(state, model.get_value_range());
   const Result<State> reference =
-      solve_coarse_with_repetition(model, *solver_index, steps, start_state, result.work);
+      solve_coarse(model, *solver_index, steps, start_state, result.work);
   record_model_error(result, reference);
   if (!reference) return result;
-  const Result<State> output =
-      solve_coarse_with_repetition(model, *solver_index, steps, state, result.work);
+  const Result<State> output = solve_coarse(model, *solver_index, steps, state, result.work);
   record_model_error(result, output);
   if (output &&
       contradicts_growth_bound(

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cmath>
 #include <functional>
 #include <map>
@@ -22,19 +21,8 @@ namespace parareal {
 namespace {
 
 constexpr int64_t kMaxValueCount = kMaxBlobSizeBytes / sizeof(double);
-
-std::atomic<SolverCallWrapper> solver_call_wrapper = nullptr;
-
-int32_t call_model(const PararealModel& model, ModelCallKind kind, auto function,
-                   auto... arguments) {
-  const SolverCallWrapper wrapper = solver_call_wrapper;
-  return wrapper ? wrapper(model, kind, [&] { return function(arguments...); })
-                 : function(arguments...);
-}
-
-int32_t call_solver(const PararealModel& model, auto solver, auto... arguments) {
-  return call_model(model, ModelCallKind::kSolve, solver, arguments...);
-}
+// Stored jobs of Python models may have this key, which no model reads.
+constexpr const char* kDataFilesDigestKey = "data_files_digest";
 
 // What PararealConfig::host points to during `create`.
 struct ConfigHost {
@@ -260,8 +248,6 @@ void collect_field(void* host, const PararealField* field) {
 
 }  // namespace
 
-void set_solver_call_wrapper(SolverCallWrapper wrapper) { solver_call_wrapper = wrapper; }
-
 Result<void> visit_model_config(const pb::Problem& problem,
                                 std::span<const std::span<const double>> inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit) {
@@ -279,11 +265,7 @@ ModelInstance::ModelInstance(const PararealModel& model, const pb::Problem& prob
     : model_(model), reader_("model", problem.model().parameters()) {}
 
 ModelInstance::~ModelInstance() {
-  if (!is_created_ || model_.destroy == nullptr) return;
-  call_model(model_, ModelCallKind::kOther, [this] {
-    model_.destroy(instance_);
-    return 0;
-  });
+  if (is_created_ && model_.destroy != nullptr) model_.destroy(instance_);
 }
 
 Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
@@ -308,10 +290,12 @@ Result<std::unique_ptr<ModelInstance>> ModelInstance::create(
     RETURN_IF_ERROR(proxy_instance);
     instance->proxy_instance_ = *std::move(proxy_instance);
     instance->instance_ = instance->proxy_instance_.get();
+    if (std::ranges::count(problem.model().parameters(), kDataFilesDigestKey,
+                           &pb::ModelParameter::key) > 0)
+      instance->reader_.get_text(kDataFilesDigestKey, "");
   }
   const PararealConfig config = make_config(host, problem);
-  const int32_t status = call_model(model, ModelCallKind::kCreation, model.create, &config,
-                                    &instance->info_, &instance->instance_);
+  const int32_t status = model.create(&config, &instance->info_, &instance->instance_);
   instance->is_created_ = status == 0;
   // A model that fails may stop reading keys, so unread ones count only after success.
   RETURN_IF_ERROR(instance->reader_.get_first_error());
@@ -435,11 +419,12 @@ Result<void> ModelInstance::check_status(int32_t status, std::string_view functi
                                          std::span<const double> output) {
   if (status == 0) {
     if (proxy_instance_ && !is_within_range(output)) {
-      record_fault(make_error(ErrorCode::kModelFailure,
-                              "{} of model {} gave a non-finite value; expected finite values, or a "
-                              "declared rejection (PARAREAL_REJECTED, or rejection_errors in "
-                              "Python) if the solver diverges",
-                              function_name, model_.name));
+      record_fault(
+          make_error(ErrorCode::kModelFailure,
+                     "{} of model {} gave a non-finite value; expected finite values, or a "
+                     "declared rejection (PARAREAL_REJECTED, or rejection_errors in "
+                     "Python) if the solver diverges",
+                     function_name, model_.name));
     }
     return {};
   }
@@ -481,8 +466,7 @@ ValueRange ModelInstance::get_value_range() const {
 Result<std::vector<ModelField>> ModelInstance::describe_fields() {
   FieldCollector collector;
   if (model_.describe_fields != nullptr) {
-    RETURN_IF_ERROR(check_status(call_model(model_, ModelCallKind::kOther, model_.describe_fields,
-                                            instance_, collect_field, &collector),
+    RETURN_IF_ERROR(check_status(model_.describe_fields(instance_, collect_field, &collector),
                                  "describe_fields"));
     RETURN_IF_ERROR(collector.status);
   }
@@ -495,24 +479,23 @@ Result<void> ModelInstance::write_initial_state(std::span<double> state) {
     std::ranges::copy(initial_state_, state.begin());
     return {};
   }
-  return check_status(call_solver(model_, model_.write_initial_state, instance_, state.data()),
-                      "write_initial_state", state);
+  return check_status(model_.write_initial_state(instance_, state.data()), "write_initial_state",
+                      state);
 }
 
 Result<void> ModelInstance::advance_fine(std::span<double> state, int64_t first_step_index,
                                          int64_t step_count) {
   CHECK(std::ssize(state) == info_.value_count, "state has {} values", state.size());
   if (step_count == 0) return {};
-  return check_status(call_solver(model_, model_.advance_fine, instance_, state.data(),
-                                  first_step_index, step_count),
+  return check_status(model_.advance_fine(instance_, state.data(), first_step_index, step_count),
                       "advance_fine", state);
 }
 
 Result<double> ModelInstance::advance_coarse(int solver_index, std::span<double> state,
                                              int64_t first_step_index, int64_t step_count) {
   double work = 0;
-  RETURN_IF_ERROR(check_status(call_solver(model_, model_.advance_coarse, instance_, solver_index,
-                                           state.data(), first_step_index, step_count, &work),
+  RETURN_IF_ERROR(check_status(model_.advance_coarse(instance_, solver_index, state.data(),
+                                                     first_step_index, step_count, &work),
                                "advance_coarse", state));
   return validate_work(work, "advance_coarse");
 }
@@ -541,14 +524,14 @@ Result<CoarseEstimate> ModelInstance::estimate_coarse(int solver_index, int64_t 
   }
   double work = 0;
   double defect = 0;
-  RETURN_IF_ERROR(
-      check_status(call_model(model_, ModelCallKind::kOther, model_.estimate_coarse, instance_,
-                              solver_index, first_step_index, step_count, &work, &defect),
-                   "estimate_coarse"));
+  RETURN_IF_ERROR(check_status(
+      model_.estimate_coarse(instance_, solver_index, first_step_index, step_count, &work, &defect),
+      "estimate_coarse"));
   RETURN_IF_ERROR(validate_work(work, "estimate_coarse"));
   if (std::isfinite(defect) && defect >= 0) return CoarseEstimate{work, defect};
-  return record_fault(make_error(ErrorCode::kModelFailure,
-                    "estimate_coarse reported defect={}; expected a finite number >= 0", defect));
+  return record_fault(
+      make_error(ErrorCode::kModelFailure,
+                 "estimate_coarse reported defect={}; expected a finite number >= 0", defect));
 }
 
 bool ModelInstance::can_split_solver(int solver_index) const {
@@ -564,8 +547,8 @@ Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_
   CHECK(can_split_solver(solver_index), "solver_index={} cannot be split", solver_index);
   double work = 0;
   RETURN_IF_ERROR(
-      check_status(call_solver(model_, model_.advance_tile, instance_, &gang, solver_index,
-                               tile_state.data(), first_step_index, step_count, &work),
+      check_status(model_.advance_tile(instance_, &gang, solver_index, tile_state.data(),
+                                       first_step_index, step_count, &work),
                    "advance_tile"));
   if (solver_index == PARAREAL_FINE_SOLVER_INDEX) return static_cast<double>(step_count);
   return validate_work(work, "advance_tile");
@@ -574,30 +557,28 @@ Result<double> ModelInstance::advance_tile(const PararealGang& gang, int solver_
 Result<std::vector<double>> ModelInstance::restrict_state(int solver_index,
                                                           std::span<const double> state) {
   std::vector<double> reduced_state(info_.coarse_solvers[solver_index].reduced_value_count);
-  RETURN_IF_ERROR(
-      check_status(call_model(model_, ModelCallKind::kOther, model_.restrict_state, instance_,
-                              solver_index, state.data(), reduced_state.data()),
-                   "restrict_state", reduced_state));
+  RETURN_IF_ERROR(check_status(
+      model_.restrict_state(instance_, solver_index, state.data(), reduced_state.data()),
+      "restrict_state", reduced_state));
   return reduced_state;
 }
 
 Result<std::vector<double>> ModelInstance::prolong_state(int solver_index,
                                                          std::span<const double> reduced_state) {
   std::vector<double> state(info_.value_count);
-  RETURN_IF_ERROR(
-      check_status(call_model(model_, ModelCallKind::kOther, model_.prolong_state, instance_,
-                              solver_index, reduced_state.data(), state.data()),
-                   "prolong_state", state));
+  RETURN_IF_ERROR(check_status(
+      model_.prolong_state(instance_, solver_index, reduced_state.data(), state.data()),
+      "prolong_state", state));
   return state;
 }
 
 Result<GrowthBound> ModelInstance::get_growth_bound(int64_t first_step_index, int64_t step_count) {
   // NaN marks a value that the model did not write.
   GrowthBound bound{std::nan(""), std::nan("")};
-  RETURN_IF_ERROR(check_status(
-      call_model(model_, ModelCallKind::kOther, model_.get_error_bounds, instance_,
-                 first_step_index, step_count, &bound.lipschitz_bound, &bound.rounding_bound),
-      "get_error_bounds"));
+  RETURN_IF_ERROR(
+      check_status(model_.get_error_bounds(instance_, first_step_index, step_count,
+                                           &bound.lipschitz_bound, &bound.rounding_bound),
+                   "get_error_bounds"));
   if (!(bound.lipschitz_bound >= 0 && bound.rounding_bound >= 0)) {
     return make_error(ErrorCode::kModelFailure,
                       "get_error_bounds gave lipschitz_bound={} and rounding_bound={}; expected "

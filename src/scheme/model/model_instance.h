@@ -35,13 +35,6 @@ Result<void> visit_model_config(const pb::Problem& problem,
                                 std::span<const std::span<const double>> inputs,
                                 const std::function<Result<void>(const PararealConfig&)>& visit);
 
-enum class ModelCallKind { kCreation, kSolve, kOther };
-
-// Replaces each call of a model's functions in this process. Returns the status of `call_function`.
-using SolverCallWrapper = int32_t (*)(const PararealModel& model, ModelCallKind kind,
-                                      const std::function<int32_t()>& call_function);
-void set_solver_call_wrapper(SolverCallWrapper wrapper);
-
 class ModelInstance {
  public:
   // `inputs[i]` holds the values of problem.model().inputs(i) and must outlive the instance.
@@ -93,13 +86,9 @@ class ModelInstance {
   // Requires get_model().get_error_bounds. The Lipschitz bound returned is at least 1.
   Result<GrowthBound> get_growth_bound(int64_t first_step_index, int64_t step_count);
 
-  // `check` runs after the fine solve of each task, and ends the process if the solver has changed.
-  void set_solver_check(std::function<void()> check) { solver_check_ = std::move(check); }
-  void check_solver() const { solver_check_(); }
-
   // Whatever was computed from the calls since the last check, their failures included, counts only
-  // if this succeeds. It fails after a fault, which is any failure or non-finite output of a plug-in
-  // except PARAREAL_REJECTED, and if the plug-in's files have changed.
+  // if this succeeds. It fails after a fault, which is any failure or non-finite output of a
+  // plug-in except PARAREAL_REJECTED, and if the plug-in's files have changed.
   Result<void> check_results();
   // Whether a plug-in's process has ended, so that all calls fail.
   bool has_ended() const { return proxy_instance_ && proxy_instance_->has_ended(); }

@@ -34,7 +34,10 @@ class TaskExecution {
                                    : std::bind_front(&ModelInstance::advance_fine, &model)) {}
 
   TaskOutput run() && {
-    if (const Result<void> status = dispatch(); !status) {
+    Result<void> status = dispatch();
+    output_.validity = model_.check_results();
+    if (!output_.validity) status = output_.validity;
+    if (!status) {
       output_.arrays.clear();
       output_.result.set_failure(status.error().message);
     }
@@ -87,7 +90,6 @@ class TaskExecution {
     Result<State> diagnostics =
         advance_and_sample(problem_, task_.slice_index(), state, advance_fine_);
     RETURN_IF_ERROR(diagnostics);
-    model_.check_solver();
     RETURN_IF_ERROR(add_output(std::move(state), "the output of advance_fine"));
     if (!diagnostics->empty()) output_.arrays.push_back(*std::move(diagnostics));
     return {};
@@ -174,7 +176,6 @@ class TaskExecution {
             ? screen_growth(model_, problem_, probe.slice_index(), inputs_[0])
             : probe_growth(model_, problem_, probe.slice_index(), inputs_[0], long_perturbations);
     add_work(result.work);
-    output_.has_ignored_failure = !result.model_status;
     output_.result.set_contradiction(result.violation.value_or(""));
     return {};
   }

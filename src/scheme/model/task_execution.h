@@ -15,11 +15,12 @@ struct TaskOutput {
   // Complete: outputs(i) holds the digest and size of arrays[i].
   pb::TaskResult result;
   std::vector<std::vector<double>> arrays;
-  // Whether a probe has taken a model error for the rejection of a state, which affects `result`.
-  bool has_ignored_failure = false;
+  // That of ModelInstance::check_results. After an error, `result` is a failure that must not be
+  // taken for the task's value.
+  Result<void> validity{};
 };
 
-// `inputs[i]` holds the values of task.inputs(i). A model error, a non-finite or out-of-range state
+// `inputs[i]` holds the values of task.inputs(i). A rejection by the model, an out-of-range state
 // and a malformed task all give a failed value. `advance_fine`, if set, replaces the model's.
 TaskOutput execute_task(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
                         std::span<const std::span<const double>> inputs,

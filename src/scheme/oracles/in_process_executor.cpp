@@ -13,7 +13,6 @@
 #include "scheme/problem/problem.h"
 #include "scheme/problem/segments.h"
 #include "scheme/selection/model_id.h"
-#include "scheme/selection/task_repetition.h"
 
 namespace parareal {
 namespace {
@@ -55,20 +54,36 @@ struct Slice {
   }
 };
 
-// Repetitions use the same instance, since a plug-in need not support a second one in its process.
-TaskOutput execute_with_repetitions(ModelInstance& model, const pb::Problem& problem,
-                                    const pb::Task& task,
-                                    std::span<const std::span<const double>> inputs) {
-  pb::TaskResult previous_result;
-  for (int repetition_count = 0;; ++repetition_count) {
-    TaskOutput output = execute_task(model, problem, task, inputs);
-    if (!needs_repetition(problem, output.result, output.has_ignored_failure, repetition_count,
-                          previous_result)) {
-      return output;
+// Executes tasks as a node's workers do: it repeats a task in a new instance after a fault.
+class TaskSolver {
+ public:
+  TaskSolver(const PararealModel& model, const pb::Problem& problem,
+             std::span<const std::span<const double>> model_inputs)
+      : model_(model), problem_(problem), model_inputs_(model_inputs) {}
+
+  Result<TaskOutput> solve_task(const pb::Task& task,
+                                std::span<const std::span<const double>> inputs) {
+    constexpr int kMaxAttemptCount = 3;
+    for (int attempt_count = 1;; ++attempt_count) {
+      if (instance_ == nullptr) {
+        auto instance = ModelInstance::create(model_, problem_, model_inputs_);
+        RETURN_IF_ERROR(instance);
+        instance_ = *std::move(instance);
+      }
+      TaskOutput output = execute_task(*instance_, problem_, task, inputs);
+      if (!output.validity || (instance_->has_failed_call() && keeps_solve_errors(problem_)))
+        instance_.reset();
+      if (output.validity) return output;
+      if (attempt_count == kMaxAttemptCount) return output.validity.error();
     }
-    previous_result = std::move(output.result);
   }
-}
+
+ private:
+  const PararealModel& model_;
+  const pb::Problem& problem_;
+  const std::span<const std::span<const double>> model_inputs_;
+  std::unique_ptr<ModelInstance> instance_;
+};
 
 class Executor final : private TaskSource {
  public:
@@ -82,10 +97,8 @@ class Executor final : private TaskSource {
 
   // Executes tasks until the run ends. Any number of threads may call it.
   void execute_tasks(const PararealModel& model, std::span<const std::span<const double>> inputs) {
-    Result<std::unique_ptr<ModelInstance>> instance =
-        ModelInstance::create(model, problem_, inputs);
+    TaskSolver solver(model, problem_, inputs);
     std::unique_lock lock(mutex_);
-    if (!instance) error_ = instance.error();
     while (true) {
       condition_.wait(lock, [this] { return has_ended() || !queue_.empty() || busy_count_ == 0; });
       if (has_ended()) break;
@@ -96,15 +109,11 @@ class Executor final : private TaskSource {
       std::vector<std::span<const double>> values;
       values.reserve(queued.inputs.size());
       for (const Array& input : queued.inputs) values.emplace_back(*input);
-      TaskOutput output = execute_with_repetitions(**instance, problem_, queued.task, values);
-      if ((*instance)->has_failed_call() && keeps_solve_errors(problem_)) {
-        instance->reset();  // Two instances may not fit in memory.
-        instance = ModelInstance::create(model, problem_, inputs);
-      }
+      Result<TaskOutput> output = solver.solve_task(queued.task, values);
       lock.lock();
-      if (!instance) error_ = instance.error();
+      if (!output) error_ = output.error();
       --busy_count_;
-      if (!has_ended()) finish_task(queued.task, std::move(output));
+      if (!has_ended()) finish_task(queued.task, *std::move(output));
       condition_.notify_all();
     }
     condition_.notify_all();

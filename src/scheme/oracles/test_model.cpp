@@ -93,7 +93,7 @@ int32_t write_initial_state(void* instance, double* state) {
 int32_t advance_fine(void* instance, double* state, int64_t first_step_index, int64_t step_count) {
   const Ring& ring = get_ring(instance);
   for (int64_t step = first_step_index; step < first_step_index + step_count; ++step) {
-    if (step == ring.failure_step) return 1;
+    if (step == ring.failure_step) return PARAREAL_REJECTED;
     apply_step(std::span(state, ring.value_count), ring.rate, ring.mixing, ring.growth,
                get_target(step));
   }
@@ -103,7 +103,7 @@ int32_t advance_fine(void* instance, double* state, int64_t first_step_index, in
 int32_t advance_coarse(void* instance, int32_t solver_index, double* values,
                        int64_t first_step_index, int64_t step_count, double* work) {
   const Ring& ring = get_ring(instance);
-  if (ring.coarse_behavior == "error") return 1;
+  if (ring.coarse_behavior == "error") return PARAREAL_REJECTED;
   const int coarsening = solver_index == kPairedSolverIndex ? 2 : 1;
   const std::span state(values, ring.value_count / coarsening);
   const double rate = ring.coarse_behavior == "wrong" ? 3 * ring.rate : ring.rate;

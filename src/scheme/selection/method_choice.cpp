@@ -159,10 +159,7 @@ class MethodChooser {
 
   const Result<std::vector<SolverEstimate>>& get_segment_estimates(int slice_count) {
     if (!segment_estimates_.contains(slice_count)) {
-      auto estimates = estimate_solvers(model_, problem_, slice_count);
-      // A failure changes the scheme, and its cause may be a fault of the host.
-      if (!estimates) estimates = estimate_solvers(model_, problem_, slice_count);
-      segment_estimates_.emplace(slice_count, std::move(estimates));
+      segment_estimates_.emplace(slice_count, estimate_solvers(model_, problem_, slice_count));
     }
     return segment_estimates_.at(slice_count);
   }

@@ -106,7 +106,7 @@ Result<void> complete_problem(ModelInstance& model, pb::Problem& problem) {
   apply_default_sampling(model.get_info(), problem);
   RETURN_IF_ERROR(complete_output_plan(*fields, model.get_info().step_duration_s, problem));
   set_budgets(problem.scheme().upfront_budget(), problem);
-  return {};
+  return model.check_results();
 }
 
 }  // namespace parareal

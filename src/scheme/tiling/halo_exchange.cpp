@@ -135,7 +135,7 @@ const HaloPlanner::Plan& HaloPlanner::get_plan(const PararealHalo& halo) {
 }
 
 HaloPlanner::Transfer HaloPlanner::plan_transfer(const PararealHalo& halo, int sender_index,
-                                                   int receiver_index) const {
+                                                 int receiver_index) const {
   Transfer transfer{sender_index == member_index_ ? receiver_index : sender_index, {}, {}};
   const auto get_max_shift = [&](int axis) {
     const int64_t extent = state_extents_[axis];

@@ -52,7 +52,10 @@ class HaloExchange {
  public:
   // `channel` and `tiles` outlive it.
   HaloExchange(GangChannel& channel, std::span<const PararealTile> tiles, int member_index)
-      : channel_(channel), tiles_(tiles), member_index_(member_index), planner_(tiles, member_index) {}
+      : channel_(channel),
+        tiles_(tiles),
+        member_index_(member_index),
+        planner_(tiles, member_index) {}
 
   Result<void> start(const PararealHalo& halo);
   Result<void> finish(const PararealHalo& halo);

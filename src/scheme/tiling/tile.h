@@ -52,15 +52,16 @@ struct ColumnShape {
   int64_t inner_count = 1;
 };
 
-inline int64_t get_row_offset(const PararealTile& bounds, int64_t outer_index, int64_t y, int64_t x) {
+inline int64_t get_row_offset(const PararealTile& bounds, int64_t outer_index, int64_t y,
+                              int64_t x) {
   return (outer_index * get_extent(bounds, 0) + y - bounds.begin[0]) * get_extent(bounds, 1) + x -
          bounds.begin[1];
 }
 
 // Copies `region` between two arrays that hold the columns of their bounds, which both contain it.
 inline void copy_region(const PararealTile& region, ColumnShape shape, const double* source,
-                 const PararealTile& source_bounds, double* destination,
-                 const PararealTile& destination_bounds) {
+                        const PararealTile& source_bounds, double* destination,
+                        const PararealTile& destination_bounds) {
   const int64_t row_size = get_extent(region, 1) * shape.inner_count;
   const int64_t x = region.begin[1];
   for (int64_t outer_index = 0; outer_index < shape.outer_count; ++outer_index) {

@@ -39,11 +39,9 @@ Result<double> solve_fine_tile(ModelInstance& model, const pb::Problem& problem,
   return static_cast<double>(get_step_range(problem, slice_index).step_count);
 }
 
-}  // namespace
-
-Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& problem,
-                                 const pb::Task& task, TileGang& gang, std::span<double> tile_state,
-                                 std::vector<double>* diagnostics) {
+Result<double> solve_tile(ModelInstance& model, const pb::Problem& problem, const pb::Task& task,
+                          TileGang& gang, std::span<double> tile_state,
+                          std::vector<double>* diagnostics) {
   RETURN_IF_ERROR(check_slice_index(problem, task));
   const bool is_fine = task.kind() == pb::TASK_KIND_FINE;
   const int solver_index = is_fine ? PARAREAL_FINE_SOLVER_INDEX : task.solver_index();
@@ -72,6 +70,18 @@ Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& proble
                                             static_cast<double>(model.get_info().value_count));
   RETURN_IF_ERROR(gang.get_status());
   return *work + PARAREAL_ALGEBRA_PASS_WORK;
+}
+
+}  // namespace
+
+Result<double> execute_tile_task(ModelInstance& model, const pb::Problem& problem,
+                                 const pb::Task& task, TileGang& gang, std::span<double> tile_state,
+                                 std::vector<double>* diagnostics) {
+  Result<double> work = solve_tile(model, problem, task, gang, tile_state, diagnostics);
+  // The check also follows a failure, so that an abandoned solve does not affect the next one.
+  const Result<void> validity = model.check_results();
+  if (work && !validity) return validity.error();
+  return work;
 }
 
 }  // namespace parareal

@@ -91,7 +91,7 @@ Result<void> GangAttemptHost::start_coordinator(GangId gang_id, const pb::Proble
   *request.mutable_coordinate_gang()->mutable_links() = services_.link_settings;
   *request.mutable_coordinate_gang()->mutable_problem() = problem;
   // A coordinator has no model, so those of all jobs share their workers.
-  const auto worker = services_.pool.acquire_worker(pb::Problem());
+  const auto worker = services_.pool.acquire_worker(pb::Job());
   RETURN_IF_ERROR(worker);
   const auto session = GangSession::start(
       services_.event_loop, services_.pool, *worker, request,

@@ -11,6 +11,7 @@
 #include "scheme/selection/problem_completion.h"
 #include "worker/loader/model_loader.h"
 #include "worker/testing/gang_test_node.h"
+#include "worker/testing/test_models.h"
 
 namespace parareal {
 namespace {
@@ -331,7 +332,8 @@ TEST_F(GangAttemptTest, EndOfAGangFreesItsPausedCoordinator) {
   solve_first_slice();
   std::ifstream children("/proc/thread-self/children");
   const std::vector<pid_t> process_ids(std::istream_iterator<pid_t>(children), {});
-  ASSERT_EQ(process_ids.size(), 3);  // In the order of their start.
+  // In the order of their start: the host of `model_`, two members and the coordinator.
+  ASSERT_EQ(process_ids.size(), 4);
   kill(process_ids.back(), SIGSTOP);
   submit_tasks(1);
   node.attempts->end_gang(kGangId);
@@ -354,7 +356,7 @@ TEST_F(GangAttemptTest, PausedMemberEndsTheAttemptAndCannotDisturbTheNext) {
   options_.heartbeat_interval = kShortHeartbeatInterval;
   for (const int member_count : {1, 1, 1}) add_node(member_count);
   solve_first_slice();
-  const pid_t process_id = wait_for_process_id(0);
+  const pid_t process_id = find_worker_id(wait_for_process_id(0));
   kill(process_id, SIGSTOP);
   submit_tasks(2);
   expect_failure(Cause::kMember, 0, "silent");
@@ -363,6 +365,17 @@ TEST_F(GangAttemptTest, PausedMemberEndsTheAttemptAndCannotDisturbTheNext) {
   kill(process_id, SIGCONT);
   submit_tasks(5);
   expect_unsplit_results();
+}
+
+TEST_F(GangAttemptTest, PausedModelEndsItsMember) {
+  options_.command.heartbeat_interval = 10ms;
+  for (const int member_count : {1, 1, 1}) add_node(member_count);
+  solve_first_slice();
+  kill(wait_for_process_id(0), SIGSTOP);
+  submit_tasks(2);
+  expect_failure(Cause::kMember, 0);
+  members_.erase(members_.begin());
+  solve_first_slice();
 }
 
 TEST_F(GangAttemptTest, MemberCutOffFromTheCoordinatorIsNamed) {
@@ -543,7 +556,7 @@ TEST_F(GangAttemptTest, FirstSolveOfEachAttemptHasHints) {
 
 TEST_F(GangAttemptTest, MemberKeepsTheDaemonsNiceValueBesideAnIdleWorker) {
   GangTestNode& node = add_node(1);
-  node.pool.prepare_worker(job_.problem());
+  node.pool.prepare_worker(job_);
   members_.push_back({node.get_address(), 1});
   node.members->start_member(1, job_);
   solve_first_slice();
@@ -556,7 +569,7 @@ TEST_F(GangAttemptTest, SpinModeConsumesCpuTime) {
   solve_first_slice();
   clockid_t clock_id{};
   timespec cpu_time{};
-  ASSERT_EQ(clock_getcpuclockid(wait_for_process_id(1), &clock_id), 0);
+  ASSERT_EQ(clock_getcpuclockid(find_worker_id(wait_for_process_id(1)), &clock_id), 0);
   ASSERT_EQ(clock_gettime(clock_id, &cpu_time), 0);
   EXPECT_GE(cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns, 200ms);
 }

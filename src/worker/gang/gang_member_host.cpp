@@ -37,8 +37,7 @@ Result<void> GangMemberHost::start_session(GangMemberId member_id, const pb::Job
   settings.set_step_cost_s(job.step_cost_us() * 1e-6 * services_.cost_scale);
   settings.set_cost_mode(job.cost_mode());
   settings.set_solve_timeout_s(job.solve_timeout_s());
-  const auto worker =
-      services_.pool.acquire_worker(job.problem(), job.state_description(), &request);
+  const auto worker = services_.pool.acquire_worker(job, &request);
   RETURN_IF_ERROR(worker);
   member.worker = *worker;
 

@@ -43,11 +43,12 @@ Result<std::unique_ptr<GangMember>> GangRoles::create_member(
 }
 
 Result<void> GangRoles::serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
-                                     const pb::Problem& problem,
-                                     const std::function<void()>& check_split_solver) {
+                                     const pb::Problem& problem) {
   RETURN_IF_ERROR(member_);
   RETURN_IF_ERROR(model);
-  std::exchange(*member_, nullptr)->serve_attempts(**model, problem, check_split_solver);
+  // After an error the daemon kills this process, which the other members then see.
+  RETURN_IF_ERROR((*member_)->serve_attempts(**model, problem));
+  member_->reset();
   malloc_trim(0);  // An idle worker keeps no tiles or link buffers.
   return {};
 }

@@ -13,8 +13,7 @@ class GangRoles {
   void start_member(const pb::GangMemberSettings& settings) { member_ = create_member(settings); }
   // Both return when the daemon ends the session.
   Result<void> serve_member(const Result<std::unique_ptr<ModelInstance>>& model,
-                            const pb::Problem& problem,
-                            const std::function<void()>& check_split_solver);
+                            const pb::Problem& problem);
   Result<void> serve_coordinator(const pb::GangCoordinatorSettings& settings);
 
  private:

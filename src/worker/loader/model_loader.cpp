@@ -1,28 +1,19 @@
 #include "worker/loader/model_loader.h"
 
-#include <dlfcn.h>
-
 #include <algorithm>
 #include <cctype>
-#include <cfenv>
-#include <chrono>
 #include <cstdlib>
-#include <cstring>
-#include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
-#include <sstream>
 
-#include "common/utf8.h"
+#include "bundle/bundle_cache.h"
+#include "common/limits.h"
+#include "host/hosted_model.h"
 #include "ocean_heat/ocean_heat.h"
-#include "scheme/model/model_instance.h"
 #include "scheme/selection/model_id.h"
 #include "scheme/selection/model_id_entry.h"
 #include "worker/fingerprint/model_files.h"
-#include "worker/loader/model_environment.h"
-#include "worker/loader/symbol_binding.h"
-#include "worker/python/python_model.h"
 
 namespace parareal {
 namespace {
@@ -30,18 +21,12 @@ namespace {
 constexpr size_t kMaxModelNameLength = 64;
 constexpr const char* kLibrarySuffix = ".so";
 constexpr const char* kPythonSuffix = ".model.py";
-constexpr int kRefusalExitCode = 2;
 constexpr size_t kDigestDigitCount = 16;
 
 struct LoadedModel {
-  PararealModel table;
-  ModelFiles files;
-  UsedFiles* used_files = nullptr;  // Of a Python model.
-  std::string version{};
+  std::unique_ptr<ModelProxy> table;
+  std::shared_ptr<ModelFiles> files;
   std::vector<std::string> coarse_versions{};  // One for each of ModelIdentity::model_ids.
-  // The rounding, flushing and traps that the model has set, which apply only during its calls.
-  std::fenv_t floating_point_environment{};
-  std::optional<FileAccesses> traced_accesses{};  // Set during trace_used_files.
 };
 
 // Guards get_loaded_models().
@@ -56,16 +41,9 @@ std::map<std::filesystem::path, LoadedModel>& get_loaded_models() {
 LoadedModel* find_loaded_model(const PararealModel& model) {
   const std::lock_guard lock(loaded_models_mutex);
   for (auto& [path, loaded_model] : get_loaded_models()) {
-    if (&loaded_model.table == &model) return &loaded_model;
+    if (loaded_model.table.get() == &model) return &loaded_model;
   }
   return nullptr;
-}
-
-std::fenv_t exchange_floating_point_environment(const std::fenv_t* environment) {
-  std::fenv_t previous_environment;
-  std::fegetenv(&previous_environment);
-  std::fesetenv(environment);
-  return previous_environment;
 }
 
 // The name becomes a file name, so it has no slash or dot.
@@ -76,139 +54,53 @@ bool is_valid_model_name(std::string_view name) {
          });
 }
 
-Result<void> check_model_table(const PararealModel* model, const std::filesystem::path& path) {
-  if (model == nullptr || model->abi_version < 1 ||
-      model->abi_version > PARAREAL_MODEL_ABI_VERSION) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has abi_version={}; expected 1 to {}",
-                      path.string(), model == nullptr ? 0 : model->abi_version,
-                      PARAREAL_MODEL_ABI_VERSION);
-  }
-  if (model->name == nullptr || model->version == nullptr || model->create == nullptr ||
-      model->write_initial_state == nullptr || model->advance_fine == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} leaves a required member of PararealModel NULL; expected name, version, "
-                      "create, write_initial_state and advance_fine",
-                      path.string());
-  }
-  return {};
+Result<ModelFiles> collect_files(const std::string& name, const std::filesystem::path& path) {
+  if (path.extension() == kLibrarySuffix) return ModelFiles::collect_for_library(name, path);
+  const Result<std::string> source = read_file(path, kMaxBlobSizeBytes);
+  RETURN_IF_ERROR(source);
+  const std::string digest = format_hex(compute_digest(compute_digest(*source)));
+  const std::string source_path = path.lexically_normal();
+  return ModelFiles::collect_for_sources(
+      name, path.lexically_normal().parent_path(), std::span(&source_path, 1),
+      {{ModelFiles::DigestRules::kCurrent, digest}, {ModelFiles::DigestRules::kLegacy, digest}});
 }
 
-std::set<std::filesystem::path> list_loaded_libraries() {
-  return list_mapped_libraries(
-      (std::ostringstream() << std::ifstream("/proc/self/maps").rdbuf()).str());
-}
-
-// A library that was written after `start_time` counts as one that the model has compiled.
-UsedFiles find_new_libraries(
-    const std::set<std::filesystem::path>& previous_paths,
-    std::filesystem::file_time_type start_time = std::filesystem::file_time_type::max()) {
-  UsedFiles used_files;
-  for (const std::filesystem::path& path : list_loaded_libraries()) {
-    if (previous_paths.contains(path)) continue;
-    std::error_code ignored_error;
-    const auto write_time = std::filesystem::last_write_time(path, ignored_error);
-    used_files.accesses[path] = {
-        .is_loaded = true,
-        .is_created = write_time > start_time && write_time <= std::chrono::file_clock::now()};
+Result<LoadedModel> load_plugin(const std::string& name, const std::filesystem::path& path,
+                                ThreadVariables thread_variables) {
+  Result<ModelFiles> collected_files = collect_files(name, path);
+  if (!collected_files) return Error{ErrorCode::kInvalidArgument, collected_files.error().message};
+  const auto files = std::make_shared<ModelFiles>(*std::move(collected_files));
+  ModelImage image{.name = name,
+                   .model_directory = path.parent_path(),
+                   .isolation = pb::ISOLATION_NONE,
+                   .check_files = [files] {
+                     static std::mutex mutex;
+                     const std::lock_guard lock(mutex);
+                     return files->check_contents();
+                   }};
+  if (const char* search_path = std::getenv("PATH")) image.variables["PATH"] = search_path;
+  const char* thread_count = std::getenv("OMP_NUM_THREADS");
+  if (thread_variables == ThreadVariables::kInherited && thread_count != nullptr)
+    image.variables["OMP_NUM_THREADS"] = thread_count;
+  if (path.extension() != kLibrarySuffix) {
+    const char* program = std::getenv("PARAREAL_PYTHON");
+    image.interpreter = program == nullptr || *program == '\0' ? "python3" : program;
   }
-  return used_files;
-}
-
-Result<const PararealModel*> load_model_library(const std::filesystem::path& path,
-                                                ThreadVariables thread_variables) {
-  // The runs of earlier releases keep the symbols that they began with.
-  if (thread_variables == ThreadVariables::kFixed) enable_symbol_binding();
-  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  void* symbol = library == nullptr ? nullptr : dlsym(library, "parareal_get_model");
-  if (symbol == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load the model: {}", dlerror());
-  }
-  exit_on_failure(complete_symbol_binding(library));
-  const PararealModel* model = reinterpret_cast<decltype(&parareal_get_model)>(symbol)();
-  RETURN_IF_ERROR(check_model_table(model, path));
-  return model;
-}
-
-Result<LoadedModel> load_compiled_model(const std::string& name, const std::filesystem::path& path,
-                                        ThreadVariables thread_variables) {
-  Result<ModelFiles> files = ModelFiles::collect_for_library(name, path);
-  if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
-  std::set<std::filesystem::path> library_paths = list_loaded_libraries();
-  std::error_code ignored_error;
-  library_paths.insert(std::filesystem::canonical(path, ignored_error));
-  const Result<const PararealModel*> model = load_model_library(path, thread_variables);
-  RETURN_IF_ERROR(model);
-  RETURN_IF_ERROR(files->add_used_files(find_new_libraries(library_paths)));
-  RETURN_IF_ERROR(files->check_unwritten());
-  files->follow_library_inode(path);
-  if (name != (*model)->name) {
-    return make_error(ErrorCode::kInvalidArgument, "{} declares name={:?}; expected {:?}",
-                      path.string(), (*model)->name, name);
-  }
-  PararealModel table{};
-  // The table of ABI version 1 ends before `advance_tile`.
-  std::memcpy(&table, *model,
-              (*model)->abi_version == 1 ? offsetof(PararealModel, advance_tile) : sizeof(table));
-  table.abi_version = std::max(table.abi_version, 2);
-  return LoadedModel{table, *std::move(files)};
-}
-
-Result<LoadedModel> load_source_model(const std::string& name, const std::filesystem::path& path) {
-  const Result<PythonModel> model = load_python_model(name, path);
-  RETURN_IF_ERROR(model);
-  Result<ModelFiles> files = ModelFiles::collect_for_sources(
-      name, path.lexically_normal().parent_path(), model->source_paths, model->source_digests);
-  if (!files) return Error{ErrorCode::kInvalidArgument, files.error().message};
-  RETURN_IF_ERROR(files->add_used_files(std::exchange(*model->used_files, {})));
-  return LoadedModel{model->table, *std::move(files), model->used_files};
-}
-
-// An adapter starts its executable anew in each solve, so the files are checked around each.
-int32_t call_plugin(const PararealModel& table, ModelCallKind kind,
-                    const std::function<int32_t()>& call_function) {
-  LoadedModel* model = find_loaded_model(table);
-  if (model == nullptr) return call_function();
-  std::unique_lock lock(loaded_models_mutex);
-  if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_contents());
-  const bool is_creation = kind == ModelCallKind::kCreation;
-  std::set<std::filesystem::path> library_paths;
-  if (is_creation && model->used_files == nullptr) library_paths = list_loaded_libraries();
-  const auto start_time = std::chrono::file_clock::now();
-  const std::fenv_t service_environment =
-      exchange_floating_point_environment(&model->floating_point_environment);
-  lock.unlock();
-  const int32_t status = call_function();
-  lock.lock();
-  model->floating_point_environment = exchange_floating_point_environment(&service_environment);
-  if (is_creation) {
-    exit_on_failure(model->files.add_used_files(model->used_files == nullptr
-                                                    ? find_new_libraries(library_paths, start_time)
-                                                    : std::exchange(*model->used_files, {})));
-  } else if (model->used_files != nullptr && !model->used_files->accesses.empty()) {
-    FileAccesses accesses = std::exchange(*model->used_files, {}).accesses;
-    if (model->traced_accesses) {
-      model->traced_accesses->insert(accesses.begin(), accesses.end());
-      std::erase_if(accesses, [](const auto& entry) { return !entry.second.is_created; });
-    }
-    model->files.mark_solver_outputs(accesses);
-  }
-  if (kind != ModelCallKind::kOther) exit_on_failure(model->files.check_unwritten());
-  return status;
+  Result<std::unique_ptr<ModelProxy>> table = load_hosted_model(std::move(image));
+  RETURN_IF_ERROR(table);
+  return LoadedModel{*std::move(table), files};
 }
 
 // In the coarse version, the digest is part of the model ID, and stored runs outlive a rebuild.
 void set_versions(LoadedModel& model) {
-  model.version = escape_invalid_utf8(model.table.version);
   for (const auto rules : {ModelFiles::DigestRules::kCurrent, ModelFiles::DigestRules::kLegacy}) {
-    const Digest digest = model.files.compute_combined_digest(rules);
-    model.coarse_versions.push_back(escape_invalid_utf8(get_coarse_version(model.table)) +
-                                    kFileDigestPrefix +
+    const Digest digest = model.files->compute_combined_digest(rules);
+    model.coarse_versions.push_back(get_coarse_version(*model.table) + kFileDigestPrefix +
                                     format_hex(digest).substr(0, kDigestDigitCount));
   }
   if (model.coarse_versions.front() == model.coarse_versions.back())
     model.coarse_versions.pop_back();
-  model.table.version = model.version.c_str();
-  model.table.coarse_version = model.coarse_versions.front().c_str();
+  model.table->coarse_version = model.coarse_versions.front().c_str();
 }
 
 Result<std::filesystem::path> find_model_path(const std::string& name,
@@ -230,12 +122,39 @@ Result<std::filesystem::path> find_model_path(const std::string& name,
                     path.string(), python_path.string());
 }
 
+ModelImage make_model_image(const UnpackedBundle& bundle, pb::Isolation isolation) {
+  const BundleSettings& settings = bundle.get_bundle().settings;
+  ModelImage image{.name = settings.model_name,
+                   .model_directory = bundle.get_model_directory(),
+                   .root_directory = bundle.get_environment_directory(),
+                   .variables = settings.variables,
+                   .interpreter = settings.python_path,
+                   .isolation = isolation};
+  // The copy of `bundle` also keeps its layers in the cache.
+  image.check_files = [bundle, isolation] {
+    return isolation == pb::ISOLATION_NONE ? bundle.verify_unisolated_files() : Result<void>();
+  };
+  return image;
+}
+
 }  // namespace
 
-void exit_on_failure(const Result<void>& outcome) {
-  if (outcome) return;
-  fmt::print(stderr, "error: {}\n", outcome.error().message);
-  std::_Exit(kRefusalExitCode);
+Result<const PararealModel*> load_bundled_model(const pb::ModelSpecification& specification,
+                                                const std::filesystem::path& cache_directory,
+                                                pb::Isolation isolation) {
+  static std::mutex mutex;
+  static std::map<std::pair<Digest, pb::Isolation>, std::unique_ptr<ModelProxy>> models;
+  const Digest& manifest_digest = specification.bundle().blobs().root().digest();
+  const std::lock_guard lock(mutex);
+  std::unique_ptr<ModelProxy>& model = models[{manifest_digest, isolation}];
+  if (model != nullptr) return model.get();
+  const Result<UnpackedBundle> bundle = BundleCache(cache_directory).open(manifest_digest);
+  RETURN_IF_ERROR(bundle);
+  Result<std::unique_ptr<ModelProxy>> new_model =
+      load_hosted_model(make_model_image(*bundle, isolation));
+  RETURN_IF_ERROR(new_model);
+  model = *std::move(new_model);
+  return model.get();
 }
 
 Result<const PararealModel*> load_model(const std::string& name,
@@ -246,19 +165,12 @@ Result<const PararealModel*> load_model(const std::string& name,
   RETURN_IF_ERROR(path);
   const std::lock_guard lock(loaded_models_mutex);
   auto& models = get_loaded_models();
-  if (models.contains(*path)) return &models.at(*path).table;
-  if (models.empty()) set_model_environment(thread_variables);
-  Result<LoadedModel> new_model = path->extension() == kLibrarySuffix
-                                      ? load_compiled_model(name, *path, thread_variables)
-                                      : load_source_model(name, *path);
-  // A library's initializers may have changed it.
-  const std::fenv_t environment = exchange_floating_point_environment(FE_DFL_ENV);
+  if (models.contains(*path)) return models.at(*path).table.get();
+  Result<LoadedModel> new_model = load_plugin(name, *path, thread_variables);
   RETURN_IF_ERROR(new_model);
   LoadedModel& model = models.emplace(*path, *std::move(new_model)).first->second;
-  model.floating_point_environment = environment;
   set_versions(model);
-  set_solver_call_wrapper(call_plugin);
-  return &model.table;
+  return model.table.get();
 }
 
 Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& specification,
@@ -270,7 +182,7 @@ Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& s
   if (LoadedModel* plugin = find_loaded_model(**model)) {
     const auto version = std::ranges::find(plugin->coarse_versions, expected_version);
     if (version != plugin->coarse_versions.end()) {
-      plugin->table.coarse_version = version->c_str();
+      plugin->table->coarse_version = version->c_str();
       return model;
     }
   }
@@ -285,7 +197,7 @@ Result<const PararealModel*> load_unedited_model(const pb::ModelSpecification& s
 ModelIdentity get_model_identity(const PararealModel& model) {
   const LoadedModel* plugin = find_loaded_model(model);
   if (plugin == nullptr) return {{get_model_id(model)}};
-  ModelIdentity identity{{}, plugin->files.has_missing_files()};
+  ModelIdentity identity{{}, plugin->files->has_missing_files()};
   for (PararealModel table = model; const std::string& coarse_version : plugin->coarse_versions) {
     table.coarse_version = coarse_version.c_str();
     identity.model_ids.push_back(get_model_id(table));
@@ -295,31 +207,7 @@ ModelIdentity get_model_identity(const PararealModel& model) {
 
 pb::ModelFingerprint compute_file_fingerprint(const PararealModel& model) {
   const LoadedModel* plugin = find_loaded_model(model);
-  return plugin == nullptr ? pb::ModelFingerprint() : plugin->files.compute_fingerprint();
-}
-
-Result<void> check_file_fingerprint(const PararealModel& model,
-                                    const pb::ModelFingerprint& expected) {
-  const LoadedModel* plugin = find_loaded_model(model);
-  return plugin == nullptr ? Result<void>() : plugin->files.check_fingerprint(expected);
-}
-
-Result<pb::ModelFingerprint> trace_used_files(const PararealModel& model,
-                                              const std::function<Result<void>()>& call_model) {
-  LoadedModel* plugin = find_loaded_model(model);
-  if (plugin == nullptr) {
-    RETURN_IF_ERROR(call_model());
-    return pb::ModelFingerprint();
-  }
-  plugin->traced_accesses.emplace();
-  set_input_tracing(true);
-  const Result<void> outcome = call_model();
-  set_input_tracing(false);
-  const FileAccesses accesses = *std::exchange(plugin->traced_accesses, std::nullopt);
-  RETURN_IF_ERROR(outcome);
-  pb::ModelFingerprint fingerprint = plugin->files.compute_fingerprint();
-  plugin->files.add_traced_inputs(accesses, fingerprint);
-  return fingerprint;
+  return plugin == nullptr ? pb::ModelFingerprint() : plugin->files->compute_fingerprint();
 }
 
 Result<void> compare_source_files(const PararealModel& model,
@@ -336,24 +224,7 @@ Result<void> compare_source_files(const PararealModel& model,
                       "the files have model_id={}; check that every node has mounted {}.d/",
                       get_model_id(model), model.name);
   }
-  return plugin->files.compare_source_files(expected);
-}
-
-std::optional<uint64_t> compute_listing_hash(const PararealModel& model) {
-  const LoadedModel* plugin = find_loaded_model(model);
-  if (plugin == nullptr || plugin->used_files == nullptr) return std::nullopt;
-  return plugin->files.compute_listing_hash();
-}
-
-bool has_other_caches(const PararealModel& model, const pb::ModelFingerprint& expected) {
-  const LoadedModel* plugin = find_loaded_model(model);
-  return plugin != nullptr && plugin->files.has_other_caches(expected);
-}
-
-Result<void> compare_inputs(const PararealModel& model, const pb::ModelFingerprint& expected,
-                            bool is_created) {
-  const LoadedModel* plugin = find_loaded_model(model);
-  return plugin == nullptr ? Result<void>() : plugin->files.compare_inputs(expected, is_created);
+  return plugin->files->compare_source_files(expected);
 }
 
 std::vector<std::string> list_model_names(const std::filesystem::path& model_directory) {

@@ -10,18 +10,14 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "worker/loader/model_environment.h"
+#include "host/scratch_directory.h"
 
 namespace parareal {
 
 Result<std::unique_ptr<ModelProcess>> ModelProcess::start(
-    const std::string& model_name, const std::function<int(int socket)>& serve) {
+    const std::string& /*model_name*/, const std::function<int(int socket)>& serve) {
   std::unique_ptr<ModelProcess> process(new ModelProcess);
-  if (needs_temporary_directories(model_name)) {
-    const std::filesystem::path directory = add_temporary_suffix(get_temporary_root() / "parareal");
-    RETURN_IF_ERROR(create_temporary_directory(directory));
-    process->temporary_directory_ = directory;
-  }
+  process->scratch_prefix_ = add_temporary_suffix(get_temporary_root() / "parareal");
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_errno_error("create", "a socket pair");
@@ -35,18 +31,15 @@ Result<std::unique_ptr<ModelProcess>> ModelProcess::start(
   if (process->process_id_ > 0) return process;
 
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent_id) _exit(EXIT_FAILURE);
-  // mpirun would consume the input of the script that calls the client.
-  if (std::freopen("/dev/null", "r", stdin) == nullptr) _exit(EXIT_FAILURE);
-  if (!process->temporary_directory_.empty())
-    use_temporary_directories(process->temporary_directory_);
-  std::exit(serve(child_socket.get()));  // Unlike _exit, it flushes a Fortran model's output.
+  set_scratch_prefix(process->scratch_prefix_);
+  std::exit(serve(child_socket.get()));
 }
 
 ModelProcess::~ModelProcess() {
   // Closing the socket would not do, because later children have copies of it.
   shutdown(socket_.get(), SHUT_RDWR);
   wait_for_exit();
-  if (!temporary_directory_.empty()) remove_temporary_directories(temporary_directory_);
+  remove_scratch_directories(scratch_prefix_);
 }
 
 void ModelProcess::send_signal(int signal_number) const {

@@ -35,7 +35,7 @@ class ModelProcess {
   pid_t process_id_ = -1;
   int wait_status_ = 0;
   FileDescriptor socket_;
-  std::filesystem::path temporary_directory_;  // Empty for the built-in model.
+  std::filesystem::path scratch_prefix_;
 };
 
 }  // namespace parareal

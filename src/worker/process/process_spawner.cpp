@@ -50,9 +50,12 @@ int spawn_process(const WorkerCommand& command, int channel, int descriptor_sock
   posix_spawnattr_setflags(&attributes,
                            POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETSIGMASK);
 
-  const std::array<const char*, 5> arguments = {"parareald", kWorkerFlag,
+  const std::array<const char*, 6> arguments = {"parareald",
+                                                kWorkerFlag,
                                                 command.model_directory.c_str(),
-                                                process.temporary_directory.c_str(), nullptr};
+                                                command.bundle_cache_directory.c_str(),
+                                                process.scratch_prefix.c_str(),
+                                                nullptr};
   const int error_number = posix_spawn(&process.process_id, command.executable.c_str(), &actions,
                                        &attributes, const_cast<char**>(arguments.data()), environ);
   posix_spawnattr_destroy(&attributes);
@@ -87,8 +90,7 @@ Result<SpawnedProcess> spawn_worker(const WorkerCommand& command) {
   const FileDescriptor child_output(ends[1]);
   if (fcntl(process.output_pipe.get(), F_SETFL, O_NONBLOCK) != 0) return make_spawn_error();
 
-  if (command.directories != nullptr)
-    process.temporary_directory = command.directories->make_path();
+  if (command.directories != nullptr) process.scratch_prefix = command.directories->make_path();
   errno = spawn_process(command, channels->back().get(), descriptor_sockets->back().get(),
                         child_pipe.get(), child_output.get(), process);
   if (errno != 0) return make_spawn_error();

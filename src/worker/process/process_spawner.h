@@ -18,6 +18,8 @@ struct WorkerCommand {
   // Outlives the workers. If it is null, they share this process's TMPDIR.
   const WorkerDirectories* directories = nullptr;
   std::chrono::microseconds heartbeat_interval = std::chrono::seconds(1);
+  // The daemon unpacks a problem's bundle there before it starts a worker for it.
+  std::filesystem::path bundle_cache_directory{};
 };
 
 // A child that leads its own process group. The caller reaps it.
@@ -29,7 +31,7 @@ struct SpawnedProcess {
   FileDescriptor process_descriptor;  // Readable once the child has exited.
   // When this closes, as it does if the daemon is killed, the kernel kills the whole group.
   FileDescriptor kill_pipe;
-  std::filesystem::path temporary_directory;  // Empty if it has none of its own.
+  std::filesystem::path scratch_prefix;  // Empty if it has the default one.
 };
 
 Result<SpawnedProcess> spawn_worker(const WorkerCommand& command);

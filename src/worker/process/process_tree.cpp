@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/cpu_time.h"
+#include "host/channel.h"
 
 namespace parareal {
 namespace {
@@ -52,6 +53,14 @@ double sum_process_fields(pid_t process_id, const char* file_name, int first_ind
   return sum;
 }
 
+// Returns 0 if the process has ended.
+double read_cpu_clock_s(pid_t process_id) {
+  timespec time{};
+  if (clockid_t clock_id = 0; clock_getcpuclockid(process_id, &clock_id) == 0)
+    clock_gettime(clock_id, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
 }  // namespace
 
 void signal_process_tree(pid_t leader_id, int signal_number) {
@@ -63,9 +72,25 @@ void signal_process_tree(pid_t leader_id, int signal_number) {
     targets.push_back(target);
   };
   add_target(-leader_id);
-  visit_descendants(leader_id, add_target);
+  visit_descendants(leader_id, [&](pid_t descendant_id) {
+    // Only the signal to a group, which a host leads, also reaches a child that is being forked.
+    if (getpgid(descendant_id) == descendant_id) add_target(-descendant_id);
+    add_target(descendant_id);
+  });
   if (signal_number != SIGKILL) return;
   for (const pid_t target : targets) kill(target, SIGKILL);
+}
+
+bool is_model_stopped(pid_t worker_id) {
+  bool follows_host = false;
+  bool is_stopped = false;
+  visit_descendants(worker_id, [&](pid_t process_id) {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
+    is_stopped |= follows_host && line.substr(line.rfind(')') + 1).starts_with(" T");
+    follows_host = line.starts_with(fmt::format("{} ({})", process_id, host::kHostProcessName));
+  });
+  return is_stopped;
 }
 
 void unbind_descendants(pid_t process_id) {
@@ -87,26 +112,6 @@ void unbind_descendants(pid_t process_id) {
     sched_setaffinity(thread_id, sizeof(allowed_cores), &allowed_cores);
 }
 
-std::set<std::filesystem::path> list_writable_open_files() {
-  namespace fs = std::filesystem;
-  std::set<fs::path> paths;
-  const auto add_files = [&](pid_t process_id) {
-    std::error_code error;
-    for (fs::directory_iterator link(fmt::format("/proc/{}/fd", process_id), error), end;
-         !error && link != end; link.increment(error)) {
-      std::error_code ignored_error;
-      // The permissions of the link show the descriptor's access mode.
-      const fs::perms permissions = fs::symlink_status(*link, ignored_error).permissions();
-      if ((permissions & fs::perms::owner_write) == fs::perms::none) continue;
-      const fs::path path = fs::read_symlink(*link, ignored_error);
-      if (path.is_absolute() && fs::is_regular_file(path, ignored_error)) paths.insert(path);
-    }
-  };
-  add_files(getpid());
-  visit_descendants(getpid(), add_files);
-  return paths;
-}
-
 ProcessTreeUsage measure_process_tree() {
   ProcessTreeUsage usage{.cpu_time_s =
                              get_cpu_time_s(RUSAGE_SELF) + get_cpu_time_s(RUSAGE_CHILDREN)};
@@ -118,9 +123,10 @@ ProcessTreeUsage measure_process_tree() {
   add_process(getpid());
   visit_descendants(getpid(), [&](pid_t process_id) {
     add_process(process_id);
-    // utime, stime, cutime and cstime.
+    // cutime and cstime, which unlike the clock count whole ticks.
     usage.cpu_time_s +=
-        sum_process_fields(process_id, "stat", 11, 4) / static_cast<double>(sysconf(_SC_CLK_TCK));
+        read_cpu_clock_s(process_id) +
+        sum_process_fields(process_id, "stat", 13, 2) / static_cast<double>(sysconf(_SC_CLK_TCK));
   });
   return usage;
 }

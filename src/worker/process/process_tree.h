@@ -5,20 +5,19 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <filesystem>
-#include <set>
 
 namespace parareal {
 
 // Signals the process group that `leader_id` leads, and all descendants of that process.
 void signal_process_tree(pid_t leader_id, int signal_number);
 
+// Whether a signal has stopped the process of a model that `worker_id` has started. The model's own
+// children do not count.
+bool is_model_stopped(pid_t worker_id);
+
 // Gives every thread of the descendants the CPU affinity of `process_id`, because each launcher
 // binds from the host's first core on. A binding that uses all cores of that affinity is kept.
 void unbind_descendants(pid_t process_id);
-
-// The regular files that this process and its descendants have open for writing, unless deleted.
-std::set<std::filesystem::path> list_writable_open_files();
 
 // Sums over this process and its descendants.
 struct ProcessTreeUsage {

@@ -4,15 +4,13 @@
 
 #include "common/input_parts.h"
 #include "scheme/problem/problem.h"
-#include "scheme/selection/model_id.h"
 #include "worker/process/worker_channel.h"
 
 namespace parareal {
 namespace {
 
-// Such a worker has no solve slot. Its timeout is that of a validation.
-constexpr int kMaxEndingWorkerCount = 2;
-constexpr std::chrono::seconds kEndingWorkerTimeout{120};
+// Validation allows 120 s, and a worker may also have to wait for a core.
+constexpr double kDefaultCreateTimeoutS = 600;
 
 }  // namespace
 
@@ -32,25 +30,22 @@ WorkerPool::WorkerPool(const boost::asio::any_io_executor& executor, const BlobS
                        WorkerPoolOptions options)
     : store_(store), options_(std::move(options)), idle_timer_(executor) {}
 
-void WorkerPool::prepare_worker(const pb::Problem& problem,
-                                const pb::StateDescription& description) {
+void WorkerPool::prepare_worker(const pb::Job& job) {
   // The first task repeats a failure and reports it.
-  if (const auto worker = acquire_worker(problem, description)) release_worker(*worker);
+  if (const auto worker = acquire_worker(job)) release_worker(*worker);
 }
 
 Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
-    const pb::Problem& problem, const pb::StateDescription& description,
-    const pb::WorkerRequest* first_request, bool needs_new_worker) {
+    const pb::Job& job, const pb::WorkerRequest* first_request) {
+  const pb::Problem& problem = job.problem();
   const auto send_first_request = [first_request](WorkerProcess& worker) {
     if (first_request != nullptr) worker.send_request(*first_request, [](auto&&) {});
   };
   const bool is_member = first_request != nullptr && first_request->has_start_member();
-  const Digest digest = compute_digest(compute_problem_digest(problem) +
-                                       description.fingerprint().SerializeAsString() +
-                                       (description.has_fingerprint() ? "1" : "0"));
+  const Digest digest = compute_problem_digest(problem);
   for (Entry& entry : entries_) {
-    if (!needs_new_worker && entry.idle_since_time && entry.problem_digest == digest &&
-        entry.is_member == is_member && entry.worker->is_running()) {
+    if (entry.idle_since_time && entry.problem_digest == digest && entry.is_member == is_member &&
+        entry.worker->is_running()) {
       entry.idle_since_time.reset();
       send_first_request(*entry.worker);
       return entry.worker;
@@ -62,17 +57,12 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(
   RETURN_IF_ERROR(worker);
   ++statistics_.started_process_total;
   entries_.push_back({digest, *worker, is_member});
-  entries_.back().is_creating_plugin = problem.has_model() && !has_proved_model(problem);
   (*worker)->set_input_requester(std::bind_front(&WorkerPool::request_input, this));
   send_first_request(**worker);
-  pb::WorkerRequest request = make_creation_request(store_, problem, *inputs);
-  if (!description.has_fingerprint())
-    request.mutable_create_model()->set_inherits_thread_variables(true);
-  if (description.has_fingerprint())
-    *request.mutable_create_model()->mutable_expected_fingerprint() = description.fingerprint();
-  (*worker)->send_request(request, [this, worker = worker->get(), pinned_inputs = *inputs](auto&&) {
-    handle_creation(worker);
-  });
+  (*worker)->send_creation_request(
+      make_creation_request(store_, problem, *inputs),
+      Seconds(job.create_timeout_s() > 0 ? job.create_timeout_s() : kDefaultCreateTimeoutS),
+      [this, pinned_inputs = *inputs](auto&&) { evict_workers(); });
   evict_workers();
   return worker;
 }
@@ -86,30 +76,11 @@ void WorkerPool::release_worker(const std::shared_ptr<WorkerProcess>& worker) {
   evict_workers();
 }
 
-void WorkerPool::end_worker(const std::shared_ptr<WorkerProcess>& worker) {
-  const auto entry = std::ranges::find(entries_, worker, &Entry::worker);
-  const auto is_ending = [](const Entry& other) {
-    return other.termination_timer && other.worker->is_running();
-  };
-  if (entry == entries_.end() || !entry->is_creating_plugin || !worker->is_running() ||
-      std::ranges::count_if(entries_, is_ending) >= kMaxEndingWorkerCount) {
-    return worker->terminate();
+void WorkerPool::end_idle_workers(const pb::Problem& problem) {
+  const Digest digest = compute_problem_digest(problem);
+  for (const Entry& entry : entries_) {
+    if (entry.idle_since_time && entry.problem_digest == digest) entry.worker->terminate();
   }
-  worker->resume();
-  entry->idle_since_time.reset();
-  entry->termination_timer.emplace(idle_timer_.get_executor(), kEndingWorkerTimeout);
-  entry->termination_timer->async_wait([worker](boost::system::error_code error) {
-    if (!error) worker->terminate();
-  });
-}
-
-void WorkerPool::handle_creation(const WorkerProcess* worker) {
-  for (Entry& entry : entries_) {
-    if (entry.worker.get() != worker) continue;
-    entry.is_creating_plugin = false;
-    if (entry.termination_timer) entry.worker->terminate();
-  }
-  evict_workers();
 }
 
 void WorkerPool::request_input(const Digest& digest) {
@@ -154,15 +125,10 @@ void WorkerPool::evict_workers() {
       });
       return;
     }
-    end_worker(entry.worker);
+    entry.worker->terminate();
     --idle_count;
     total_size_bytes -= estimate_size_bytes(entry);
   }
-}
-
-bool WorkerPool::may_await_mount() const {
-  return Clock::now() - start_time_ <
-         kMountTimeoutIntervalCount * options_.command.heartbeat_interval;
 }
 
 WorkerPoolStatistics WorkerPool::get_statistics() const {

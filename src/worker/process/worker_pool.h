@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/job.pb.h"
 #include "storage/blob_store.h"
 #include "worker/process/worker_process.h"
 
@@ -42,21 +43,18 @@ class WorkerPool {
   WorkerPool(const boost::asio::any_io_executor& executor, const BlobStore& store,
              WorkerPoolOptions options);
 
-  // Starts a worker for `problem` unless an idle one exists, which then counts as just used. A busy
+  // Starts a worker for `job` unless an idle one exists, which then counts as just used. A busy
   // one does not suffice: the next task may preempt it.
-  void prepare_worker(const pb::Problem& problem, const pb::StateDescription& description = {});
-  // Returns a worker, for the caller alone, whose model is or will be created from `problem`.
-  // It gets `first_request`, if there is one, before a new model is created; the response is
-  // ignored. The worker solves only if its model has the fingerprint of `description`, if any.
-  // `needs_new_worker` excludes the idle workers.
+  void prepare_worker(const pb::Job& job);
+  // Returns a worker, for the caller alone, whose model is or will be created from the problem of
+  // `job`. It gets `first_request`, if there is one, before a new model is created; the response is
+  // ignored.
   Result<std::shared_ptr<WorkerProcess>> acquire_worker(
-      const pb::Problem& problem, const pb::StateDescription& description = {},
-      const pb::WorkerRequest* first_request = nullptr, bool needs_new_worker = false);
+      const pb::Job& job, const pb::WorkerRequest* first_request = nullptr);
   // Needed only for a worker that is still running.
   void release_worker(const std::shared_ptr<WorkerProcess>& worker);
-  // Terminates a worker that is no longer needed. A few that are creating a plug-in's model may
-  // finish that first, since a killed constructor can leave an incomplete cache or a lock.
-  void end_worker(const std::shared_ptr<WorkerProcess>& worker);
+  // After a failure whose cause may affect them too, such as the kill of their child processes.
+  void end_idle_workers(const pb::Problem& problem);
 
   // `fetch_input` gets each input that a worker waits for and that the store lacks, at least once
   // per heartbeat interval.
@@ -68,8 +66,6 @@ class WorkerPool {
 
   WorkerPoolStatistics get_statistics() const;
   const WorkerCommand& get_command() const { return options_.command; }
-  // The node has started so recently that a file system may yet be mounted.
-  bool may_await_mount() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -78,17 +74,13 @@ class WorkerPool {
     std::shared_ptr<WorkerProcess> worker;
     bool is_member;  // Members have another nice value than other workers.
     std::optional<Clock::time_point> idle_since_time{};  // Absent while acquired.
-    bool is_creating_plugin = false;
-    std::optional<boost::asio::steady_timer> termination_timer{};  // Set by end_worker.
   };
 
-  void handle_creation(const WorkerProcess* worker);
   void request_input(const Digest& digest);
   void evict_workers();
 
   const BlobStore& store_;
   const WorkerPoolOptions options_;
-  const Clock::time_point start_time_ = Clock::now();
   boost::asio::steady_timer idle_timer_;
   std::list<Entry> entries_;  // The idle ones are ordered from least to most recently used.
   std::function<void(const Digest&)> fetch_input_ = [](const Digest&) {};

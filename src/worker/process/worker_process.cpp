@@ -22,8 +22,6 @@ namespace parareal {
 namespace {
 
 constexpr std::chrono::milliseconds kContinueInterval{250};
-// Validation ran two probes within 5 s. Beyond this duration, one counts toward solve_timeout_s.
-constexpr std::chrono::seconds kMaxProbeDuration{10};
 
 std::string describe_wait_status(int status) {
   if (WIFEXITED(status) && WEXITSTATUS(status) == kOutOfMemoryExitCode)
@@ -44,12 +42,12 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const asio::any_io_e
                                                             const WorkerCommand& command) {
   auto process = spawn_worker(command);
   RETURN_IF_ERROR(process);
-  const std::filesystem::path temporary_directory = process->temporary_directory;
+  const std::filesystem::path scratch_prefix = process->scratch_prefix;
   auto worker = std::make_shared<WorkerProcess>(executor, *std::move(process));
   asio::co_spawn(executor, worker->read_responses(worker), propagate_exception);
   worker->output_->start_forwarding();
-  worker->wait_for_exit([directories = command.directories, temporary_directory] {
-    if (directories != nullptr) directories->request_removal(temporary_directory);
+  worker->wait_for_exit([directories = command.directories, scratch_prefix] {
+    if (directories != nullptr) directories->request_removal(scratch_prefix);
   });
   worker->monitor_process(command.heartbeat_interval, 0);
   return worker;
@@ -63,7 +61,8 @@ WorkerProcess::WorkerProcess(const asio::any_io_executor& executor, SpawnedProce
       kill_pipe_(std::move(process.kill_pipe)),
       output_(std::make_shared<WorkerOutput>(executor, std::move(process.output_pipe))),
       continue_timer_(executor),
-      stop_timer_(executor) {}
+      stop_timer_(executor),
+      creation_timer_(executor) {}
 
 WorkerProcess::~WorkerProcess() {
   if (!is_reaped_) reap_process();
@@ -74,6 +73,36 @@ void WorkerProcess::send_request(const pb::WorkerRequest& request,
   CHECK(!is_reaped_, "worker process_id={} got a request after it ended", process_id_);
   response_handlers_.push_back(std::move(handle_response));
   write_message(request);
+}
+
+void WorkerProcess::send_creation_request(const pb::WorkerRequest& request, Seconds timeout,
+                                          ResponseHandler handle_response) {
+  creation_callback_ = [] {};
+  start_timeout(creation_timer_, timeout,
+                fmt::format("was not created within create_timeout_s={}", timeout.count()));
+  send_request(request, [this, handle_response = std::move(handle_response)](
+                            Result<pb::WorkerResponse> response) {
+    creation_timer_.cancel();
+    std::exchange(creation_callback_, nullptr)();
+    // A later task gets a new worker instead of this one's error.
+    if (!response && response_handlers_.empty()) terminate();
+    handle_response(std::move(response));
+  });
+}
+
+void WorkerProcess::call_after_creation(std::function<void()> callback) {
+  if (!creation_callback_) return callback();
+  creation_callback_ = std::move(callback);
+}
+
+void WorkerProcess::start_timeout(SuspendableTimer& timer, Seconds timeout,
+                                  const std::string& reason) {
+  take_input_wait_time();
+  timer.start(timeout, [this, &timer, reason] {
+    const Seconds wait_time = take_input_wait_time();
+    if (wait_time > Seconds::zero()) return start_timeout(timer, wait_time, reason);
+    terminate(reason);
+  });
 }
 
 void WorkerProcess::write_message(const pb::WorkerRequest& message) {
@@ -115,12 +144,7 @@ asio::awaitable<void> WorkerProcess::read_responses(std::shared_ptr<WorkerProces
     if (error || !is_running()) co_return;
     pb::WorkerResponse response;
     if (response_handlers_.empty() || !response.ParseFromString(payload)) break;
-    if (response.has_is_probing()) {
-      is_creating_or_probing_ = response.is_probing();
-      count_probe_time();
-      probe_deadline_ = probe_counted_until_;
-      if (response.is_probing()) probe_deadline_ += kMaxProbeDuration;
-    } else if (response.needed_input_digest().empty()) {
+    if (response.needed_input_digest().empty()) {
       dispatch_response(std::move(response));
     } else if (request_input_) {
       start_input_wait(response.needed_input_digest());
@@ -135,12 +159,10 @@ void WorkerProcess::dispatch_response(pb::WorkerResponse response) {
   const ResponseHandler handle_response = std::move(response_handlers_.front());
   response_handlers_.pop_front();
   provided_input_.reset();
-  is_creating_or_probing_ = false;
   resident_size_bytes_ = response.resident_size_bytes();
   // The worker may have begun a later request, whose error needs its output.
-  const bool keeps_output = !response_handlers_.empty() && response.error_code() == 0 &&
-                            response.result().failure().empty();
-  const std::string output_suffix = keeps_output ? "" : output_->take_message_suffix();
+  const std::string output_suffix =
+      response_handlers_.empty() ? output_->take_message_suffix() : "";
   if (!response.result().failure().empty())
     response.mutable_result()->mutable_failure()->append(output_suffix);
   if (response.error_code() == static_cast<int>(ErrorCode::kModelFailure))
@@ -176,14 +198,7 @@ void WorkerProcess::provide_input(const BlobStore& store, const BlobHandle& blob
   write_message(message);
 }
 
-void WorkerProcess::count_probe_time() {
-  const auto start_time = std::exchange(probe_counted_until_, std::chrono::steady_clock::now());
-  if (start_time < probe_deadline_)
-    input_wait_time_ += std::min(probe_counted_until_, probe_deadline_) - start_time;
-}
-
 std::chrono::steady_clock::duration WorkerProcess::take_input_wait_time() {
-  count_probe_time();
   const auto now = std::chrono::steady_clock::now();
   if (input_wait_) input_wait_time_ += now - std::exchange(input_wait_->counted_until, now);
   return std::exchange(input_wait_time_, {});
@@ -229,10 +244,12 @@ void WorkerProcess::send_signal(int signal_number) const {
 }
 
 void WorkerProcess::suspend() {
+  creation_timer_.suspend();
   if (!std::exchange(is_suspended_, true)) send_signal(SIGSTOP);
 }
 
 void WorkerProcess::resume() {
+  creation_timer_.resume();
   if (std::exchange(is_suspended_, false)) continue_until_idle();
 }
 
@@ -241,7 +258,7 @@ void WorkerProcess::resume() {
 bool WorkerProcess::is_stopped() const {
   siginfo_t status{};
   return waitid(P_PID, process_id_, &status, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
-         status.si_pid != 0;
+         (status.si_pid != 0 || is_model_stopped(process_id_));
 }
 
 void WorkerProcess::monitor_process(std::chrono::microseconds interval,

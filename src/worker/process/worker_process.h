@@ -12,6 +12,7 @@
 
 #include "storage/blob_store.h"
 #include "worker/process/process_spawner.h"
+#include "worker/process/suspendable_timer.h"
 #include "worker/process/worker_output.h"
 #include "worker/worker.pb.h"
 
@@ -33,6 +34,15 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
 
   // Requires is_running(). Requests may be pipelined.
   void send_request(const pb::WorkerRequest& request, ResponseHandler handle_response);
+  // As send_request, for the request that creates the model. It ends the worker after `timeout`.
+  void send_creation_request(const pb::WorkerRequest& request, Seconds timeout,
+                             ResponseHandler handle_response);
+  // Calls `callback` once that request is answered, or at once if it has been. Replaces any earlier
+  // callback.
+  void call_after_creation(std::function<void()> callback);
+  // Terminates the worker with `reason` once `timer` has run for `timeout` plus the worker's waits
+  // for inputs. The caller cancels `timer` before it releases the worker.
+  void start_timeout(SuspendableTimer& timer, Seconds timeout, const std::string& reason);
   // For a request that takes a descriptor. If this fails, so does the request.
   void pass_descriptor(FileDescriptor descriptor);
   // All three act on the whole process tree. `reason` completes the sentence "the model ...".
@@ -49,12 +59,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   void provide_input(const BlobStore& store, const BlobHandle& blob);
   // The last input provided for the current request, or null. A worker exits if that is corrupt.
   const BlobHandle& get_provided_input() const { return provided_input_; }
-  // The time for which the worker has waited for inputs or probed its solver since the last call.
-  std::chrono::steady_clock::duration take_input_wait_time();
 
   bool is_running() const { return !is_reaped_ && termination_reason_.empty(); }
-  // Whether the worker is, or has exited while, creating its model or probing its solver.
-  bool is_creating_or_probing() const { return is_creating_or_probing_; }
   // As of the last response, when no input was mapped; 0 before the first.
   int64_t get_resident_size_bytes() const { return resident_size_bytes_; }
 
@@ -76,7 +82,8 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   int reap_process();
   void monitor_process(std::chrono::microseconds interval, int stopped_interval_count);
   void start_input_wait(const Digest& digest);
-  void count_probe_time();
+  // The time for which the worker has waited for inputs since the last call.
+  std::chrono::steady_clock::duration take_input_wait_time();
   void renew_input_request();
   bool is_stopped() const;
   void continue_until_idle();
@@ -90,19 +97,17 @@ class WorkerProcess : public std::enable_shared_from_this<WorkerProcess> {
   const std::shared_ptr<WorkerOutput> output_;
   boost::asio::steady_timer continue_timer_;
   boost::asio::steady_timer stop_timer_;
+  SuspendableTimer creation_timer_;
+  std::function<void()> creation_callback_;  // Null unless the model is being created.
   std::string queued_frames_;
   std::deque<ResponseHandler> response_handlers_;
   std::function<void(const Digest&)> request_input_;
   std::optional<InputWait> input_wait_;
   std::chrono::steady_clock::duration input_wait_time_{};
-  // The part of the current probe that is not yet in `input_wait_time_`. Empty without a probe.
-  std::chrono::steady_clock::time_point probe_counted_until_;
-  std::chrono::steady_clock::time_point probe_deadline_;
   BlobHandle provided_input_;
   std::string termination_reason_;
   ErrorCode exit_error_code_ = ErrorCode::kModelFailure;
   int64_t resident_size_bytes_ = 0;
-  bool is_creating_or_probing_ = true;
   bool is_writing_ = false;
   bool is_suspended_ = false;
   bool is_reaped_ = false;

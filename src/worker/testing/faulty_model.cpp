@@ -2,6 +2,7 @@
 //
 //   fault = "none"    or what every fine solve does first: "crash", "exit", "hang", "print", or
 //                     "fork", which hangs together with a child process; "crash-on-create";
+//                     "hang-on-create"; "status", "reject" or "nan", which it returns;
 //                     "fork-loop", which forks without end and then creates pid_file each time;
 //                     "wait", which creates pid_file and waits until it is removed;
 //                     "leak", which creates the file "leaked" in TMPDIR and hangs;
@@ -12,6 +13,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -62,6 +64,7 @@ int32_t create_model(const PararealConfig* config, PararealModelInfo* info, void
   fault = config->get_text(config, "fault", "none");
   pid_file = config->get_text(config, "pid_file", "");
   if (fault == "crash-on-create") std::raise(SIGKILL);
+  while (fault == "hang-on-create") pause();
   job_config = *config;
   config->read_input(config->input_store, "forcing.part1", nullptr);
   info->value_count = 2;
@@ -76,6 +79,9 @@ int32_t write_initial_state(void* /*instance*/, double* state) {
 int32_t advance_fine(void* /*instance*/, double* state, int64_t /*first_step_index*/,
                      int64_t step_count) {
   if (fault == "crash") std::raise(SIGKILL);  // Other signals would leave core dumps.
+  if (fault == "status") return 1;
+  if (fault == "reject") return PARAREAL_REJECTED;
+  if (fault == "nan") state[0] = std::nan("");
   if (fault == "exit") std::_Exit(7);
   if (const char* count = std::getenv("OMP_NUM_THREADS");
       count != nullptr && fault == "exit-with-thread-count")
